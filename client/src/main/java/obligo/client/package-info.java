@@ -1,0 +1,2 @@
+/** What a ledger or a subscriber embeds. */
+package obligo.client;

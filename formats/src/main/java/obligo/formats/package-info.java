@@ -1,0 +1,2 @@
+/** Batches, topologies and verdicts as JSON and as bytes. */
+package obligo.formats;

@@ -1,0 +1,49 @@
+package obligo.language;
+
+import java.util.List;
+import obligo.model.EventType;
+
+/**
+ * A checked formula, with every name resolved. {@code next} and {@code previous} appear as {@link
+ * Eventually} and {@link Once}.
+ */
+public sealed interface Formula {
+  /** Something that holds or not at each node in each epoch. */
+  sealed interface Atom extends Formula {
+    List<FieldTest> tests();
+
+    Place place();
+  }
+
+  record EventAtom(EventType type, List<FieldTest> tests, Place place) implements Atom {}
+
+  /** The tests are one equality for each field of {@link State#fromKey}, in that order. */
+  record StateAtom(State state, List<FieldTest> tests, Place place) implements Atom {}
+
+  record Nodes(Atom atom, Comparison comparison, long bound) implements Formula {}
+
+  record Count(Window window, EventAtom atom, Comparison comparison, long bound)
+      implements Formula {}
+
+  record Not(Formula operand) implements Formula {}
+
+  record And(List<Formula> operands) implements Formula {}
+
+  record Or(List<Formula> operands) implements Formula {}
+
+  record Implies(Formula premise, Formula conclusion) implements Formula {}
+
+  record Eventually(Window window, Formula operand) implements Formula {}
+
+  record Always(Window window, Formula operand) implements Formula {}
+
+  record Once(Window window, Formula operand) implements Formula {}
+
+  record Historically(Window window, Formula operand) implements Formula {}
+
+  record Until(Formula hold, Window window, Formula goal) implements Formula {}
+
+  record Unless(Formula hold, Formula goal) implements Formula {}
+
+  record Since(Formula hold, Window window, Formula goal) implements Formula {}
+}

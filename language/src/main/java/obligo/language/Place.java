@@ -1,0 +1,16 @@
+package obligo.language;
+
+import java.util.List;
+import obligo.model.Field;
+
+/** Where an atom looks. */
+public sealed interface Place {
+  /** A node or a group, with the numbers of its nodes in ascending order. */
+  record Named(String name, List<Integer> members) implements Place {}
+
+  /** The node of the triggering event. */
+  record Here() implements Place {}
+
+  /** The node that a field of the triggering event names. */
+  record Addressed(Field triggerField) implements Place {}
+}

@@ -1,0 +1,8 @@
+package obligo.language;
+
+import java.util.List;
+import obligo.model.Schema;
+import obligo.model.Topology;
+
+/** Rules and declarations, checked against a topology. A rule's number is its place in the list. */
+public record RuleSet(Topology topology, Schema schema, List<State> states, List<Rule> rules) {}

@@ -1,0 +1,2 @@
+/** Text in, checked rules out. */
+package obligo.language;

@@ -1,0 +1,42 @@
+package obligo.model;
+
+import java.util.List;
+
+/**
+ * Consecutive events of one node in one epoch.
+ *
+ * @param through the last epoch that this batch ends; {@code epoch} unless empty ones follow
+ */
+public record Batch(
+    long epoch,
+    int offset,
+    List<Event> events,
+    End end,
+    long through,
+    boolean restate,
+    boolean close) {
+
+  /** What a batch says of its epoch. */
+  public enum End {
+    SEAL,
+    MORE,
+    GAP
+  }
+
+  /** A whole, complete epoch. */
+  public static Batch sealed(long epoch, List<Event> events) {
+    return new Batch(epoch, 0, events, End.SEAL, epoch, false, false);
+  }
+
+  /** Closes a node where it stands, without ending another epoch. */
+  public static Batch closing(Position at) {
+    return new Batch(at.epoch(), at.offset(), List.of(), End.MORE, at.epoch(), false, true);
+  }
+
+  /** Where the batch after this one begins. */
+  public Position next() {
+    return end == End.MORE
+        ? new Position(epoch, offset + events.size())
+        : new Position(through + 1, 0);
+  }
+}

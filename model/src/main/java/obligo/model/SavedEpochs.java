@@ -1,0 +1,37 @@
+package obligo.model;
+
+import java.util.Optional;
+
+/**
+ * One node's journal as its monitor sees it: only what is saved, and only whole epochs. An epoch is
+ * whole once a batch has ended it, or once the node has closed.
+ */
+public interface SavedEpochs {
+  /** The oldest epoch that can still be read. */
+  long first();
+
+  /** The epoch after the last whole one. */
+  long next();
+
+  /** Whether the node has closed. Once this is true, {@link #next} no longer changes. */
+  boolean closed();
+
+  /**
+   * All of one epoch, from {@link #first} up to {@link #next}, as a single batch at offset 0. An
+   * epoch inside a batch's {@code through} reads as an empty batch with the same end and {@code
+   * through}. The end is {@code MORE} only for an epoch that a close left open.
+   */
+  Batch read(long epoch);
+
+  /** The newest checkpoint that is saved. */
+  Optional<byte[]> checkpoint();
+
+  /**
+   * Saves a checkpoint as durably as a batch, then runs {@code whenSaved} on the monitor's thread.
+   * If it cannot be saved, {@code whenSaved} never runs.
+   */
+  void saveCheckpoint(byte[] checkpoint, Runnable whenSaved);
+
+  /** Says that no monitor will read an epoch before this one again. */
+  void releaseBefore(long epoch);
+}

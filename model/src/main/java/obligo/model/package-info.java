@@ -1,0 +1,2 @@
+/** The words that every other module shares: events, batches, topologies and verdicts. */
+package obligo.model;

@@ -1,0 +1,12 @@
+package obligo.monitor;
+
+/**
+ * Where a participant may be running.
+ *
+ * @param participant its number in the {@link obligo.model.Layout}
+ * @param seat which replica of its journal or partition, from 0; or {@link #EVERY_SEAT}
+ */
+public record Address(int participant, int seat) {
+  /** Sends to all of a participant's replicas, when it is not known which one leads. */
+  public static final int EVERY_SEAT = -1;
+}

@@ -1,0 +1,24 @@
+package obligo.monitor;
+
+/**
+ * One participant's monitor, for as long as its replica leads. One thread makes all calls. A
+ * monitor that has thrown must be replaced by a new one, which recovers from what is saved.
+ */
+public interface Monitor {
+  /**
+   * Takes a packet. The caller has made sure who sent it.
+   *
+   * @throws obligo.model.BadInput if the packet is malformed; the monitor can still be used
+   */
+  void receive(Address from, byte[] packet);
+
+  /**
+   * Does a bounded amount of work. Call it after packets, saved batches or replies from the log.
+   *
+   * @param nowMs from a clock that never goes back; it times packets, and never affects a verdict
+   * @return when to call again if nothing else happens; {@code nowMs} if work is left
+   */
+  long step(long nowMs);
+
+  MonitorStatus status();
+}

@@ -1,0 +1,24 @@
+package obligo.monitor;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How far a monitor has come, and what it waits for. Taking one walks the open instances.
+ *
+ * @param recovered whether it holds its lease and knows what is open
+ * @param progressedThrough the last epoch whose instances it has started, or -1
+ * @param openInstances instances without a verdict
+ * @param logged whether the log holds every instance and verdict that it has
+ * @param waits the nodes that are behind, with what waits on each
+ */
+public record MonitorStatus(
+    boolean recovered,
+    long progressedThrough,
+    long openInstances,
+    boolean logged,
+    List<Wait> waits) {
+
+  /** Instances that wait for a node's answers, counted by the name of their rule. */
+  public record Wait(int node, long answeredThrough, Map<String, Long> instances) {}
+}

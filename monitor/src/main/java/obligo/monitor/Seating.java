@@ -1,0 +1,15 @@
+package obligo.monitor;
+
+import obligo.language.Rulebook;
+import obligo.model.Layout;
+
+/**
+ * What a monitor is told when its replica takes the lead.
+ *
+ * @param term the replica's term of leadership, so that a deposed leader cannot take the lease
+ *     back; always 0 for a journal with one replica
+ * @param nonce a fresh random number
+ * @param rulebook the editions known so far; the log tells it of later ones
+ */
+public record Seating(
+    Layout layout, Address self, long term, long nonce, Rulebook rulebook, Tuning tuning) {}

@@ -1,0 +1,14 @@
+package obligo.monitor;
+
+/**
+ * Carries packets between monitors. It may drop, delay, repeat and reorder them, but not alter
+ * them.
+ */
+@FunctionalInterface
+public interface Wire {
+  /** The most that a monitor puts in one packet. */
+  int MAX_PACKET_BYTES = 4 << 20;
+
+  /** Never blocks. A packet for a replica that runs no monitor is dropped. */
+  void send(Address to, byte[] packet);
+}

@@ -1,0 +1,2 @@
+/** One process: ingest, links to peers and the HTTP API, around its monitors. */
+package obligo.node;

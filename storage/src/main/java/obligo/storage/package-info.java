@@ -1,0 +1,2 @@
+/** The journal and the verdict log, on Apache Ratis. */
+package obligo.storage;

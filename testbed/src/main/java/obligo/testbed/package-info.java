@@ -1,0 +1,2 @@
+/** Workloads, oracles, the simulator and benchmarks. Nothing else depends on it. */
+package obligo.testbed;

@@ -1,0 +1,14 @@
+package obligo.verdicts;
+
+import java.util.function.Consumer;
+
+/** One partition of the verdict log, as its leader sees it. */
+@FunctionalInterface
+public interface Partition {
+  /**
+   * Appends a command for the {@link Register}. Commands are applied in the order proposed. Once
+   * this one is committed and applied, {@code onReply} gets the register's reply, on the monitor's
+   * thread. If leadership is lost first, it may never be called.
+   */
+  void propose(byte[] command, Consumer<byte[]> onReply);
+}
