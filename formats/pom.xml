@@ -15,5 +15,10 @@
       <groupId>dev.obligo</groupId>
       <artifactId>obligo-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+      <version>3.3.0</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,169 @@
+package obligo.formats;
+
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * A value in a small JSON document. It knows its path, so asking it for what it is not throws a
+ * {@link BadInput} that says where.
+ */
+public final class Json {
+  static final int MAX_DEPTH = 64;
+
+  static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+          .rootValueSeparator((String) null)
+          .build();
+
+  private final String path;
+  private final @Nullable Object value;
+
+  private Json(String path, @Nullable Object value) {
+    this.path = path;
+    this.value = value;
+  }
+
+  /** Reads a document that is exactly one value. */
+  public static Json parse(String text) {
+    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
+      if (parser.nextToken() == null) {
+        throw new BadInput("expected JSON, but found nothing");
+      }
+      Json document = read(parser, "");
+      if (parser.nextToken() != null) {
+        throw new BadInput("more follows the end of the JSON");
+      }
+      return document;
+    } catch (JacksonException e) {
+      String line = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
+      throw new BadInput(line + describe(e), e);
+    }
+  }
+
+  /** The text of whatever {@code content} writes. */
+  public static String write(Consumer<JsonGenerator> content) {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
+      content.accept(generator);
+    }
+    return text.toString();
+  }
+
+  /** Jackson's complaint, without its advice to programmers. */
+  static String describe(JacksonException e) {
+    String message = String.valueOf(e.getOriginalMessage());
+    return "not JSON: "
+        + message.replaceAll(
+            "(?s)(: enable `| \\(start marker| \\(for \\w+ starting|, from `).*", "");
+  }
+
+  private static Json read(JsonParser parser, String path) {
+    return new Json(
+        path,
+        switch (parser.currentToken()) {
+          case START_OBJECT -> readMembers(parser, path);
+          case START_ARRAY -> readElements(parser, path);
+          case VALUE_STRING -> parser.getString();
+          case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parser.getNumberValue();
+          case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+          default -> null;
+        });
+  }
+
+  private record Members(SequencedMap<String, Json> byName) {}
+
+  private record Elements(List<Json> inOrder) {}
+
+  private static Members readMembers(JsonParser parser, String path) {
+    SequencedMap<String, Json> members = new LinkedHashMap<>();
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      parser.nextToken();
+      Json member = read(parser, path.isEmpty() ? name : path + "." + name);
+      if (members.put(name, member) != null) {
+        throw member.bad("is given twice");
+      }
+    }
+    return new Members(members);
+  }
+
+  private static Elements readElements(JsonParser parser, String path) {
+    List<Json> elements = new ArrayList<>();
+    while (!parser.nextToken().isStructEnd()) {
+      elements.add(read(parser, path + "[" + elements.size() + "]"));
+    }
+    return new Elements(elements);
+  }
+
+  /** An object's members, in the order written. */
+  public Map<String, Json> members() {
+    if (value instanceof Members(var byName)) {
+      return byName;
+    }
+    throw bad("must be an object");
+  }
+
+  /** The member of that name, unless it is absent or null. */
+  public Optional<Json> find(String name) {
+    return Optional.ofNullable(members().get(name)).filter(member -> member.value != null);
+  }
+
+  public Json get(String name) {
+    return find(name).orElseThrow(() -> bad("lacks \"" + name + "\""));
+  }
+
+  public List<Json> elements() {
+    if (value instanceof Elements(var inOrder)) {
+      return inOrder;
+    }
+    throw bad("must be a list");
+  }
+
+  public String text() {
+    if (value instanceof String text) {
+      return text;
+    }
+    throw bad("must be a string");
+  }
+
+  public long integer() {
+    if (value instanceof Integer || value instanceof Long) {
+      return ((Number) value).longValue();
+    }
+    throw bad("must be a whole number of 64 bits");
+  }
+
+  public double number() {
+    if (value instanceof Number number) {
+      return number.doubleValue();
+    }
+    throw bad("must be a number");
+  }
+
+  public boolean bool() {
+    if (value instanceof Boolean bool) {
+      return bool;
+    }
+    throw bad("must be true or false");
+  }
+
+  /** A complaint about this value, for the caller to throw. */
+  public BadInput bad(String problem) {
+    return new BadInput((path.isEmpty() ? "the document" : path) + " " + problem);
+  }
+}
