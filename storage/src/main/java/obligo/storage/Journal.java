@@ -1,0 +1,31 @@
+package obligo.storage;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import obligo.model.Batch;
+import obligo.model.SavedEpochs;
+
+/** One replica of a node's journal. Any thread may call it, and no future ever fails. */
+public interface Journal {
+  /**
+   * Saves all of the batches or none. Calls are judged in the order made, so a ledger may send its
+   * next batch before the last is acknowledged. Does not block.
+   */
+  CompletableFuture<Outcome> append(List<Batch> batches);
+
+  /** Where the next batch begins, as {@link Outcome.Saved}, or why this replica cannot say. */
+  CompletableFuture<Outcome> position();
+
+  /**
+   * The journal as the monitor of one term of leadership reads it. Once that term is over, it saves
+   * no checkpoints, and reading an epoch may throw.
+   *
+   * @param monitorThread runs what follows a saved checkpoint
+   * @param whenMore called on the store's thread when there are more whole epochs or the node has
+   *     closed. It replaces the one given before, and must not block
+   */
+  SavedEpochs epochs(Executor monitorThread, Runnable whenMore);
+
+  ReplicaStatus status();
+}

@@ -1,0 +1,13 @@
+package obligo.storage;
+
+/**
+ * Hears when a replica starts and stops leading. The calls come in order, on the store's threads,
+ * possibly before the replica's {@code open} has returned, and must not block.
+ */
+public interface Leadership {
+  /** This replica leads, and has applied everything that earlier leaders committed. */
+  void gained(long term);
+
+  /** This replica no longer leads. Comes once after each {@link #gained}. */
+  void lost();
+}

@@ -1,0 +1,49 @@
+package obligo.storage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import obligo.language.Rulebook;
+import obligo.verdicts.Partition;
+
+/** One replica of a partition of the verdict log. Any thread may call it. */
+public interface LogPartition {
+  /**
+   * Proposes commands for one term of leadership; their replies come in order, on the store's
+   * thread. A command is never skipped: if one cannot be appended then neither is any later one,
+   * and the leadership is lost.
+   */
+  Partition proposer(long term);
+
+  /** The editions that this replica's register knows. */
+  Rulebook rulebook();
+
+  /** The number of the oldest verdict that is kept. */
+  long first();
+
+  /** The number after the last verdict that this replica holds. */
+  long end();
+
+  /**
+   * An {@link #end} that covers every verdict which any replica had shown before this call. Fails
+   * if no leader confirms that within a few seconds.
+   */
+  CompletableFuture<Long> committedEnd();
+
+  /**
+   * The blocks from the one that holds verdict {@code from}: about {@code maxBytes} of them, and at
+   * least one unless {@code from} is at or past the {@link #end}. May wait for the disk.
+   *
+   * @throws IOException if this replica cannot serve them now; another may
+   * @throws obligo.model.BadInput if {@code from} is older than what is kept
+   */
+  List<StoredBlock> read(long from, int maxBytes) throws IOException;
+
+  /**
+   * Completes, on the store's thread, once this replica holds verdict {@code number}, or sooner:
+   * read again, and wait again.
+   */
+  CompletableFuture<Void> await(long number);
+
+  ReplicaStatus status();
+}

@@ -1,0 +1,40 @@
+package obligo.storage;
+
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * How one process keeps its replicas.
+ *
+ * @param process this process's name, as in {@link Group#seats}
+ * @param journalEpochs a journal keeps at least this many of its latest epochs
+ * @param verdictBytes a partition keeps at least this many bytes of its latest verdicts
+ * @param reserveBytes with less than this free on the disk, batches are refused
+ * @param electionTimeout how long a follower waits for its leader, at least
+ * @param segmentBytes the size of a log's files, which is also the step in which they are dropped
+ */
+public record Settings(
+    String process,
+    Path directory,
+    long journalEpochs,
+    long verdictBytes,
+    long reserveBytes,
+    Duration electionTimeout,
+    int segmentBytes) {
+
+  public static Settings defaults(String process, Path directory) {
+    return new Settings(
+        process, directory, 3_000, Long.MAX_VALUE, 256L << 20, Duration.ofMillis(600), 1 << 20);
+  }
+
+  public Settings withRetention(long journalEpochs, long verdictBytes) {
+    return new Settings(
+        process,
+        directory,
+        journalEpochs,
+        verdictBytes,
+        reserveBytes,
+        electionTimeout,
+        segmentBytes);
+  }
+}
