@@ -1,0 +1,33 @@
+package obligo.node;
+
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import obligo.model.BadInput;
+
+/** Runs one process until it is told to stop. It loads none of the commands, to stay small. */
+public final class Main {
+  private Main() {}
+
+  /** Takes the deployment file and the name of the process. */
+  public static void main(String[] args) throws InterruptedException {
+    try {
+      if (args.length != 2) {
+        throw new BadInput("give a deployment file and the name of one of its processes");
+      }
+      run(Path.of(args[0]), args[1]);
+    } catch (BadInput e) {
+      System.err.println(e.getMessage());
+      System.exit(2);
+    } catch (RuntimeException e) {
+      System.err.println(args[1] + " could not start: " + e);
+      System.exit(1);
+    }
+  }
+
+  /** Serves until the JVM is shut down. */
+  public static void run(Path deploymentFile, String name) throws InterruptedException {
+    Server server = Server.start(deploymentFile, name);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
+    new CountDownLatch(1).await();
+  }
+}

@@ -1,0 +1,117 @@
+package obligo.node.deployment;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import obligo.model.BadInput;
+import obligo.monitor.Tuning;
+import obligo.node.deployment.Deployment.Role;
+
+/** What a deployment must satisfy before any process starts from it. */
+final class Checks {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]*");
+  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9.:-]+");
+
+  private final Deployment deployment;
+  private final Map<String, ProcessSpec> processes = new HashMap<>();
+
+  private Checks(Deployment deployment) {
+    this.deployment = deployment;
+  }
+
+  static void check(Deployment deployment) {
+    Checks checks = new Checks(deployment);
+    checks.settings();
+    checks.processes();
+    checks.partitions();
+    checks.nodes();
+  }
+
+  private void settings() {
+    Settings settings = deployment.settings();
+    require(
+        settings.journalRetentionEpochs() >= 0 && settings.verdictRetentionMib() >= 0,
+        "a retention cannot be negative");
+    Tuning tuning = settings.tuning();
+    require(
+        tuning.patiencePercent() >= 0 && tuning.patiencePercent() <= 100,
+        "settings.tuning.patiencePercent must be from 0 to 100");
+    require(
+        tuning.epochMs() > 0
+            && tuning.liveCases() > 0
+            && tuning.segmentEpochs() > 0
+            && tuning.checkpointEpochs() > 0,
+        "in settings.tuning, epochMs, liveCases, segmentEpochs and checkpointEpochs must be positive");
+  }
+
+  private void processes() {
+    Map<String, String> users = new HashMap<>();
+    for (ProcessSpec process : deployment.processes()) {
+      String name = process.name();
+      require(NAME.matcher(name).matches(), "\"" + name + "\" cannot be the name of a process");
+      require(processes.put(name, process) == null, "two processes are named " + name);
+      require(
+          HOST.matcher(process.host()).matches(),
+          "the host of " + name + " must be a host name or an IP address");
+      var ports = process.ports();
+      for (int port : List.of(ports.http(), ports.monitoring(), ports.copy())) {
+        require(port > 0 && port < 65536, "the ports of " + name + " must be from 1 to 65535");
+        claim(users, "port " + port + " of " + process.host(), name);
+      }
+      claim(users, "the folder " + process.data() + " on " + process.machine(), name);
+    }
+  }
+
+  private static void claim(Map<String, String> users, String thing, String process) {
+    String other = users.put(thing, process);
+    require(other == null, thing + " is used twice, by " + other + " and by " + process);
+  }
+
+  private void partitions() {
+    require(!deployment.partitions().isEmpty(), "the verdict log needs a partition");
+    for (int partition = 0; partition < deployment.partitions().size(); partition++) {
+      seats("partition " + partition, deployment.partitions().get(partition).seats(), 3);
+    }
+  }
+
+  private void nodes() {
+    Set<String> names = new HashSet<>();
+    for (Deployment.Node node : deployment.nodes()) {
+      String what = "node " + node.name();
+      require(names.add(node.name()), what + " is listed twice");
+      require(
+          node.partition() >= 0 && node.partition() < deployment.partitions().size(),
+          what + " is in partition " + node.partition() + ", which does not exist");
+      seats("the journal of " + what, node.seats(), deployment.settings().journal().seats());
+      require(
+          node.seats().getFirst().equals(node.name()),
+          "the first seat of " + what + " must be the process of the same name");
+    }
+    for (ProcessSpec process : deployment.processes()) {
+      require(
+          (process.role() == Role.NODE) == names.contains(process.name()),
+          "process "
+              + process.name()
+              + " must have the role node if, and only if, a node has its name");
+    }
+  }
+
+  private void seats(String what, List<String> seats, int wanted) {
+    require(
+        seats.size() == wanted && Set.copyOf(seats).size() == wanted,
+        what + " needs " + wanted + " seats on different processes, but has " + seats);
+    for (String seat : seats) {
+      require(
+          processes.containsKey(seat), what + " has a seat on " + seat + ", which is no process");
+    }
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new BadInput(otherwise);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package obligo.node.deployment;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+
+/**
+ * The processes of a cluster, and which of them sit where. All processes read the same one, from a
+ * {@link DeploymentFile}.
+ *
+ * @param rules the folder that holds {@code topology.json} and the rule files
+ * @param secrets the folder that holds certificates and the hashes of tokens
+ * @param nodes in the order of the topology
+ */
+public record Deployment(
+    String rules,
+    String secrets,
+    Settings settings,
+    List<ProcessSpec> processes,
+    List<Node> nodes,
+    List<Partition> partitions) {
+
+  /** What a process is for. Either kind may hold replicas of journals. */
+  public enum Role {
+    @JsonProperty("node")
+    NODE,
+    @JsonProperty("log")
+    LOG
+  }
+
+  /**
+   * A ledger node.
+   *
+   * @param partition the partition of the log that keeps its verdicts
+   * @param seats the processes that hold its journal; the first has the node's name
+   */
+  public record Node(String name, int partition, List<String> seats) {}
+
+  /**
+   * A partition of the verdict log.
+   *
+   * @param seats the processes that hold it; the first is its preferred leader
+   */
+  public record Partition(List<String> seats) {}
+
+  public Layout layout() {
+    return new Layout(nodes.stream().map(Node::partition).toList(), partitions.size());
+  }
+
+  /** The processes that hold a participant's replicas, by seat. */
+  public List<String> seats(int participant) {
+    return participant < nodes.size()
+        ? nodes.get(participant).seats()
+        : partitions.get(participant - nodes.size()).seats();
+  }
+
+  public ProcessSpec process(String name) {
+    return processes.stream()
+        .filter(process -> process.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new BadInput("the deployment has no process named " + name));
+  }
+
+  public List<ProcessSpec> processesOn(String machine) {
+    return processes.stream().filter(process -> process.machine().equals(machine)).toList();
+  }
+
+  /** This deployment with one machine's processes on another, under the same names and ports. */
+  public Deployment replacing(String machine, String newMachine, String newHost) {
+    if (processesOn(machine).isEmpty()) {
+      throw new BadInput("the deployment has no machine named " + machine);
+    }
+    return withProcesses(
+        process -> process.machine().equals(machine) ? process.on(newMachine, newHost) : process);
+  }
+
+  public Deployment withProcesses(UnaryOperator<ProcessSpec> change) {
+    return new Deployment(
+        rules, secrets, settings, processes.stream().map(change).toList(), nodes, partitions);
+  }
+
+  Deployment withPaths(UnaryOperator<String> change) {
+    return new Deployment(
+            change.apply(rules), change.apply(secrets), settings, processes, nodes, partitions)
+        .withProcesses(process -> process.withData(change.apply(process.data())));
+  }
+}

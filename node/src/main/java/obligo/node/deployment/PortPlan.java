@@ -1,0 +1,57 @@
+package obligo.node.deployment;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import obligo.model.BadInput;
+import obligo.node.deployment.ProcessSpec.Ports;
+
+/**
+ * Hands out ports. Both plans keep each kind of traffic in a range of its own, below the ports that
+ * the kernel gives to outgoing connections: HTTP from 4000, monitoring from 8000 and copies from
+ * 12000.
+ */
+@FunctionalInterface
+public interface PortPlan {
+  /** The width of each kind's range, and the start of the first. */
+  int RANGE = 4000;
+
+  /** The ports of one more process on a machine. */
+  Ports next(Machine machine);
+
+  /** Counts up on each host: 4000, 8000 and 12000, then 4001, 8001 and 12001, and so on. */
+  static PortPlan counting() {
+    Map<String, Integer> given = new HashMap<>();
+    return machine -> slot(given.merge(machine.host(), 1, Integer::sum) - 1);
+  }
+
+  /** Ports that are free on this machine now, from a random start. */
+  static PortPlan free() {
+    int[] tried = {0};
+    int start = ThreadLocalRandom.current().nextInt(RANGE);
+    return _ -> {
+      while (tried[0] < RANGE) {
+        Ports ports = slot((start + tried[0]++) % RANGE);
+        if (isFree(ports.http()) && isFree(ports.monitoring()) && isFree(ports.copy())) {
+          return ports;
+        }
+      }
+      throw new BadInput("too few ports from 4000 to 15999 are free on this machine");
+    };
+  }
+
+  private static Ports slot(int slot) {
+    return new Ports(RANGE + slot, 2 * RANGE + slot, 3 * RANGE + slot);
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+}

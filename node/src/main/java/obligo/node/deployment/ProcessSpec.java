@@ -1,0 +1,42 @@
+package obligo.node.deployment;
+
+import java.net.URI;
+
+/**
+ * One process of a deployment.
+ *
+ * @param host the address that it listens on, and that others reach it at
+ * @param data its own folder on its machine
+ * @param busy whether it deserves a large heap and the optimising compiler
+ */
+public record ProcessSpec(
+    String name,
+    Deployment.Role role,
+    String machine,
+    String site,
+    String host,
+    Ports ports,
+    String data,
+    boolean busy) {
+
+  /** Each kind of traffic has its own port, so that the kernel can count and filter it. */
+  public record Ports(int http, int monitoring, int copy) {}
+
+  /** Where its HTTP API is, with no path. */
+  public URI url(Settings settings) {
+    String authority = (host.contains(":") ? "[" + host + "]" : host) + ":" + ports.http();
+    return URI.create((settings.clientTls() ? "https://" : "http://") + authority);
+  }
+
+  public ProcessSpec on(String newMachine, String newHost) {
+    return new ProcessSpec(name, role, newMachine, site, newHost, ports, data, busy);
+  }
+
+  public ProcessSpec withPorts(Ports newPorts) {
+    return new ProcessSpec(name, role, machine, site, host, newPorts, data, busy);
+  }
+
+  public ProcessSpec withData(String newData) {
+    return new ProcessSpec(name, role, machine, site, host, ports, newData, busy);
+  }
+}

@@ -1,0 +1,88 @@
+package obligo.node.deployment;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import obligo.monitor.Tuning;
+
+/**
+ * What all processes of a deployment share. A file may leave any of them out.
+ *
+ * @param journalRetentionEpochs how long a journal keeps an epoch that no monitor needs, so that a
+ *     batch sent again can be compared with it
+ * @param verdictRetentionMib how much of each partition's verdicts is kept; 0 keeps everything
+ * @param undeclaredTypes whether events of undeclared types pass as payload
+ * @param clientTls whether the HTTP API is served over TLS
+ * @param insecure whether it may be served beyond loopback without TLS
+ */
+public record Settings(
+    JournalMode journal,
+    long journalRetentionEpochs,
+    long verdictRetentionMib,
+    boolean undeclaredTypes,
+    boolean clientTls,
+    boolean insecure,
+    Tuning tuning) {
+
+  public static final Settings DEFAULT =
+      new Settings(JournalMode.REPLICATED, 6000, 0, false, false, false, Tuning.DEFAULT);
+
+  /** What "saved" means. */
+  public enum JournalMode {
+    @JsonProperty("replicated")
+    REPLICATED,
+    @JsonProperty("local")
+    LOCAL;
+
+    public int seats() {
+      return this == REPLICATED ? 3 : 1;
+    }
+  }
+
+  public Settings withJournal(JournalMode mode) {
+    return new Settings(
+        mode,
+        journalRetentionEpochs,
+        verdictRetentionMib,
+        undeclaredTypes,
+        clientTls,
+        insecure,
+        tuning);
+  }
+
+  public Settings withUndeclaredTypes(boolean allowed) {
+    return new Settings(
+        journal, journalRetentionEpochs, verdictRetentionMib, allowed, clientTls, insecure, tuning);
+  }
+
+  public Settings withClientTls(boolean on) {
+    return new Settings(
+        journal,
+        journalRetentionEpochs,
+        verdictRetentionMib,
+        undeclaredTypes,
+        on,
+        insecure,
+        tuning);
+  }
+
+  public Settings withInsecure(boolean allowed) {
+    return new Settings(
+        journal,
+        journalRetentionEpochs,
+        verdictRetentionMib,
+        undeclaredTypes,
+        clientTls,
+        allowed,
+        tuning);
+  }
+
+  public Settings withTuning(Tuning other) {
+    return new Settings(
+        journal,
+        journalRetentionEpochs,
+        verdictRetentionMib,
+        undeclaredTypes,
+        clientTls,
+        insecure,
+        other);
+  }
+}

@@ -1,0 +1,2 @@
+/** Where everything runs: the deployment file, its checks, and automatic placement. */
+package obligo.node.deployment;

@@ -1,0 +1,144 @@
+package obligo.node.security;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import obligo.model.BadInput;
+import obligo.node.deployment.ProcessSpec;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** The cluster's own certificate authority. A certificate's common name is its process's name. */
+final class Authority {
+  private static final X500Name NAME = new X500Name("CN=Obligo CA");
+  private static final Duration LIFE = Duration.ofDays(3650);
+
+  /** Certificates are dated back, so that a machine whose clock is behind still accepts them. */
+  private static final Duration CLOCK_ERROR = Duration.ofDays(366);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final KeyPair keys;
+
+  private Authority(KeyPair keys) {
+    this.keys = keys;
+  }
+
+  static Authority openOrCreate(Secrets secrets) throws IOException {
+    if (!Files.exists(secrets.authorityCertificate())) {
+      Authority authority = new Authority(newKeys());
+      PrivateFiles.write(secrets.authorityKey(), pem(authority.keys.getPrivate()));
+      PrivateFiles.write(secrets.authorityCertificate(), authority.certifyItself());
+      return authority;
+    }
+    if (!Files.exists(secrets.authorityKey())) {
+      throw new BadInput(
+          secrets.authorityKey() + " is needed to make certificates, and is missing");
+    }
+    return new Authority(
+        new KeyPair(
+            Pem.certificate(secrets.authorityCertificate()).getPublicKey(),
+            Pem.privateKey(secrets.authorityKey())));
+  }
+
+  /** A new key and its certificate, in PEM. */
+  String issue(ProcessSpec process) throws IOException {
+    KeyPair own = newKeys();
+    int kind = IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
+    var certificate =
+        draft(new X500Name("CN=" + process.name()), own.getPublic())
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(new GeneralName(kind, process.host())))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                identifiers().createAuthorityKeyIdentifier(keys.getPublic()));
+    return pem(own.getPrivate()) + pem(sign(certificate));
+  }
+
+  private String certifyItself() throws IOException {
+    return pem(
+        sign(
+            draft(NAME, keys.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+                .addExtension(
+                    Extension.subjectKeyIdentifier,
+                    false,
+                    identifiers().createSubjectKeyIdentifier(keys.getPublic()))));
+  }
+
+  private static X509v3CertificateBuilder draft(X500Name subject, PublicKey key) {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+        NAME,
+        new BigInteger(63, RANDOM),
+        Date.from(now.minus(CLOCK_ERROR)),
+        Date.from(now.plus(LIFE)),
+        subject,
+        key);
+  }
+
+  private X509CertificateHolder sign(X509v3CertificateBuilder draft) {
+    try {
+      return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
+    } catch (OperatorCreationException e) {
+      throw new IllegalStateException("this Java cannot sign with ECDSA", e);
+    }
+  }
+
+  private static JcaX509ExtensionUtils identifiers() {
+    try {
+      return new JcaX509ExtensionUtils();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static KeyPair newKeys() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this Java cannot make P-256 keys", e);
+    }
+  }
+
+  private static String pem(Object keyOrCertificate) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+      writer.writeObject(
+          keyOrCertificate instanceof PrivateKey key
+              ? new JcaPKCS8Generator(key, null)
+              : keyOrCertificate);
+    }
+    return text.toString();
+  }
+}
