@@ -1,0 +1,126 @@
+package obligo.language;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.language.syntax.OblParser.DeclarationContext;
+import obligo.language.syntax.OblParser.RuleDeclarationContext;
+import obligo.language.syntax.OblParser.StateDeclarationContext;
+import obligo.model.Topology;
+import org.antlr.v4.runtime.Token;
+
+/**
+ * One run of the compiler. It checks each declaration as soon as it is parsed and drops its tree.
+ * One that fails may only have named something that comes later, so it is tried again at the end.
+ */
+final class Compilation {
+  /** Bounds what a few lines of {@code for each} can ask for, in characters of expanded rules. */
+  private static final long MAX_EXPANSION = 50_000_000;
+
+  /** The rules of one declaration. Until it has been checked, there are none. */
+  private record Family(Token name, List<Rule> rules) {}
+
+  private record Postponed(RuleDeclarationContext declaration, Family family) {}
+
+  private final Declarations declared;
+  private final List<Family> families = new ArrayList<>();
+  private final List<StateDeclarationContext> postponedStates = new ArrayList<>();
+  private final List<Postponed> postponedRules = new ArrayList<>();
+  private final List<Diagnostic> diagnostics = new ArrayList<>();
+  private long expansion;
+
+  Compilation(Topology topology) {
+    declared = new Declarations(topology);
+  }
+
+  RuleSet compile(List<Source> sources) {
+    sources.forEach(source -> diagnostics.addAll(DeclarationReader.read(source, this::take)));
+    // A mistake in one declaration would show again in all that use it, so each stage needs the
+    // last.
+    if (diagnostics.isEmpty()) {
+      postponedStates.forEach(state -> report(() -> declared.declare(state)));
+    }
+    if (diagnostics.isEmpty()) {
+      postponedRules.forEach(rule -> report(() -> check(rule.declaration(), rule.family())));
+    }
+    requireDistinctNames();
+    if (!diagnostics.isEmpty()) {
+      List<String> files = sources.stream().map(Source::name).toList();
+      diagnostics.sort(
+          Comparator.comparingInt((Diagnostic each) -> files.indexOf(each.file()))
+              .thenComparingInt(Diagnostic::line)
+              .thenComparingInt(Diagnostic::column));
+      throw new BadRules(diagnostics);
+    }
+    return declared.with(families.stream().flatMap(family -> family.rules().stream()).toList());
+  }
+
+  private void take(DeclarationContext declaration) {
+    if (declaration.eventDeclaration() != null) {
+      report(() -> declared.declare(declaration.eventDeclaration()));
+    } else if (declaration.stateDeclaration() != null) {
+      StateDeclarationContext state = declaration.stateDeclaration();
+      // Once one state waits the later ones wait too, so that they are numbered as written.
+      if (!postponedStates.isEmpty() || !succeeds(() -> declared.declare(state))) {
+        postponedStates.add(state);
+      }
+    } else {
+      RuleDeclarationContext rule = declaration.ruleDeclaration();
+      var family = new Family(rule.name().getStart(), new ArrayList<>(1));
+      families.add(family);
+      if (!succeeds(() -> check(rule, family))) {
+        postponedRules.add(new Postponed(rule, family));
+      }
+    }
+  }
+
+  private void check(RuleDeclarationContext rule, Family family) {
+    List<Parameters> choices = Parameters.choices(rule.forEach());
+    int length = rule.getStop().getStopIndex() - rule.getStart().getStartIndex();
+    long added = (choices.size() - 1L) * length;
+    if (expansion + added > MAX_EXPANSION) {
+      throw new Mistake(rule, "'for each' makes too many rules in all; narrow its ranges");
+    }
+    List<Rule> rules = new ArrayList<>();
+    for (Parameters parameters : choices) {
+      rules.add(new RuleChecker(declared, parameters).rule(rule));
+    }
+    expansion += added;
+    family.rules().addAll(rules);
+  }
+
+  private void requireDistinctNames() {
+    Map<String, Token> taken = new HashMap<>();
+    for (Family family : families) {
+      for (Rule rule : family.rules()) {
+        Token first = taken.putIfAbsent(rule.name(), family.name());
+        if (first != null) {
+          String message =
+              "the rule at %s:%d is also called '%s'; rename one of them"
+                  .formatted(first.getInputStream().getSourceName(), first.getLine(), rule.name());
+          diagnostics.add(new Mistake(family.name(), message).diagnostic());
+          break;
+        }
+      }
+    }
+  }
+
+  private static boolean succeeds(Runnable check) {
+    try {
+      check.run();
+      return true;
+    } catch (Mistake _) {
+      return false;
+    }
+  }
+
+  private void report(Runnable check) {
+    try {
+      check.run();
+    } catch (Mistake mistake) {
+      diagnostics.add(mistake.diagnostic());
+    }
+  }
+}

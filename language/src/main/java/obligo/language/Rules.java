@@ -1,0 +1,23 @@
+package obligo.language;
+
+import java.util.List;
+import obligo.model.Topology;
+
+/** Compiles rules. */
+public final class Rules {
+  private Rules() {}
+
+  /**
+   * Compiles several files as one. Events, states and rules are numbered in the order in which they
+   * are written, so the same sources give every process the same numbers.
+   *
+   * @throws BadRules with the first mistake of each declaration that has one
+   */
+  public static RuleSet compile(List<Source> sources, Topology topology) {
+    return new Compilation(topology).compile(sources);
+  }
+
+  public static RuleSet compile(String text, Topology topology) {
+    return compile(List.of(new Source("rules.obl", text)), topology);
+  }
+}

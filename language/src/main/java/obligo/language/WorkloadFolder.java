@@ -1,0 +1,64 @@
+package obligo.language;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import obligo.formats.TopologyJson;
+import obligo.model.BadInput;
+import obligo.model.Topology;
+
+/**
+ * A folder with {@code topology.json}, rules that compile against it, and perhaps {@code trace/}.
+ * The rules are in {@code rules.obl}, in the {@code *.obl} files under {@code rules/}, or in both.
+ */
+public record WorkloadFolder(Path path, List<Source> sources, RuleSet ruleSet) {
+  /** Reads and compiles a folder, or throws {@link BadInput}. */
+  public static WorkloadFolder load(Path path) {
+    List<Source> sources = ruleFiles(path).stream().map(WorkloadFolder::read).toList();
+    Topology topology = TopologyJson.read(path.resolve("topology.json"));
+    return new WorkloadFolder(path, sources, Rules.compile(sources, topology));
+  }
+
+  /** A folder's rule files, in the order in which they are compiled. */
+  public static List<Path> ruleFiles(Path folder) {
+    if (!Files.isDirectory(folder)) {
+      throw new BadInput(folder + " is not a folder; name one with topology.json and rules.obl");
+    }
+    Path many = folder.resolve("rules");
+    try (Stream<Path> under = Files.isDirectory(many) ? Files.walk(many) : Stream.empty()) {
+      List<Path> files =
+          Stream.concat(Stream.of(folder.resolve("rules.obl")), under.sorted())
+              .filter(file -> file.toString().endsWith(".obl") && Files.isRegularFile(file))
+              .toList();
+      if (files.isEmpty()) {
+        throw new BadInput(folder + " has no rules; write them in rules.obl, or in rules/*.obl");
+      }
+      return files;
+    } catch (IOException e) {
+      throw new BadInput("cannot list " + many + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Reads one rule file. */
+  public static Source read(Path file) {
+    try {
+      return new Source(file.toString(), Files.readString(file));
+    } catch (CharacterCodingException e) {
+      throw new BadInput(file + ":1:1: this file is not UTF-8 text; save it as UTF-8", e);
+    } catch (IOException e) {
+      throw new BadInput("cannot read " + file + "; check that it exists and may be read", e);
+    }
+  }
+
+  public Topology topology() {
+    return ruleSet.topology();
+  }
+
+  /** Where a node's batches are, if it has any. */
+  public Path traceOf(String node) {
+    return path.resolve("trace").resolve(node + ".jsonl");
+  }
+}
