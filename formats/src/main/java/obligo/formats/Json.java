@@ -17,17 +17,23 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonWriteFeature;
 
 /**
  * A value in a small JSON document. It knows its path, so asking it for what it is not throws a
  * {@link BadInput} that says where.
  */
 public final class Json {
-  static final int MAX_DEPTH = 64;
+  private static final int MAX_DEPTH = 256;
+  private static final int MAX_QUOTED_CHARS = 80;
 
   static final JsonFactory FACTORY =
       JsonFactory.builder()
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          // Escapes carry a lone surrogate, which UTF-8 cannot.
+          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+          .disable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
           .rootValueSeparator((String) null)
           .build();
 
@@ -63,6 +69,13 @@ public final class Json {
       content.accept(generator);
     }
     return text.toString();
+  }
+
+  /** A stranger's text, fit to go in a complaint: quoted, escaped and short. */
+  public static String quote(String text) {
+    String shown =
+        text.length() > MAX_QUOTED_CHARS ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text;
+    return write(out -> out.writeString(shown));
   }
 
   /** Jackson's complaint, without its advice to programmers. */

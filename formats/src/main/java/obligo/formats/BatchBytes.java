@@ -1,0 +1,141 @@
+package obligo.formats;
+
+import java.util.Arrays;
+import java.util.List;
+import obligo.model.Batch;
+import obligo.model.Epochs;
+import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Field;
+import obligo.model.Schema;
+
+/**
+ * The binary form of a batch, for journals and for requests. It holds declared fields only. An
+ * instance may be shared by threads.
+ *
+ * <pre>
+ * batch = flags epoch offset (through - epoch) count event*      all varints
+ * flags = end (2 bits) | restate &lt;&lt; 2 | close &lt;&lt; 3
+ * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
+ * field = int: zigzag | bool, node: varint | uuid: 16 bytes | text: see {@link ByteWriter#writeText}
+ * </pre>
+ */
+public final class BatchBytes {
+  private static final List<Batch.End> ENDS =
+      List.of(Batch.End.SEAL, Batch.End.MORE, Batch.End.GAP);
+  private static final int END_BITS = 3;
+  private static final int RESTATE = 4;
+  private static final int CLOSE = 8;
+  private static final int USUAL_EVENT_BYTES = 28;
+
+  private final EventType[] types;
+  private final Field[][] fieldsOfType;
+  private final int nodes;
+
+  /** For a topology of that many nodes. */
+  public BatchBytes(Schema schema, int nodes) {
+    this.types = schema.types().toArray(EventType[]::new);
+    this.fieldsOfType =
+        Arrays.stream(types)
+            .map(type -> type.fields().toArray(Field[]::new))
+            .toArray(Field[][]::new);
+    this.nodes = nodes;
+  }
+
+  public BatchBytes(Vocabulary vocabulary) {
+    this(vocabulary.schema(), vocabulary.topology().nodes().size());
+  }
+
+  public byte[] encode(Batch batch) {
+    ByteWriter out = new ByteWriter(32 + USUAL_EVENT_BYTES * batch.events().size());
+    write(batch, out);
+    return out.toByteArray();
+  }
+
+  /** Reads bytes that are exactly one batch. */
+  public Batch decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    Batch batch = read(in);
+    in.expectEnd();
+    return batch;
+  }
+
+  public void write(Batch batch, ByteWriter out) {
+    out.writeVarint(
+        ENDS.indexOf(batch.end()) | (batch.restate() ? RESTATE : 0) | (batch.close() ? CLOSE : 0));
+    out.writeVarint(batch.epoch());
+    out.writeVarint(batch.offset());
+    out.writeVarint(batch.through() - batch.epoch());
+    out.writeVarint(batch.events().size());
+    for (Event event : batch.events()) {
+      writeEvent(event, out);
+    }
+  }
+
+  public Batch read(ByteReader in) {
+    int flags = in.readBelow(2 * CLOSE);
+    if ((flags & END_BITS) >= ENDS.size()) {
+      throw in.bad("no batch ends that way");
+    }
+    long epoch = in.readAtMost(Epochs.MAX);
+    int offset = in.readInt();
+    long through = epoch + in.readAtMost(BatchLimits.MAX_THROUGH_EPOCHS);
+    Event[] events = new Event[in.readCount()];
+    for (int i = 0; i < events.length; i++) {
+      events[i] = readEvent(in);
+    }
+    return BatchLimits.check(
+        new Batch(
+            epoch,
+            offset,
+            Arrays.asList(events),
+            ENDS.get(flags & END_BITS),
+            through,
+            (flags & RESTATE) != 0,
+            (flags & CLOSE) != 0));
+  }
+
+  public void writeEvent(Event event, ByteWriter out) {
+    out.writeVarint(event.type() + 1L);
+    if (event.type() < 0) {
+      return;
+    }
+    long[] words = event.words();
+    for (Field field : fieldsOfType[event.type()]) {
+      int slot = field.slot();
+      switch (field.type()) {
+        case INT -> out.writeZigzag(words[slot]);
+        case BOOL, NODE -> out.writeVarint(words[slot]);
+        case TEXT -> out.writeText(event.texts()[slot]);
+        case UUID -> {
+          out.writeLong(words[slot]);
+          out.writeLong(words[slot + 1]);
+        }
+      }
+    }
+  }
+
+  public Event readEvent(ByteReader in) {
+    int id = in.readBelow(types.length + 1) - 1;
+    if (id < 0) {
+      return Event.UNDECLARED;
+    }
+    EventType type = types[id];
+    long[] words = new long[type.wordCount()];
+    String[] texts = type.textCount() == 0 ? Event.NO_TEXTS : new String[type.textCount()];
+    for (Field field : fieldsOfType[id]) {
+      int slot = field.slot();
+      switch (field.type()) {
+        case INT -> words[slot] = in.readZigzag();
+        case BOOL -> words[slot] = in.readBelow(2);
+        case NODE -> words[slot] = in.readBelow(nodes);
+        case TEXT -> texts[slot] = BatchLimits.checkText(in.readText());
+        case UUID -> {
+          words[slot] = in.readLong();
+          words[slot + 1] = in.readLong();
+        }
+      }
+    }
+    return new Event(id, words, texts);
+  }
+}

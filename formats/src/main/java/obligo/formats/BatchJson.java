@@ -1,0 +1,237 @@
+package obligo.formats;
+
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.Event;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
+
+/** Batches as JSON, one to a line. An instance may be shared by threads. */
+public final class BatchJson {
+  private final Vocabulary vocabulary;
+  private final EventJson events;
+
+  public BatchJson(Vocabulary vocabulary) {
+    this.vocabulary = vocabulary;
+    this.events = new EventJson(vocabulary);
+  }
+
+  /** Every batch of a request's body, of which there is at least one. */
+  public List<NodeBatch> read(byte[] body) {
+    List<NodeBatch> batches = new ArrayList<>();
+    try (Reader reader = new Reader(Json.FACTORY.createParser(ObjectReadContext.empty(), body))) {
+      for (var next = reader.next(); next.isPresent(); next = reader.next()) {
+        batches.add(next.get());
+      }
+    }
+    if (batches.isEmpty()) {
+      throw new BadInput("line 1: expected a batch, but found nothing");
+    }
+    return batches;
+  }
+
+  /** Reads a trace file a batch at a time. Closing the reader closes the stream. */
+  public Reader open(InputStream lines) {
+    return new Reader(Json.FACTORY.createParser(ObjectReadContext.empty(), lines));
+  }
+
+  /** Writes one line, without the fields that have their default. The stream is not flushed. */
+  public void write(int node, Batch batch, OutputStream stream) {
+    try (JsonGenerator out = Json.FACTORY.createGenerator(ObjectWriteContext.empty(), stream)) {
+      out.configure(StreamWriteFeature.AUTO_CLOSE_TARGET, false);
+      out.configure(StreamWriteFeature.FLUSH_PASSED_TO_STREAM, false);
+      out.writeStartObject().writeStringProperty("node", vocabulary.nodeName(node));
+      out.writeNumberProperty("epoch", batch.epoch());
+      if (batch.offset() != 0) {
+        out.writeNumberProperty("offset", batch.offset());
+      }
+      if (batch.end() != Batch.End.SEAL) {
+        out.writeStringProperty("end", batch.end().name().toLowerCase(Locale.ROOT));
+      }
+      if (batch.through() != batch.epoch()) {
+        out.writeNumberProperty("through", batch.through());
+      }
+      if (batch.restate()) {
+        out.writeBooleanProperty("restate", true);
+      }
+      if (batch.close()) {
+        out.writeBooleanProperty("close", true);
+      }
+      out.writeArrayPropertyStart("events");
+      batch.events().forEach(event -> events.write(event, out));
+      out.writeEndArray().writeEndObject().writeRaw('\n');
+    }
+  }
+
+  /** Batches in the order written. Complaints begin "line 3: ", or "line 3: events[17]: ". */
+  public final class Reader implements AutoCloseable {
+    private final JsonParser in;
+    private int line;
+    private int eventInProgress = -1;
+
+    private Reader(JsonParser in) {
+      this.in = in;
+    }
+
+    /** The next batch, or nothing at the end. */
+    public Optional<NodeBatch> next() {
+      line = 0;
+      try {
+        if (in.nextToken() == null) {
+          return Optional.empty();
+        }
+        line = in.currentTokenLocation().getLineNr();
+        return Optional.of(readBatch());
+      } catch (JacksonIOException e) {
+        throw new BadInput(where() + "cannot be read: " + e.getOriginalMessage(), e);
+      } catch (JacksonException e) {
+        throw new BadInput(where() + Json.describe(e), e);
+      } catch (BadInput e) {
+        throw new BadInput(where() + e.getMessage(), e);
+      }
+    }
+
+    /** The line on which the last batch began, from 1. */
+    public int line() {
+      return line > 0 ? line : in.currentLocation().getLineNr();
+    }
+
+    @Override
+    public void close() {
+      in.close();
+    }
+
+    private String where() {
+      String event = eventInProgress < 0 ? "" : "events[" + eventInProgress + "]: ";
+      return "line " + line() + ": " + event;
+    }
+
+    private NodeBatch readBatch() {
+      if (in.currentToken() != JsonToken.START_OBJECT) {
+        throw new BadInput("a batch must be an object");
+      }
+      Draft draft = new Draft();
+      for (String name = in.nextName(); name != null; name = in.nextName()) {
+        if (!draft.given.add(name)) {
+          throw bad("is given twice");
+        }
+        in.nextToken();
+        switch (name) {
+          case "node" -> draft.node = readNode();
+          case "epoch" -> draft.epoch = readInteger();
+          case "offset" -> draft.offset = readOffset();
+          case "events" -> draft.events = readEvents();
+          case "end" -> draft.end = readEnd();
+          case "through" -> draft.through = readInteger();
+          case "restate" -> draft.restate = readBool();
+          case "close" -> draft.close = readBool();
+          // Were it ignored, a misspelt "end" would seal an epoch for good.
+          default -> throw new BadInput("a batch has no field " + Json.quote(name));
+        }
+      }
+      return draft.finish();
+    }
+
+    private List<Event> readEvents() {
+      if (in.currentToken() != JsonToken.START_ARRAY) {
+        throw bad("must be a list");
+      }
+      List<Event> read = new ArrayList<>();
+      while (in.nextToken() != JsonToken.END_ARRAY) {
+        eventInProgress = read.size();
+        read.add(events.read(in));
+        eventInProgress = -1;
+      }
+      return read;
+    }
+
+    private int readNode() {
+      String name = readText();
+      return vocabulary
+          .topology()
+          .number(name)
+          .orElseThrow(() -> bad("must name a node, but is " + Json.quote(name)));
+    }
+
+    private int readOffset() {
+      long offset = readInteger();
+      if (offset < 0 || offset > Integer.MAX_VALUE) {
+        throw bad("must be from 0 to " + Integer.MAX_VALUE);
+      }
+      return (int) offset;
+    }
+
+    private Batch.End readEnd() {
+      return switch (readText()) {
+        case "seal" -> Batch.End.SEAL;
+        case "more" -> Batch.End.MORE;
+        case "gap" -> Batch.End.GAP;
+        default -> throw bad("must be \"seal\", \"more\" or \"gap\"");
+      };
+    }
+
+    private long readInteger() {
+      if (in.currentToken() != JsonToken.VALUE_NUMBER_INT
+          || in.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+        throw bad("must be a whole number of 64 bits");
+      }
+      return in.getLongValue();
+    }
+
+    private String readText() {
+      if (in.currentToken() != JsonToken.VALUE_STRING) {
+        throw bad("must be a string");
+      }
+      return in.getString();
+    }
+
+    private boolean readBool() {
+      if (!in.currentToken().isBoolean()) {
+        throw bad("must be true or false");
+      }
+      return in.getBooleanValue();
+    }
+
+    private BadInput bad(String problem) {
+      return new BadInput(Json.quote(in.currentName()) + " " + problem);
+    }
+  }
+
+  /** A batch whose fields are still arriving, in any order. */
+  private static final class Draft {
+    final Set<String> given = new HashSet<>();
+    int node;
+    long epoch;
+    int offset;
+    List<Event> events = List.of();
+    Batch.End end = Batch.End.SEAL;
+    long through;
+    boolean restate;
+    boolean close;
+
+    NodeBatch finish() {
+      for (String required : List.of("node", "epoch")) {
+        if (!given.contains(required)) {
+          throw new BadInput("\"" + required + "\" is missing");
+        }
+      }
+      long last = given.contains("through") ? through : epoch;
+      Batch batch = new Batch(epoch, offset, events, end, last, restate, close);
+      return new NodeBatch(node, BatchLimits.check(batch));
+    }
+  }
+}

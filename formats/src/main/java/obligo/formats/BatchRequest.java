@@ -1,0 +1,73 @@
+package obligo.formats;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.Event;
+
+/**
+ * The binary body of {@code POST /v1/batches}. An instance may be shared by threads.
+ *
+ * <pre>
+ * body = fingerprint (8 bytes) node (varint) batch+       each batch as in {@link BatchBytes}
+ * </pre>
+ *
+ * Types, fields and nodes travel as numbers, so a sender with other declarations would be misread
+ * without a sign. The fingerprint of its declarations gets it refused.
+ */
+public final class BatchRequest {
+  public static final String CONTENT_TYPE = "application/x-obligo-batches";
+
+  private final Vocabulary vocabulary;
+  private final BatchBytes batches;
+  private final long fingerprint;
+
+  public BatchRequest(Vocabulary vocabulary) {
+    this.vocabulary = vocabulary;
+    this.batches = new BatchBytes(vocabulary);
+    this.fingerprint = fingerprint(vocabulary);
+  }
+
+  /** A body of one node's batches, each from {@link BatchBytes#encode}. */
+  public byte[] write(int node, List<byte[]> encodedBatches) {
+    ByteWriter out = new ByteWriter(32 + encodedBatches.stream().mapToInt(b -> b.length).sum());
+    out.writeLong(fingerprint);
+    out.writeVarint(node);
+    encodedBatches.forEach(batch -> out.writeRaw(batch, 0, batch.length));
+    return out.toByteArray();
+  }
+
+  /** Every batch of a body: at least one, and all of the same node. */
+  public List<NodeBatch> read(byte[] body) {
+    ByteReader in = new ByteReader(body);
+    if (in.readLong() != fingerprint) {
+      throw new BadInput(
+          "these batches were encoded for other declarations or nodes; see GET /v1/schema");
+    }
+    int node = in.readBelow(vocabulary.topology().nodes().size());
+    List<NodeBatch> read = new ArrayList<>();
+    do {
+      Batch batch = batches.read(in);
+      if (!vocabulary.allowsUndeclared() && batch.events().contains(Event.UNDECLARED)) {
+        throw in.bad("a batch holds an event of an undeclared type");
+      }
+      read.add(new NodeBatch(node, batch));
+    } while (in.hasMore());
+    return read;
+  }
+
+  private static long fingerprint(Vocabulary vocabulary) {
+    // The setting for undeclared types changes the meaning of no byte, so it is left out.
+    String text = SchemaJson.toText(new Vocabulary(vocabulary.schema(), vocabulary.topology()));
+    try {
+      MessageDigest sha = MessageDigest.getInstance("SHA-256");
+      return new ByteReader(sha.digest(text.getBytes(StandardCharsets.UTF_8))).readLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package obligo.formats;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SequencedMap;
+import obligo.model.EventType;
+import obligo.model.Field;
+import obligo.model.FieldType;
+import obligo.model.Schema;
+import obligo.model.Topology;
+
+/**
+ * The answer to {@code GET /v1/schema}. The order of each list gives the numbers of the binary
+ * forms. Groups are left out: they change with the rules, and no event names one.
+ *
+ * <pre>{@code
+ * {"nodes": ["r000"], "allows_undeclared": false,
+ *  "events": [{"name": "release", "fields": [{"name": "id", "type": "uuid"}]}]}
+ * }</pre>
+ */
+public final class SchemaJson {
+  private SchemaJson() {}
+
+  public static String toText(Vocabulary vocabulary) {
+    return Json.write(
+        out -> {
+          out.writeStartObject().writeArrayPropertyStart("nodes");
+          vocabulary.topology().nodes().forEach(out::writeString);
+          out.writeEndArray();
+          out.writeBooleanProperty("allows_undeclared", vocabulary.allowsUndeclared());
+          out.writeArrayPropertyStart("events");
+          for (EventType type : vocabulary.schema().types()) {
+            out.writeStartObject().writeStringProperty("name", type.name());
+            out.writeArrayPropertyStart("fields");
+            for (Field field : type.fields()) {
+              out.writeStartObject().writeStringProperty("name", field.name());
+              out.writeStringProperty("type", word(field.type())).writeEndObject();
+            }
+            out.writeEndArray().writeEndObject();
+          }
+          out.writeEndArray().writeEndObject();
+        });
+  }
+
+  public static Vocabulary fromText(String text) {
+    Json document = Json.parse(text);
+    List<String> nodes = document.get("nodes").elements().stream().map(Json::text).toList();
+    List<EventType> types = new ArrayList<>();
+    for (Json event : document.get("events").elements()) {
+      SequencedMap<String, FieldType> fields = new LinkedHashMap<>();
+      for (Json field : event.get("fields").elements()) {
+        fields.put(field.get("name").text(), fieldType(field.get("type")));
+      }
+      types.add(EventType.of(types.size(), event.get("name").text(), fields));
+    }
+    return new Vocabulary(
+        new Schema(List.copyOf(types)),
+        new Topology(nodes, Map.of()),
+        document.get("allows_undeclared").bool());
+  }
+
+  private static FieldType fieldType(Json name) {
+    for (FieldType type : FieldType.values()) {
+      if (word(type).equals(name.text())) {
+        return type;
+      }
+    }
+    throw name.bad("is not a type of field");
+  }
+
+  private static String word(FieldType type) {
+    return type.name().toLowerCase(Locale.ROOT);
+  }
+}

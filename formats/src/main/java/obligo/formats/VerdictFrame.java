@@ -1,0 +1,114 @@
+package obligo.formats;
+
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.model.Epochs;
+
+/**
+ * One piece of the binary answer to {@code GET /v1/verdicts}.
+ *
+ * <pre>
+ * stream = Start (Edition | Verdicts | KeepAlive)* End      a followed stream has no End
+ * frame  = length (4 bytes) kind (1 byte) the record's components, in order
+ * </pre>
+ */
+public sealed interface VerdictFrame {
+  String CONTENT_TYPE = "application/x-obligo-verdicts";
+
+  /** A server with nothing to send says so this often, so that silence means failure. */
+  int KEEP_ALIVE_MILLIS = 250;
+
+  /** Says how to read what follows. */
+  record Start(int partitions, Vocabulary vocabulary) implements VerdictFrame {}
+
+  /**
+   * The names of the rules, by number, that are in force from an epoch on. It comes before any
+   * verdict of these epochs, and may come again.
+   */
+  record Edition(int version, long start, List<String> rules) implements VerdictFrame {}
+
+  /**
+   * A partition's verdicts from the one numbered {@code first}. The partition's next frame begins
+   * at {@link #next}, so a block of which a filter left nothing is still sent.
+   */
+  record Verdicts(int partition, long first, VerdictBlock block) implements VerdictFrame {
+    public long next() {
+      return first + block.span();
+    }
+
+    /** What is left from the verdict numbered {@code from} on, and passes the filter. */
+    public Verdicts select(long from, VerdictFilter filter) {
+      int skip = Math.clamp(from - first, 0, block.span());
+      return new Verdicts(partition, first + skip, block.select(skip, filter));
+    }
+  }
+
+  /** The server is alive, and has nothing new. */
+  record KeepAlive() implements VerdictFrame {}
+
+  /** Everything has been sent. A stream that stops without it has failed. */
+  record End() implements VerdictFrame {}
+
+  default byte[] encode() {
+    ByteWriter out = new ByteWriter(this instanceof Verdicts v ? v.block.bytes().length + 64 : 64);
+    out.writeRaw(new byte[Integer.BYTES], 0, Integer.BYTES);
+    switch (this) {
+      case Start(int partitions, Vocabulary vocabulary) -> {
+        out.writeByte('S');
+        out.writeVarint(partitions);
+        out.writeText(SchemaJson.toText(vocabulary));
+      }
+      case Edition(int version, long start, List<String> rules) -> {
+        out.writeByte('R');
+        out.writeVarint(version);
+        out.writeVarint(start);
+        out.writeVarint(rules.size());
+        rules.forEach(out::writeText);
+      }
+      case Verdicts(int partition, long first, VerdictBlock block) -> {
+        out.writeByte('V');
+        out.writeVarint(partition);
+        out.writeVarint(first);
+        out.writeBytes(block.bytes());
+      }
+      case KeepAlive() -> out.writeByte('K');
+      case End() -> out.writeByte('E');
+    }
+    return ByteBuffer.wrap(out.toByteArray()).putInt(0, out.size() - Integer.BYTES).array();
+  }
+
+  /** Waits for the next frame. Throws {@link EOFException} if the stream stops first. */
+  static VerdictFrame read(InputStream stream) throws IOException {
+    int length = new DataInputStream(stream).readInt();
+    byte[] frame = stream.readNBytes(Math.max(length, 0));
+    if (frame.length < length) {
+      throw new EOFException("the stream stops inside a frame");
+    }
+    ByteReader in = new ByteReader(frame);
+    VerdictFrame read =
+        switch (in.readByte()) {
+          case 'S' -> new Start(in.readBelow(1 << 16), SchemaJson.fromText(in.readText()));
+          case 'R' -> new Edition(in.readInt(), in.readAtMost(Epochs.FOREVER), readNames(in));
+          case 'V' ->
+              new Verdicts(in.readInt(), in.readAtMost(1L << 62), new VerdictBlock(in.readBytes()));
+          case 'K' -> new KeepAlive();
+          case 'E' -> new End();
+          default -> throw in.bad("no such kind of frame");
+        };
+    in.expectEnd();
+    return read;
+  }
+
+  private static List<String> readNames(ByteReader in) {
+    List<String> names = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      names.add(in.readText());
+    }
+    return List.copyOf(names);
+  }
+}

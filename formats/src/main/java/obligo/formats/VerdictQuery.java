@@ -1,0 +1,155 @@
+package obligo.formats;
+
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import obligo.model.BadInput;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+
+/**
+ * The query of {@code GET /v1/verdicts}. An empty set allows everything.
+ *
+ * @param partition the only partition to read; the others' counts in a cursor stay as they are
+ */
+public record VerdictQuery(
+    Optional<Cursor> after,
+    boolean follow,
+    Set<Verdict> only,
+    Set<String> rules,
+    Set<String> nodes,
+    OptionalInt partition) {
+
+  /** Every verdict that is in the log now. */
+  public static final VerdictQuery ALL =
+      new VerdictQuery(Optional.empty(), false, Set.of(), Set.of(), Set.of(), OptionalInt.empty());
+
+  private static final List<String> PARAMETERS =
+      List.of("after", "follow", "only", "rule", "node", "partition");
+
+  public VerdictQuery after(Cursor cursor) {
+    return new VerdictQuery(Optional.of(cursor), follow, only, rules, nodes, partition);
+  }
+
+  public VerdictQuery following() {
+    return new VerdictQuery(after, true, only, rules, nodes, partition);
+  }
+
+  public VerdictQuery withOnly(Verdict... verdicts) {
+    return new VerdictQuery(after, follow, Set.copyOf(List.of(verdicts)), rules, nodes, partition);
+  }
+
+  public VerdictQuery withRules(String... names) {
+    return new VerdictQuery(after, follow, only, Set.copyOf(List.of(names)), nodes, partition);
+  }
+
+  public VerdictQuery withNodes(String... names) {
+    return new VerdictQuery(after, follow, only, rules, Set.copyOf(List.of(names)), partition);
+  }
+
+  public VerdictQuery withPartition(int number) {
+    return new VerdictQuery(after, follow, only, rules, nodes, OptionalInt.of(number));
+  }
+
+  /** Reads decoded parameters. Several values of one are separated by commas. */
+  public static VerdictQuery parse(Map<String, String> parameters) {
+    VerdictQuery query = ALL;
+    for (var parameter : parameters.entrySet()) {
+      if (!parameter.getValue().isEmpty()) {
+        query = query.with(parameter.getKey(), parameter.getValue());
+      }
+    }
+    return query;
+  }
+
+  private VerdictQuery with(String name, String value) {
+    String[] values = value.split(",", -1);
+    return switch (name) {
+      case "after" -> after(Cursor.parse(value));
+      case "follow" -> matching(name, value, "true|false").equals("true") ? following() : this;
+      case "only" ->
+          withOnly(Arrays.stream(values).map(VerdictQuery::verdict).toArray(Verdict[]::new));
+      case "rule" -> withRules(values);
+      case "node" -> withNodes(values);
+      case "partition" -> withPartition(Integer.parseInt(matching(name, value, "[0-9]{1,5}")));
+      default ->
+          throw new BadInput("no parameter " + Json.quote(name) + "; there are " + PARAMETERS);
+    };
+  }
+
+  /** What follows the question mark in a URL. */
+  public String toQueryString() {
+    StringJoiner query = new StringJoiner("&").add("follow=" + follow);
+    after.ifPresent(cursor -> query.add("after=" + cursor));
+    add(query, "only", only.stream().map(VerdictJson::word).toList());
+    add(query, "rule", List.copyOf(rules));
+    add(query, "node", List.copyOf(nodes));
+    partition.ifPresent(number -> query.add("partition=" + number));
+    return query.toString();
+  }
+
+  /** Where to begin in a log of that many partitions, which the query must fit. */
+  public Cursor start(int partitions) {
+    Cursor start = after.orElse(Cursor.start(partitions));
+    if (start.partitions() != partitions) {
+      throw new BadInput(
+          "the cursor is not from this log, which has " + partitions + " partitions");
+    }
+    if (partition.orElse(0) >= partitions) {
+      throw new BadInput("partitions are numbered from 0 to " + (partitions - 1));
+    }
+    return start;
+  }
+
+  /** The filter of {@code only}, {@code rule} and {@code node}. It sees editions added later. */
+  public VerdictFilter filter(Topology topology, Editions editions) {
+    if (only.isEmpty() && rules.isEmpty() && nodes.isEmpty()) {
+      return VerdictFilter.ALL;
+    }
+    BitSet wanted = new BitSet();
+    for (String name : nodes) {
+      wanted.set(
+          topology
+              .number(name)
+              .orElseThrow(() -> new BadInput("there is no node " + Json.quote(name))));
+    }
+    return (rule, node, epoch, verdict) ->
+        (only.isEmpty() || only.contains(verdict))
+            && (nodes.isEmpty() || (node != VerdictSink.NONE && wanted.get(node)))
+            && (rules.isEmpty() || rules.contains(editions.ruleName(rule, epoch)));
+  }
+
+  private static void add(StringJoiner query, String name, List<String> values) {
+    if (!values.isEmpty()) {
+      query.add(
+          values.stream()
+              .sorted()
+              .map(value -> URLEncoder.encode(value, StandardCharsets.UTF_8))
+              .collect(Collectors.joining(",", name + "=", "")));
+    }
+  }
+
+  private static String matching(String name, String value, String pattern) {
+    if (!value.matches(pattern)) {
+      throw new BadInput(name + " must match " + pattern + ", but is " + Json.quote(value));
+    }
+    return value;
+  }
+
+  private static Verdict verdict(String word) {
+    return Arrays.stream(Verdict.values())
+        .filter(verdict -> VerdictJson.word(verdict).equals(word))
+        .findFirst()
+        .orElseThrow(
+            () -> new BadInput("only takes met, broken and undecided, not " + Json.quote(word)));
+  }
+}
