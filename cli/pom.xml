@@ -15,5 +15,10 @@
       <groupId>dev.obligo</groupId>
       <artifactId>obligo-node</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+      <version>4.7.7</version>
+    </dependency>
   </dependencies>
 </project>

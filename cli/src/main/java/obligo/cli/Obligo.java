@@ -1,0 +1,110 @@
+package obligo.cli;
+
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import obligo.language.BadRules;
+import obligo.model.BadInput;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The program: finds the commands, runs one, and turns its failure into a line and a status. */
+@Command(name = "obligo", description = "A decentralised monitor for global temporal rules.")
+public final class Obligo {
+  private static final String[] FOOTER = {
+    "",
+    "Examples:",
+    "  ./obligo demo",
+    "  ./obligo check examples/response",
+    "  ./obligo up examples/response --data /tmp/obligo",
+    "  ./obligo verdicts --data /tmp/obligo --follow",
+    "  source <(./obligo completion)",
+    "",
+    "Exit status: 0 done (whatever the verdicts), 2 bad input, 1 anything else."
+  };
+
+  @CommandLine.Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  private Obligo() {}
+
+  public static void main(String[] arguments) {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, failure) -> {
+          explain(failure, new PrintWriter(System.err, true, StandardCharsets.UTF_8));
+          System.exit(ExitCode.SOFTWARE);
+        });
+    System.exit(commandLine().execute(arguments));
+  }
+
+  /** Every command, ready to execute. */
+  public static CommandLine commandLine() {
+    var line = new CommandLine(new Obligo());
+    ServiceLoader.load(Subcommand.class).forEach(line::addSubcommand);
+    line.getCommandSpec().usageMessage().footer(FOOTER);
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((misuse, _) -> explainMisuse(misuse))
+        .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command.getErr()));
+  }
+
+  private static int explainMisuse(ParameterException misuse) {
+    CommandLine command = misuse.getCommandLine();
+    var err = command.getErr();
+    err.println("obligo: " + misuse.getMessage());
+    UnmatchedArgumentException.printSuggestions(misuse, err);
+    if (command.getParent() == null) {
+      command.usage(err);
+    } else {
+      err.println("See ./" + command.getCommandSpec().qualifiedName() + " --help");
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int explain(Throwable thrown, PrintWriter err) {
+    Throwable failure = thrown;
+    while (failure.getCause() != null
+        && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
+      failure = failure.getCause();
+    }
+    err.println(
+        switch (failure) {
+          case BadRules rules -> rules.getMessage();
+          case BadInput input -> "obligo: " + input.getMessage();
+          case UncheckedIOException io when io.getCause() instanceof FileSystemException file ->
+              "obligo: " + describe(file);
+          default -> "obligo: " + describe(failure);
+        });
+    if (System.getenv("OBLIGO_DEBUG") != null) {
+      thrown.printStackTrace(err);
+    }
+    err.flush();
+    return failure instanceof BadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  /** The message of a file system's failure is often a bare path, which says nothing by itself. */
+  private static String describe(Throwable failure) {
+    return switch (failure) {
+      case NoSuchFileException missing -> missing.getFile() + " does not exist";
+      case AccessDeniedException denied -> "no permission for " + denied.getFile();
+      case FileAlreadyExistsException exists -> exists.getFile() + " is in the way";
+      case OutOfMemoryError _ -> "out of memory; give it more with OBLIGO_JAVA_OPTS=-Xmx8g";
+      default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
+    };
+  }
+}
