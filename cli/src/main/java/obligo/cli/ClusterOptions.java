@@ -1,0 +1,60 @@
+package obligo.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import obligo.cli.cluster.DataFolder;
+import obligo.cli.cluster.LocalCluster;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.model.Topology;
+import obligo.node.deployment.Settings;
+import obligo.node.deployment.Settings.JournalMode;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that make a cluster. */
+final class ClusterOptions {
+  @Option(
+      names = "--journal",
+      paramLabel = "MODE",
+      description = "replicated (the default) or local.")
+  @Nullable JournalMode journal;
+
+  @Option(
+      names = "--undeclared-types",
+      description = "Let events of undeclared types through, as payload.")
+  boolean undeclaredTypes;
+
+  @Option(
+      names = "--busy",
+      paramLabel = "PLACE",
+      description = "A node or group under heavy load, to be given a larger JVM.")
+  List<String> busy = new ArrayList<>();
+
+  LocalCluster start(WorkloadFolder workload, Path data) throws IOException, InterruptedException {
+    var folder = new DataFolder(data);
+    Settings base = folder.holdsCluster() ? folder.deployment().settings() : Settings.DEFAULT;
+    return LocalCluster.start(workload, data, settings(base), busyNodes(workload.topology()));
+  }
+
+  Settings settings(Settings base) {
+    return base.withJournal(journal == null ? base.journal() : journal)
+        .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes());
+  }
+
+  Set<String> busyNodes(Topology topology) {
+    return busy.stream()
+        .flatMap(
+            place ->
+                topology
+                    .members(place)
+                    .orElseThrow(() -> new BadInput("--busy: no node or group is called " + place))
+                    .stream())
+        .map(topology.nodes()::get)
+        .collect(Collectors.toSet());
+  }
+}

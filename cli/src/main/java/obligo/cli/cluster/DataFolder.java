@@ -1,0 +1,147 @@
+package obligo.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import obligo.language.RuleSet;
+import obligo.language.Source;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.Settings;
+import obligo.node.security.Grant;
+import obligo.node.security.PrivateFiles;
+import obligo.node.security.Secrets;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The {@code DIR} of {@code --data DIR}.
+ *
+ * <pre>
+ * deployment.json   secrets/   data/NAME/   logs/NAME.log
+ * workload/         a copy of the topology and of the rules that the cluster began with
+ * token             an operator's token, and
+ * processes.json    the running processes: both appear once all serve
+ * </pre>
+ */
+public record DataFolder(Path path) {
+  /** Where a deployment in this folder finds its rules. */
+  public static final String WORKLOAD = "workload";
+
+  public Path deploymentFile() {
+    return path.resolve("deployment.json");
+  }
+
+  public Path tokenFile() {
+    return path.resolve("token");
+  }
+
+  public Path processesFile() {
+    return path.resolve("processes.json");
+  }
+
+  public boolean holdsCluster() {
+    return Files.exists(deploymentFile());
+  }
+
+  public Deployment deployment() {
+    if (!holdsCluster()) {
+      throw new BadInput(path + " holds no cluster; start one: ./obligo up FOLDER --data " + path);
+    }
+    return DeploymentFile.read(deploymentFile());
+  }
+
+  /** Makes the files of a new cluster, or checks that those here are for the same one. */
+  Deployment prepare(WorkloadFolder workload, Settings settings, Set<String> busy)
+      throws IOException {
+    if (!holdsCluster()) {
+      return create(
+          workload, Placement.onThisMachine(WORKLOAD, workload.topology().nodes(), busy, settings));
+    }
+    requireSameCluster(workload.ruleSet(), settings);
+    return certified();
+  }
+
+  /** Writes a new cluster's files, and returns its deployment with absolute paths. */
+  public Deployment create(WorkloadFolder workload, Deployment placed) throws IOException {
+    copy(workload);
+    DeploymentFile.write(placed, deploymentFile());
+    return certified();
+  }
+
+  private Deployment certified() throws IOException {
+    Deployment deployment = deployment();
+    Secrets.of(deployment).certifyMissing(deployment.processes());
+    return deployment;
+  }
+
+  public void writeToken(String token) throws IOException {
+    PrivateFiles.write(tokenFile(), token);
+  }
+
+  /** The same token for every run, so that clients outlive a restart of the whole cluster. */
+  public String operatorToken(Deployment deployment) throws IOException {
+    Secrets secrets = Secrets.of(deployment);
+    Path kept = secrets.folder().resolve("operator.token");
+    if (!Files.exists(kept) || secrets.tokens().check(Files.readString(kept)).isEmpty()) {
+      PrivateFiles.write(kept, secrets.tokens().issue(new Grant.Operator()));
+    }
+    return Files.readString(kept);
+  }
+
+  /** Clients wait for these files, so each appears whole, and the list of processes last. */
+  void announce(String token, Deployment deployment, List<Processes.Child> children)
+      throws IOException {
+    var json = JsonMapper.shared();
+    var list = json.createArrayNode();
+    for (Processes.Child child : children) {
+      list.addObject()
+          .put("name", child.spec().name())
+          .put("role", child.spec().role().name().toLowerCase(Locale.ROOT))
+          .put("pid", child.process().pid())
+          .put("url", child.spec().url(deployment.settings()).toString())
+          .put("data", child.spec().data())
+          .putPOJO("command", child.command());
+    }
+    writeToken(token);
+    Path draft = path.resolve("processes.json.new");
+    Files.writeString(draft, json.writerWithDefaultPrettyPrinter().writeValueAsString(list) + "\n");
+    Files.move(draft, processesFile(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  void withdraw() throws IOException {
+    Files.deleteIfExists(processesFile());
+    Files.deleteIfExists(tokenFile());
+  }
+
+  private void copy(WorkloadFolder workload) throws IOException {
+    Path copy = Files.createDirectories(path.resolve(WORKLOAD));
+    Files.write(
+        copy.resolve("topology.json"),
+        Files.readAllBytes(workload.path().resolve("topology.json")));
+    Files.write(copy.resolve("rules.obl"), workload.sources().stream().map(Source::text).toList());
+  }
+
+  private void requireSameCluster(RuleSet given, Settings settings) {
+    Deployment deployment = deployment();
+    RuleSet first = WorkloadFolder.load(Path.of(deployment.rules())).ruleSet();
+    if (!first.topology().nodes().equals(given.topology().nodes())
+        || !first.schema().equals(given.schema())) {
+      throw new BadInput(path + " holds a cluster with other nodes or events; use another --data");
+    }
+    if (deployment.settings().journal() != settings.journal()) {
+      String mode = deployment.settings().journal().name().toLowerCase(Locale.ROOT);
+      throw new BadInput(path + " holds " + mode + " journals; keep that, or use another --data");
+    }
+    if (!first.rules().equals(given.rules())) {
+      System.err.println(
+          "resuming with the cluster's own rules; change them with ./obligo rules apply");
+    }
+  }
+}

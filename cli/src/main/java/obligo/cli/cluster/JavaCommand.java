@@ -1,0 +1,77 @@
+package obligo.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import obligo.node.Main;
+import obligo.node.deployment.ProcessSpec;
+
+/**
+ * The argument list that starts a process. Every process begins small and may grow large, since any
+ * replica may take over from a busy node. {@code OBLIGO_PROCESS_OPTS} adds options, which win.
+ */
+public final class JavaCommand {
+  private static final long LEAST_HEAP_LIMIT_MIB = 3 * 1024;
+  private static final long MOST_HEAP_LIMIT_MIB = 8 * 1024;
+
+  private final Path deploymentFile;
+  private final boolean crowded;
+
+  /** For a machine that runs this many processes. */
+  public JavaCommand(Path deploymentFile, int processes) {
+    this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
+    this.crowded = processes >= 2 * Runtime.getRuntime().availableProcessors();
+  }
+
+  public List<String> of(ProcessSpec process) {
+    List<String> options = new ArrayList<>();
+    if (process.busy()) {
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m"));
+    } else {
+      options.addAll(List.of("-XX:+UseSerialGC", "-Xms48m", "-XX:ActiveProcessorCount=2"));
+      if (crowded) {
+        // Several optimising compilers to a core would starve the work that they are to speed up.
+        options.add("-XX:TieredStopAtLevel=1");
+      }
+    }
+    return java(options, Main.class, deploymentFile.toString(), process.name());
+  }
+
+  /** A JVM on this one's class path, with the options that all processes share. */
+  static List<String> java(List<String> options, Class<?> main, String... arguments) {
+    List<String> command = new ArrayList<>(List.of("env", "MALLOC_ARENA_MAX=2"));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "-Xmx" + heapLimitMib() + "m",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-UsePerfData",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow"));
+    command.addAll(options);
+    String more = System.getenv().getOrDefault("OBLIGO_PROCESS_OPTS", "");
+    Pattern.compile("\\s+").splitAsStream(more).filter(it -> !it.isEmpty()).forEach(command::add);
+    List<String> entries = classPath().stream().map(Path::toString).toList();
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, entries), main.getName()));
+    command.addAll(List.of(arguments));
+    return List.copyOf(command);
+  }
+
+  static List<Path> classPath() {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .toList();
+  }
+
+  private static long heapLimitMib() {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    long memoryMib = system.getTotalMemorySize() >> 20;
+    return Math.clamp(memoryMib / 2, LEAST_HEAP_LIMIT_MIB, MOST_HEAP_LIMIT_MIB);
+  }
+}

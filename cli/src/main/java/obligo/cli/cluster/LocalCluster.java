@@ -1,0 +1,143 @@
+package obligo.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Settings;
+
+/** A whole cluster of real processes on this machine. It stops on {@link #close} or on Ctrl-C. */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+
+  private final DataFolder folder;
+  private final FileChannel lock;
+  private final Deployment deployment;
+  private final String token;
+  private final Processes processes;
+
+  private LocalCluster(DataFolder folder, FileChannel lock, Deployment deployment)
+      throws IOException {
+    this.folder = folder;
+    this.lock = lock;
+    this.deployment = deployment;
+    this.token = folder.operatorToken(deployment);
+    Processes.requireFreePorts(deployment.processes());
+    folder.withdraw();
+    this.processes = Processes.start(folder.deploymentFile(), deployment.processes());
+  }
+
+  /**
+   * Starts a cluster, or resumes the one whose data is in that folder, and returns once all its
+   * processes serve.
+   *
+   * @param busy the nodes that deserve the optimising compiler and a concurrent collector
+   */
+  public static LocalCluster start(
+      WorkloadFolder workload, Path data, Settings settings, Set<String> busy)
+      throws IOException, InterruptedException {
+    if (Files.exists(data) && !Files.isDirectory(data)) {
+      throw new BadInput(data + " is not a folder; give --data a folder, or a name for a new one");
+    }
+    var folder = new DataFolder(Files.createDirectories(data).toAbsolutePath().normalize());
+    FileChannel lock = FileChannel.open(data.resolve("lock"), CREATE, WRITE);
+    LocalCluster cluster = null;
+    try {
+      if (lock.tryLock() == null) {
+        throw new BadInput("a cluster is running in " + data + "; stop it, or use another --data");
+      }
+      cluster = new LocalCluster(folder, lock, folder.prepare(workload, settings, busy));
+      cluster.awaitServing();
+      cluster.announce();
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      if (cluster != null) {
+        cluster.close();
+      }
+      lock.close();
+      throw e;
+    }
+  }
+
+  public DataFolder folder() {
+    return folder;
+  }
+
+  /** With absolute paths. */
+  public Deployment deployment() {
+    return deployment;
+  }
+
+  /** An operator's token. */
+  public String token() {
+    return token;
+  }
+
+  public List<Processes.Child> children() {
+    return processes.children();
+  }
+
+  /** Throws if a process has ended, with the last thing that it said. */
+  public void requireAlive() {
+    processes.requireAlive();
+  }
+
+  /** Runs until the cluster is stopped, reporting each process that ends. */
+  public void watch(boolean restart) throws IOException, InterruptedException {
+    processes.watch(restart, this::announce);
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.close();
+    lock.close();
+  }
+
+  private void announce() throws IOException {
+    folder.announce(token, deployment, children());
+  }
+
+  private void awaitServing() throws InterruptedException {
+    List<ProcessSpec> all = deployment.processes();
+    System.err.println("starting " + all.size() + " processes");
+    int toACore = all.size() / Runtime.getRuntime().availableProcessors();
+    long deadline = System.nanoTime() + Duration.ofSeconds(120 + 20L * toACore).toNanos();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      for (ProcessSpec process : all) {
+        while (!serves(http, process)) {
+          requireAlive();
+          if (System.nanoTime() > deadline) {
+            throw new IllegalStateException(
+                process.name() + " does not serve; see " + folder.path().resolve("logs"));
+          }
+          Thread.sleep(BETWEEN_LOOKS);
+        }
+      }
+    }
+  }
+
+  private boolean serves(HttpClient http, ProcessSpec process) throws InterruptedException {
+    var request =
+        HttpRequest.newBuilder(process.url(deployment.settings()).resolve("/healthz"))
+            .header("Authorization", "Bearer " + token)
+            .timeout(Duration.ofSeconds(5));
+    try {
+      return http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package obligo.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import obligo.model.BadInput;
+import obligo.node.deployment.ProcessSpec;
+
+/** The processes that this one has started. They stop when it is closed, or when the JVM exits. */
+public final class Processes implements AutoCloseable {
+  private static final Duration TIME_TO_STOP = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+  /** One started process. Its output goes to the end of {@code log}. */
+  public record Child(ProcessSpec spec, List<String> command, Path log, Process process) {}
+
+  private final List<Child> children = new ArrayList<>();
+  private final Thread stopOnExit = new Thread(this::stop, "stop-processes");
+  private boolean stopped;
+
+  private Processes() {}
+
+  /** Starts these processes of a deployment. Their logs go in {@code logs/}, beside its file. */
+  public static Processes start(Path deploymentFile, List<ProcessSpec> specs) throws IOException {
+    Path logs = Files.createDirectories(deploymentFile.toAbsolutePath().resolveSibling("logs"));
+    var java = new JavaCommand(deploymentFile, specs.size());
+    var processes = new Processes();
+    Runtime.getRuntime().addShutdownHook(processes.stopOnExit);
+    try {
+      for (ProcessSpec spec : specs) {
+        processes.add(spec, java.of(spec), logs.resolve(spec.name() + ".log"));
+      }
+    } catch (IOException | RuntimeException e) {
+      processes.close();
+      throw e;
+    }
+    return processes;
+  }
+
+  /** Better one clear error now than one in the log of each process later. */
+  public static void requireFreePorts(List<ProcessSpec> specs) {
+    for (ProcessSpec spec : specs) {
+      var ports = spec.ports();
+      for (int port : List.of(ports.http(), ports.monitoring(), ports.copy())) {
+        try {
+          new ServerSocket(port, 1, InetAddress.getByName(spec.host())).close();
+        } catch (IOException e) {
+          throw new BadInput(
+              "%s cannot listen on %s:%d (%s); stop what uses the port, or change the deployment file"
+                  .formatted(spec.name(), spec.host(), port, e.getMessage()),
+              e);
+        }
+      }
+    }
+  }
+
+  public synchronized List<Child> children() {
+    return List.copyOf(children);
+  }
+
+  /** Throws if a process has ended by itself, with the last thing that it said. */
+  public synchronized void requireAlive() {
+    for (Child child : children) {
+      if (!stopped && !child.process().isAlive()) {
+        boolean badInput = child.process().exitValue() == 2;
+        throw badInput ? new BadInput(obituary(child)) : new IllegalStateException(obituary(child));
+      }
+    }
+  }
+
+  /** What to do once a process has been started again. */
+  @FunctionalInterface
+  public interface AfterRestart {
+    void run() throws IOException;
+  }
+
+  /** Reports each process that ends, and starts it again if asked to, until all are stopped. */
+  public void watch(boolean restart, AfterRestart afterRestart)
+      throws IOException, InterruptedException {
+    Set<Long> reported = new HashSet<>();
+    while (look(restart, afterRestart, reported)) {
+      Thread.sleep(BETWEEN_LOOKS);
+    }
+  }
+
+  private synchronized boolean look(boolean restart, AfterRestart afterRestart, Set<Long> reported)
+      throws IOException {
+    for (int i = 0; i < children.size() && !stopped; i++) {
+      Child child = children.get(i);
+      if (child.process().isAlive()) {
+        continue;
+      }
+      if (restart) {
+        System.err.println(obituary(child) + "; starting it again");
+        children.set(i, spawn(child.spec(), child.command(), child.log()));
+        afterRestart.run();
+      } else if (reported.add(child.process().pid())) {
+        System.err.println(obituary(child));
+      }
+    }
+    return !stopped;
+  }
+
+  @Override
+  public void close() {
+    stop();
+    try {
+      Runtime.getRuntime().removeShutdownHook(stopOnExit);
+    } catch (IllegalStateException _) {
+      // The JVM is exiting already, and the hook finds nothing left to stop.
+    }
+  }
+
+  private synchronized void add(ProcessSpec spec, List<String> command, Path log)
+      throws IOException {
+    if (!stopped) {
+      children.add(spawn(spec, command, log));
+    }
+  }
+
+  private static Child spawn(ProcessSpec spec, List<String> command, Path log) throws IOException {
+    Process process =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .start();
+    return new Child(spec, command, log, process);
+  }
+
+  /** Killing loses nothing that was saved, so one that is slow to stop, or paused, is killed. */
+  private synchronized void stop() {
+    stopped = true;
+    children.forEach(child -> child.process().destroy());
+    long deadline = System.nanoTime() + TIME_TO_STOP.toNanos();
+    try {
+      for (Child child : children) {
+        child.process().waitFor(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    children.forEach(child -> child.process().destroyForcibly());
+    children.forEach(child -> child.process().onExit().join());
+  }
+
+  private static String obituary(Child child) {
+    int status = child.process().exitValue();
+    String how = status > 128 ? "by signal " + (status - 128) : "with status " + status;
+    try (var lines = Files.lines(child.log(), ISO_8859_1)) {
+      String last = lines.filter(line -> line.matches("\\S.*")).reduce("", (_, later) -> later);
+      String said = status > 128 || last.isEmpty() ? "" : ": " + last;
+      return child.spec().name() + " ended " + how + said + " (see " + child.log() + ")";
+    } catch (IOException | UncheckedIOException _) {
+      return child.spec().name() + " ended " + how;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Starts, watches and stops real processes on this machine. */
+package obligo.cli.cluster;
