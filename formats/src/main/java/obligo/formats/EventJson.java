@@ -46,7 +46,12 @@ public final class EventJson {
   }
 
   public void write(Event event, JsonGenerator out) {
-    out.writeStartObject();
+    writeMembers(event, out.writeStartObject());
+    out.writeEndObject();
+  }
+
+  /** Writes into an open object, to which the caller may add payload. */
+  public void writeMembers(Event event, JsonGenerator out) {
     members(event)
         .forEach(
             (name, value) -> {
@@ -56,7 +61,6 @@ public final class EventJson {
                 default -> out.writeStringProperty(name, value.toString());
               }
             });
-    out.writeEndObject();
   }
 
   private Object value(Event event, Field field) {

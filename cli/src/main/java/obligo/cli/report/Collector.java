@@ -1,0 +1,93 @@
+package obligo.cli.report;
+
+import com.github.luben.zstd.Zstd;
+import java.util.BitSet;
+import obligo.language.RuleSet;
+import obligo.model.Event;
+import obligo.model.Field;
+import obligo.model.Schema;
+
+/**
+ * Weighs what a node would send to the best ordinary collector: for each epoch that has events, one
+ * protobuf message, compressed, with its headers. For one thread.
+ *
+ * <pre>
+ * message Epoch { int32 node = 1; int64 epoch = 2; repeated Event events = 3; }
+ * message Event { int32 type = 1; the declared fields from 2; then the payload }
+ * </pre>
+ */
+public final class Collector {
+  private static final int HEADER_BYTES = 136;
+  private static final int ZSTD_LEVEL = 3;
+  private static final int EVENTS_FIELD = 3;
+
+  /** Writes the fields of an event that no rule sees. */
+  @FunctionalInterface
+  public interface Payload {
+    void write(Message event, int firstField);
+  }
+
+  private final Schema schema;
+  private final BitSet mentioned;
+  private final Message whole = new Message();
+  private final Message lean = new Message();
+  private final Message current = new Message();
+  private byte[] compressed = new byte[0];
+  private long events;
+
+  public Collector(RuleSet rules) {
+    schema = rules.schema();
+    mentioned = Mentions.of(rules);
+  }
+
+  /** Adds an event to the epoch under way. */
+  public void add(Event event, Payload payload) {
+    events++;
+    current.clear();
+    current.integer(1, event.type());
+    int number = 2;
+    if (event.type() >= 0) {
+      for (Field field : schema.type(event.type()).fields()) {
+        write(event, field, number++);
+      }
+      if (mentioned.get(event.type())) {
+        lean.message(EVENTS_FIELD, current);
+      }
+    }
+    payload.write(current, number);
+    whole.message(EVENTS_FIELD, current);
+  }
+
+  /** Ends the epoch under way. */
+  public Baseline send(int node, long epoch) {
+    Baseline sent = new Baseline(events, send(whole, node, epoch), send(lean, node, epoch));
+    events = 0;
+    return sent;
+  }
+
+  private void write(Event event, Field field, int number) {
+    int slot = field.slot();
+    switch (field.type()) {
+      case INT, BOOL, NODE -> current.integer(number, event.words()[slot]);
+      case TEXT -> current.text(number, event.texts()[slot]);
+      case UUID -> current.sixteenBytes(number, event.words()[slot], event.words()[slot + 1]);
+    }
+  }
+
+  private long send(Message message, int node, long epoch) {
+    if (message.length() == 0) {
+      return 0;
+    }
+    message.integer(1, node);
+    message.integer(2, epoch);
+    int room = (int) Zstd.compressBound(message.length());
+    if (compressed.length < room) {
+      compressed = new byte[2 * room];
+    }
+    long size =
+        Zstd.compressByteArray(
+            compressed, 0, room, message.array(), 0, message.length(), ZSTD_LEVEL);
+    message.clear();
+    return size + HEADER_BYTES;
+  }
+}

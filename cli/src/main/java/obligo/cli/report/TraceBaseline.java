@@ -1,0 +1,158 @@
+package obligo.cli.report;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import obligo.formats.BatchJson;
+import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.WorkloadFolder;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Position;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Weighs a folder's trace as a {@link Collector} would get it. The payload has no declarations, so
+ * each member gets the number and the most compact type that a schema written for it would have.
+ */
+public final class TraceBaseline {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final Pattern SIXTEEN_BYTES =
+      Pattern.compile("\\p{XDigit}{32}|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  private final RuleSet rules;
+  private final Collector collector;
+
+  /** For each event type or nested object, its members' numbers. */
+  private final Map<String, Map<String, Integer>> numbers = new HashMap<>();
+
+  private final List<Message> nested = new ArrayList<>();
+
+  private TraceBaseline(RuleSet rules) {
+    this.rules = rules;
+    collector = new Collector(rules);
+  }
+
+  /** The trace must be one that the nodes accept. A batch that is sent again counts once. */
+  public static Baseline of(WorkloadFolder folder) {
+    return folder.topology().nodes().parallelStream()
+        .map(folder::traceOf)
+        .filter(Files::exists)
+        .map(file -> new TraceBaseline(folder.ruleSet()).weigh(file))
+        .reduce(Baseline.ZERO, Baseline::plus);
+  }
+
+  /** Reads the file twice in step: once for the declared fields, and once for the rest. */
+  private Baseline weigh(Path file) {
+    var format = new BatchJson(new Vocabulary(rules.schema(), rules.topology(), true));
+    try (var batches = format.open(Files.newInputStream(file));
+        var raw = JSON.createParser(ObjectReadContext.empty(), file)) {
+      Baseline total = Baseline.ZERO;
+      Position saved = Position.START;
+      int node = 0;
+      for (var next = batches.next(); next.isPresent(); next = batches.next()) {
+        Batch batch = next.get().batch();
+        node = next.get().node();
+        int repeated = batch.epoch() < saved.epoch() ? Integer.MAX_VALUE : saved.offset();
+        addEvents(batch, repeated, raw);
+        if (batch.next().epoch() > saved.epoch()) {
+          total = total.plus(collector.send(node, saved.epoch()));
+          saved = batch.next();
+        } else if (batch.next().offset() > repeated) {
+          saved = batch.next();
+        }
+      }
+      return total.plus(collector.send(node, saved.epoch()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void addEvents(Batch batch, int firstNewIndex, JsonParser raw) {
+    raw.nextToken();
+    for (String name = raw.nextName(); name != null; name = raw.nextName()) {
+      if (raw.nextToken() == JsonToken.START_ARRAY) {
+        for (int place = 0; raw.nextToken() != JsonToken.END_ARRAY; place++) {
+          Event event = batch.events().get(place);
+          if (batch.offset() + place < firstNewIndex) {
+            raw.skipChildren();
+          } else {
+            collector.add(event, (message, first) -> writePayload(event, raw, message, first));
+          }
+        }
+      }
+    }
+  }
+
+  private void writePayload(Event event, JsonParser raw, Message message, int firstField) {
+    for (String name = raw.nextName(); name != null; name = raw.nextName()) {
+      raw.nextToken();
+      if (!isDeclared(event, name)) {
+        writeValue(raw, message, firstField + number("#" + event.type(), name), 0);
+      }
+    }
+  }
+
+  private boolean isDeclared(Event event, String name) {
+    return event.type() >= 0
+        && (name.equals("type") || rules.schema().type(event.type()).field(name).isPresent());
+  }
+
+  private void writeValue(JsonParser raw, Message message, int field, int depth) {
+    switch (raw.currentToken()) {
+      case VALUE_STRING -> writeText(raw.getString(), message, field);
+      case VALUE_TRUE -> message.integer(field, 1);
+      case VALUE_NUMBER_INT -> message.integer(field, raw.getNumberValue().longValue());
+      case VALUE_NUMBER_FLOAT -> message.fraction(field, raw.getDoubleValue());
+      case START_OBJECT -> message.message(field, readObject(raw, field, depth));
+      case START_ARRAY -> {
+        while (raw.nextToken() != JsonToken.END_ARRAY) {
+          writeValue(raw, message, field, depth);
+        }
+      }
+      default -> {} // False and null take no room.
+    }
+  }
+
+  private Message readObject(JsonParser raw, int field, int depth) {
+    if (nested.size() == depth) {
+      nested.add(new Message());
+    }
+    Message object = nested.get(depth);
+    object.clear();
+    for (String name = raw.nextName(); name != null; name = raw.nextName()) {
+      raw.nextToken();
+      writeValue(raw, object, 1 + number(depth + "/" + field, name), depth + 1);
+    }
+    return object;
+  }
+
+  private static void writeText(String text, Message message, int field) {
+    if (SIXTEEN_BYTES.matcher(text).matches()) {
+      String digits = text.replace("-", "");
+      message.sixteenBytes(
+          field,
+          HexFormat.fromHexDigitsToLong(digits, 0, 16),
+          HexFormat.fromHexDigitsToLong(digits, 16, 32));
+    } else {
+      message.text(field, text);
+    }
+  }
+
+  private int number(String scope, String name) {
+    Map<String, Integer> known = numbers.computeIfAbsent(scope, _ -> new HashMap<>());
+    known.putIfAbsent(name, known.size());
+    return known.getOrDefault(name, 0);
+  }
+}

@@ -1,0 +1,149 @@
+package obligo.testbed.workload;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Writes Meridian's rules.
+ *
+ * <p>A family's narrow rules share a coverage: how many of them a trigger meets on average. They
+ * divide it as real rules do, a few broad ones and a long tail. The coverages make about 10.4
+ * instances a payment whatever the number of rules, as long as there are a hundred or so.
+ */
+final class Policies {
+  private static final int CANDIDATES = 24;
+  private static final double LARGEST_CAPTURES = 0.05;
+
+  private final Set<Policy> written = new LinkedHashSet<>();
+  private final Set<Narrowing> limitedMerchants = new HashSet<>();
+  private final Sizing sizing;
+  private final Dice dice;
+  private final Narrowings narrowings;
+
+  private Policies(Sizing sizing, Geography geography) {
+    this.sizing = sizing;
+    dice = new Dice(sizing.seed(), Dice.Purpose.RULES, 0, 0, 0);
+    narrowings = new Narrowings(geography, dice);
+  }
+
+  static List<Policy> write(Sizing sizing, Geography geography) {
+    Policies policies = new Policies(sizing, geography);
+    if (sizing.variant() == Variant.HOLDS_ONLY) {
+      policies.writeHoldsOnly();
+    } else {
+      policies.writeAllFamilies();
+    }
+    return new ArrayList<>(policies.written);
+  }
+
+  private void writeHoldsOnly() {
+    int exclusions = sizing.scaled(500);
+    int shards = Primaries.shards(sizing);
+    add(new Policy(Family.SETTLED, Narrowing.NONE, 30, 0));
+    narrow(Family.SETTLED, sizing.rules() - exclusions - 1, 9.3, narrowings::anyOfHolds);
+    forShards(Family.ONE_PRIMARY, shards, 0);
+    forShards(Family.ONE_PRIMARY_ANYWHERE, exclusions - shards, 0);
+  }
+
+  private void writeAllFamilies() {
+    Supplier<Narrowing> holds = narrowings::anyOfHolds;
+    Narrowing wires = Narrowing.NONE.toChannel(Channel.WIRE);
+    family(new Policy(Family.SETTLED, Narrowing.NONE, 30, 0), 3.1, holds);
+    narrow(Family.WITHIN_AMOUNT, count(Family.WITHIN_AMOUNT), 0.25, newMerchants());
+    family(new Policy(Family.CAPTURED_ONCE, Narrowing.NONE, 30, 0), 0.4, holds);
+    family(new Policy(Family.STAYS_RELEASED, Narrowing.NONE, 30, 10), 0.25, holds);
+    family(new Policy(Family.AUTHORISED, Narrowing.NONE, 10, 0), 0.6, holds);
+    int bands = count(Family.WAS_HELD);
+    for (int band = 0; band < bands; band++) {
+      add(vary(Family.WAS_HELD, Narrowings.bandOfLargest(LARGEST_CAPTURES, band, bands)));
+    }
+    family(new Policy(Family.RELEASE_POSTED, Narrowing.NONE, 10, 0), 2, narrowings::anyBand);
+    family(
+        new Policy(Family.WIRE_POSTED, wires, 30, 10),
+        2 * Channel.WIRE.share,
+        () -> narrowings.anyOfHolds().toChannel(Channel.WIRE));
+    family(new Policy(Family.VELOCITY, Narrowing.NONE, 19, 5), 0.4, holds);
+    forShards(Family.ONE_PRIMARY, count(Family.ONE_PRIMARY), 0);
+    forShards(Family.SOME_PRIMARY, count(Family.SOME_PRIMARY), 20);
+  }
+
+  /** The largest family takes what rounding leaves over. */
+  private int count(Family family) {
+    if (family != Family.SETTLED) {
+      return family.rulesAtFullSize == 0 ? 0 : sizing.scaled(family.rulesAtFullSize);
+    }
+    return sizing.rules()
+        - Arrays.stream(Family.values()).filter(f -> f != family).mapToInt(this::count).sum();
+  }
+
+  private void family(Policy forAll, double coverage, Supplier<Narrowing> source) {
+    add(forAll);
+    narrow(forAll.family(), count(forAll.family()) - 1, coverage, source);
+  }
+
+  /** The n-th rule aims at a share in proportion to 1/n, of the coverage that is still left. */
+  private void narrow(Family family, int count, double coverage, Supplier<Narrowing> source) {
+    double weights = IntStream.rangeClosed(1, count).mapToDouble(n -> 1.0 / n).sum();
+    double left = coverage;
+    for (int n = 1; n <= count; n++) {
+      double aim = left / n / weights;
+      Policy nearest =
+          Stream.generate(() -> vary(family, source.get()))
+              .filter(policy -> !written.contains(policy))
+              .limit(CANDIDATES)
+              .min(Comparator.comparingDouble(p -> Math.abs(narrowings.share(p.narrowing()) - aim)))
+              .orElseThrow();
+      add(nearest);
+      left -= narrowings.share(nearest.narrowing());
+      weights -= 1.0 / n;
+    }
+  }
+
+  /** No hold meets two of these, so their shares add up to the share that they cover together. */
+  private Supplier<Narrowing> newMerchants() {
+    return () ->
+        Stream.generate(narrowings::anyMerchant)
+            .filter(merchant -> !limitedMerchants.contains(merchant))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  private void add(Policy policy) {
+    written.add(policy);
+    if (policy.family() == Family.WITHIN_AMOUNT) {
+      limitedMerchants.add(policy.narrowing());
+    }
+  }
+
+  private void forShards(Family family, int shards, int epochs) {
+    IntStream.range(0, shards).forEach(k -> add(new Policy(family, Narrowing.NONE, epochs, k)));
+  }
+
+  /** Gives a narrow rule its own deadlines and limits. */
+  private Policy vary(Family family, Narrowing narrowing) {
+    int epochs =
+        switch (family) {
+          case AUTHORISED -> dice.between(2, 20);
+          case WAS_HELD -> 40;
+          case RELEASE_POSTED -> dice.between(5, 20);
+          case VELOCITY -> dice.between(9, RecentHolds.EPOCHS - 1);
+          // One payment in 400 takes over 20 epochs, so tight deadlines must be the rarer ones.
+          default -> Math.max(dice.between(20, 30), dice.between(20, 30));
+        };
+    int second =
+        switch (family) {
+          case STAYS_RELEASED, WIRE_POSTED -> dice.between(5, 15);
+          case VELOCITY -> dice.between(3, 10);
+          default -> 0;
+        };
+    return new Policy(family, narrowing, epochs, second);
+  }
+}
