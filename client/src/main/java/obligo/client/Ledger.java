@@ -1,0 +1,341 @@
+package obligo.client;
+
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import obligo.client.Outbox.Entry;
+import obligo.formats.BatchBytes;
+import obligo.formats.BatchLimits;
+import obligo.formats.BatchRequest;
+import obligo.formats.EventBuilder;
+import obligo.formats.Json;
+import obligo.formats.SchemaJson;
+import obligo.formats.Vocabulary;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one node its batches, in order, until each is saved. One request is in flight at a time,
+ * and what arrives meanwhile goes together in the next.
+ *
+ * <p>One thread at a time may send. Futures complete on the ledger's own thread, so what is chained
+ * to them must not block. After a {@link Refused}, every waiting future and every later call fails
+ * with it: open another ledger, and go on from its {@link #position}.
+ */
+public final class Ledger implements AutoCloseable {
+  private static final long REQUEST_BYTES = 1 << 20;
+  private static final Duration SILENCE_BEFORE_PROBING = Duration.ofMillis(200);
+  private static final Duration OPENING_SILENCE = Duration.ofSeconds(1);
+
+  /**
+   * How a ledger behaves.
+   *
+   * @param bufferBytes how much may wait for an acknowledgement before sending blocks
+   * @param keepBytes how much that is acknowledged is kept, for a node that loses its disk
+   * @param declaresLossAGap what to do if such a node lacks more than is kept: declare those epochs
+   *     a gap, or else stop with {@link Refused}, for the caller to send them from its own records
+   * @param latencyNanos told, for each batch, the time from sending it to its acknowledgement
+   */
+  public record Options(
+      long bufferBytes, long keepBytes, boolean declaresLossAGap, LongConsumer latencyNanos) {
+    public static final Options DEFAULT = new Options(64 << 20, 8 << 20, false, _ -> {});
+
+    public Options withBufferBytes(long bytes) {
+      return new Options(bytes, keepBytes, declaresLossAGap, latencyNanos);
+    }
+
+    public Options withKeepBytes(long bytes) {
+      return new Options(bufferBytes, bytes, declaresLossAGap, latencyNanos);
+    }
+
+    public Options declaringLossAGap() {
+      return new Options(bufferBytes, keepBytes, true, latencyNanos);
+    }
+
+    public Options withLatencyNanos(LongConsumer listener) {
+      return new Options(bufferBytes, keepBytes, declaresLossAGap, listener);
+    }
+  }
+
+  private final Endpoints endpoints;
+  private final Options options;
+  private final Route route;
+  private final Vocabulary vocabulary;
+  private final BatchBytes batches;
+  private final BatchRequest requests;
+  private final int node;
+  private final String positionPath;
+
+  private final Outbox outbox;
+  private Position position;
+  private @Nullable RuntimeException failure;
+
+  private Ledger(Endpoints endpoints, String name, Options options) {
+    this.endpoints = endpoints;
+    this.options = options;
+    this.route = new Route(endpoints);
+    this.vocabulary = SchemaJson.fromText(get("/v1/schema"));
+    this.batches = new BatchBytes(vocabulary);
+    this.requests = new BatchRequest(vocabulary);
+    this.node =
+        vocabulary
+            .topology()
+            .number(name)
+            .orElseThrow(() -> new BadInput("there is no node " + Json.quote(name)));
+    this.positionPath = "/v1/nodes/" + name + "/position";
+    this.outbox = new Outbox(options.keepBytes());
+    this.position = position(Json.parse(get(positionPath)));
+  }
+
+  /** Learns the declarations and the node's position from its replicas. */
+  public static Ledger open(Endpoints replicas, String node) {
+    return open(replicas, node, Options.DEFAULT);
+  }
+
+  public static Ledger open(Endpoints replicas, String node, Options options) {
+    Ledger ledger = new Ledger(replicas, node, options);
+    Thread.ofPlatform().daemon().name("ledger-" + node).start(ledger::deliverAll);
+    return ledger;
+  }
+
+  public Vocabulary vocabulary() {
+    return vocabulary;
+  }
+
+  /** Where the next new batch begins: after all that the node had, and all that was sent since. */
+  public synchronized Position position() {
+    return position;
+  }
+
+  /** Begins an event of a declared type. */
+  public EventBuilder event(String type) {
+    EventType declared =
+        vocabulary
+            .schema()
+            .type(type)
+            .orElseThrow(() -> new BadInput("the type " + Json.quote(type) + " is not declared"));
+    return new EventBuilder(declared, vocabulary.topology());
+  }
+
+  /** Sends the last events of the current epoch, and seals it. */
+  public CompletableFuture<Position> seal(List<Event> events) {
+    return sendNext(events, Batch.End.SEAL);
+  }
+
+  /** Sends events of the current epoch, which stays open. */
+  public CompletableFuture<Position> more(List<Event> events) {
+    return sendNext(events, Batch.End.MORE);
+  }
+
+  /** Ends the current epoch, and every one up to {@code through}, with no more events. */
+  public CompletableFuture<Position> endThrough(long through, Batch.End end) {
+    CompletableFuture<Position> last = CompletableFuture.completedFuture(position());
+    for (Batch batch : empty(position(), through, end)) {
+      last = send(batch);
+    }
+    return last;
+  }
+
+  /** Tells the node that it will never be sent anything again. */
+  public CompletableFuture<Position> closeNode() {
+    return send(Batch.closing(position()));
+  }
+
+  /**
+   * Sends a batch, which may be one that is saved already, but may skip nothing. It blocks only
+   * while the buffer is full. The future gives the position after the batch, once it is saved.
+   */
+  public CompletableFuture<Position> send(Batch batch) {
+    Entry entry = entry(BatchLimits.check(batch));
+    synchronized (this) {
+      await(
+          () -> outbox.isEmpty() || outbox.waitingBytes() + entry.cost() <= options.bufferBytes(),
+          Route.FOREVER);
+      if (Outbox.ORDER.compare(entry.start(), position) > 0) {
+        throw new BadInput(
+            "a batch at %s skips ahead: %s is at %s"
+                .formatted(describe(entry.start()), vocabulary.nodeName(node), describe(position)));
+      }
+      if (Outbox.ORDER.compare(entry.next(), position) > 0) {
+        position = entry.next();
+      }
+      outbox.add(entry);
+      notifyAll();
+    }
+    return entry.saved().copy();
+  }
+
+  /** Waits until all that was sent is saved, however long that takes. */
+  public void flush() {
+    flush(Route.FOREVER);
+  }
+
+  /** Waits until all that was sent is saved. After {@link Unavailable}, the ledger keeps trying. */
+  public synchronized void flush(Duration patience) {
+    await(outbox::isEmpty, patience);
+  }
+
+  /** Flushes, with the endpoints' patience, and stops. The node itself stays open. */
+  @Override
+  public void close() {
+    try {
+      synchronized (this) {
+        if (failure == null) {
+          flush(endpoints.patience());
+        }
+      }
+    } finally {
+      abort();
+    }
+  }
+
+  /** Stops at once. What was not acknowledged may or may not be saved. */
+  public void abort() {
+    fail(new Unavailable("the ledger was closed"));
+  }
+
+  static Position position(Json json) {
+    return new Position(json.get("epoch").integer(), (int) json.get("offset").integer());
+  }
+
+  private CompletableFuture<Position> sendNext(List<Event> events, Batch.End end) {
+    Position at = position();
+    return send(new Batch(at.epoch(), at.offset(), events, end, at.epoch(), false, false));
+  }
+
+  private String get(String path) {
+    Call call = Call.repeatable(path, endpoints.request(), OPENING_SILENCE);
+    return route.text(call, endpoints.patience());
+  }
+
+  private Entry entry(Batch batch) {
+    Position start = new Position(batch.epoch(), batch.offset());
+    return new Entry(
+        start, batch.next(), batches.encode(batch), System.nanoTime(), new CompletableFuture<>());
+  }
+
+  private void deliverAll() {
+    try {
+      while (true) {
+        List<Entry> entries;
+        synchronized (this) {
+          await(() -> !outbox.isEmpty(), Route.FOREVER);
+          entries = outbox.oldest(REQUEST_BYTES);
+        }
+        deliver(entries);
+      }
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void deliver(List<Entry> entries) {
+    byte[] body = requests.write(node, entries.stream().map(Entry::bytes).toList());
+    var request =
+        endpoints
+            .request()
+            .header("Content-Type", BatchRequest.CONTENT_TYPE)
+            .POST(BodyPublishers.ofByteArray(body));
+    try {
+      Call call = Call.repeatable("/v1/batches", request, SILENCE_BEFORE_PROBING);
+      route.text(call.probing(positionPath), Route.FOREVER);
+    } catch (Refused refusal) {
+      catchNodeUp(refusal);
+      return;
+    }
+    long now = System.nanoTime();
+    for (Entry entry : entries) {
+      if (!entry.saved().isDone()) {
+        options.latencyNanos().accept(now - entry.queuedNanos());
+        entry.saved().complete(entry.next());
+      }
+    }
+    synchronized (this) {
+      outbox.acknowledge(entries.size());
+      notifyAll();
+    }
+  }
+
+  /** We skip nothing, so a node that wants something earlier has lost it. Other refusals stand. */
+  private synchronized void catchNodeUp(Refused refusal) {
+    Position wanted =
+        refusal
+            .position()
+            .filter(at -> Outbox.ORDER.compare(at, outbox.start()) < 0)
+            .orElseThrow(() -> refusal);
+    outbox.rewindTo(wanted);
+    if (Outbox.ORDER.compare(outbox.start(), wanted) <= 0) {
+      return;
+    }
+    outbox.skipToWholeEpoch();
+    if (!options.declaresLossAGap() || outbox.start().offset() > 0) {
+      throw refusal;
+    }
+    for (Batch gap : empty(wanted, outbox.start().epoch() - 1, Batch.End.GAP).reversed()) {
+      outbox.addFirst(entry(gap));
+    }
+  }
+
+  private void fail(RuntimeException cause) {
+    List<Entry> lost;
+    synchronized (this) {
+      if (failure != null) {
+        return;
+      }
+      failure = cause;
+      lost = outbox.oldest(Long.MAX_VALUE);
+      notifyAll();
+    }
+    route.close();
+    lost.forEach(entry -> entry.saved().completeExceptionally(cause));
+  }
+
+  /** Waits with the lock held, unless the ledger has stopped. */
+  private void await(BooleanSupplier condition, Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (failure == null && !condition.getAsBoolean()) {
+      long left = deadline - System.nanoTime();
+      if (left <= 0) {
+        throw new Unavailable(
+            vocabulary.nodeName(node) + " has not acknowledged " + describe(outbox.start()));
+      }
+      try {
+        TimeUnit.NANOSECONDS.timedWait(this, left);
+      } catch (InterruptedException e) {
+        throw Unavailable.interrupted();
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** As few batches as it takes to end every epoch from a position through another epoch. */
+  private static List<Batch> empty(Position from, long through, Batch.End end) {
+    List<Batch> batches = new ArrayList<>();
+    for (Position at = from; at.epoch() <= through; at = batches.getLast().next()) {
+      // One short of the limit, so that each batch ends a round 100,000 epochs.
+      long last = Math.min(through, at.epoch() + BatchLimits.MAX_THROUGH_EPOCHS - 1);
+      batches.add(
+          BatchLimits.check(
+              new Batch(at.epoch(), at.offset(), List.of(), end, last, false, false)));
+      if (end == Batch.End.MORE) {
+        throw new BadInput("only a seal or a gap ends an epoch");
+      }
+    }
+    return batches;
+  }
+
+  private static String describe(Position position) {
+    return "epoch " + position.epoch() + ", offset " + position.offset();
+  }
+}

@@ -1,0 +1,44 @@
+package obligo.client;
+
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import obligo.formats.SchemaJson;
+import obligo.formats.Vocabulary;
+
+/**
+ * Plain requests with text for an answer, to whichever process will take them. Each throws {@link
+ * Refused} or {@link Unavailable} unless it succeeds. Threads may share one.
+ */
+public final class Operator {
+  private static final Duration GET_SILENCE = Duration.ofSeconds(3);
+  private static final Duration POST_SILENCE = Duration.ofSeconds(60);
+
+  private final Endpoints endpoints;
+
+  public Operator(Endpoints endpoints) {
+    this.endpoints = endpoints;
+  }
+
+  /** Gets a path, which may have a query, such as {@code /v1/nodes/r000/position}. */
+  public String get(String path) {
+    return text(Call.repeatable(path, endpoints.request(), GET_SILENCE));
+  }
+
+  /** Posts JSON. It is sent again only if it is known not to have been taken. */
+  public String post(String path, String json) {
+    var request =
+        endpoints
+            .request()
+            .header("Content-Type", "application/json")
+            .POST(BodyPublishers.ofString(json));
+    return text(Call.once(path, request, POST_SILENCE));
+  }
+
+  public Vocabulary vocabulary() {
+    return SchemaJson.fromText(get("/v1/schema"));
+  }
+
+  private String text(Call call) {
+    return new Route(endpoints).text(call, endpoints.patience());
+  }
+}

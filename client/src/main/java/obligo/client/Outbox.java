@@ -1,0 +1,108 @@
+package obligo.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import obligo.model.Position;
+
+/**
+ * A ledger's batches in order: those that wait for an acknowledgement, and before them the newest
+ * that have one, in case the node loses its disk. The ledger's lock guards it.
+ */
+final class Outbox {
+  static final Comparator<Position> ORDER =
+      Comparator.comparingLong(Position::epoch).thenComparingInt(Position::offset);
+
+  /** What an entry costs beside its bytes, so that empty batches are bounded too. */
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
+
+  /** An encoded batch, which covers the positions from {@code start} up to {@code next}. */
+  record Entry(
+      Position start,
+      Position next,
+      byte[] bytes,
+      long queuedNanos,
+      CompletableFuture<Position> saved) {
+    long cost() {
+      return bytes.length + (long) ENTRY_OVERHEAD_BYTES;
+    }
+  }
+
+  private final long keepBytes;
+  private final Deque<Entry> kept = new ArrayDeque<>();
+  private final Deque<Entry> waiting = new ArrayDeque<>();
+  private long keptBytes;
+  private long waitingBytes;
+
+  Outbox(long keepBytes) {
+    this.keepBytes = keepBytes;
+  }
+
+  void add(Entry entry) {
+    waiting.addLast(entry);
+    waitingBytes += entry.cost();
+  }
+
+  void addFirst(Entry entry) {
+    waiting.addFirst(entry);
+    waitingBytes += entry.cost();
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  long waitingBytes() {
+    return waitingBytes;
+  }
+
+  /** The oldest waiting entries that fit in so many bytes, and at least one if any waits. */
+  List<Entry> oldest(long maxBytes) {
+    List<Entry> taken = new ArrayList<>();
+    long bytes = 0;
+    for (Entry entry : waiting) {
+      bytes += entry.cost();
+      if (bytes > maxBytes && !taken.isEmpty()) {
+        break;
+      }
+      taken.add(entry);
+    }
+    return taken;
+  }
+
+  /** Notes that the oldest {@code count} are saved. */
+  void acknowledge(int count) {
+    for (int i = 0; i < count; i++) {
+      Entry entry = waiting.removeFirst();
+      waitingBytes -= entry.cost();
+      kept.addLast(entry);
+      keptBytes += entry.cost();
+    }
+    while (keptBytes > keepBytes) {
+      keptBytes -= kept.removeFirst().cost();
+    }
+  }
+
+  /** Where the oldest waiting entry begins. */
+  Position start() {
+    return waiting.getFirst().start();
+  }
+
+  /** Makes kept entries wait again, back to a position, or as far as they go. */
+  void rewindTo(Position position) {
+    while (!kept.isEmpty() && ORDER.compare(start(), position) > 0) {
+      keptBytes -= kept.getLast().cost();
+      addFirst(kept.removeLast());
+    }
+  }
+
+  /** Drops the remains of an epoch whose beginning is not kept. Never drops what was not saved. */
+  void skipToWholeEpoch() {
+    while (start().offset() > 0 && waiting.getFirst().saved().isDone()) {
+      waitingBytes -= waiting.removeFirst().cost();
+    }
+  }
+}

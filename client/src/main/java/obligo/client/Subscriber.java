@@ -1,0 +1,208 @@
+package obligo.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import obligo.formats.Cursor;
+import obligo.formats.Editions;
+import obligo.formats.EventJson;
+import obligo.formats.VerdictBlock;
+import obligo.formats.VerdictFilter;
+import obligo.formats.VerdictFrame;
+import obligo.formats.VerdictFrame.Edition;
+import obligo.formats.VerdictFrame.End;
+import obligo.formats.VerdictFrame.KeepAlive;
+import obligo.formats.VerdictFrame.Start;
+import obligo.formats.VerdictFrame.Verdicts;
+import obligo.formats.VerdictJson;
+import obligo.formats.VerdictQuery;
+import obligo.formats.Vocabulary;
+import obligo.model.BadInput;
+import obligo.model.Evidence;
+import obligo.model.VerdictSink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the verdict log on the calling thread. When a process fails or falls silent, it goes on at
+ * another from its cursor, so nothing is repeated or missed. Reading returns at the end of the log,
+ * or, if the query follows, once any thread calls {@link #close}.
+ */
+public final class Subscriber implements AutoCloseable {
+  private static final Duration SILENCE = Duration.ofMillis(5L * VerdictFrame.KEEP_ALIVE_MILLIS);
+
+  private final Endpoints endpoints;
+  private final VerdictQuery query;
+  private final Route route;
+  private final Editions editions = new Editions();
+  private volatile @Nullable Vocabulary vocabulary;
+  private volatile @Nullable Cursor cursor;
+  private volatile boolean closed;
+
+  public Subscriber(Endpoints endpoints, VerdictQuery query) {
+    this.endpoints = endpoints;
+    this.query = query;
+    this.route = new Route(endpoints);
+    this.cursor = query.after().orElse(null);
+  }
+
+  /**
+   * Gives the sink each verdict, allocating nothing for one that is met. {@link #editions} and
+   * {@link #vocabulary} turn its numbers into names.
+   */
+  public void run(VerdictSink sink) {
+    read(frame -> replay(frame, frame.block().reader(), sink));
+  }
+
+  /** Gives the action each verdict as a record. */
+  public void forEach(Consumer<LoggedVerdict> action) {
+    read(frame -> describe(frame, action));
+  }
+
+  /** Writes each verdict as a line of JSON, flushing as they arrive. */
+  public void printTo(OutputStream out) {
+    read(
+        frame -> {
+          VerdictJson json = new VerdictJson(vocabulary(), editions, out);
+          json.write(frame, cursor().orElseThrow());
+          try {
+            json.flush();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  /**
+   * Where to resume. During reading it moves a block at a time; afterwards it is exact, and lies
+   * before a verdict on which the caller's code threw.
+   */
+  public Optional<Cursor> cursor() {
+    return Optional.ofNullable(cursor);
+  }
+
+  /** The names of the rules, for every verdict given so far. */
+  public Editions editions() {
+    return editions;
+  }
+
+  public Vocabulary vocabulary() {
+    Vocabulary known = vocabulary;
+    return known != null ? known : new Operator(endpoints).vocabulary();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    route.close();
+  }
+
+  private void read(Consumer<Verdicts> consumer) {
+    try {
+      while (!readOneStream(consumer)) {
+        route.moveOn();
+      }
+    } catch (Unavailable e) {
+      if (!closed) {
+        throw e;
+      }
+    }
+  }
+
+  /** Returns whether the stream came to its end, rather than failing part of the way. */
+  private boolean readOneStream(Consumer<Verdicts> consumer) {
+    String path = "/v1/verdicts?" + cursor().map(query::after).orElse(query).toQueryString();
+    var request = endpoints.request().header("Accept", VerdictFrame.CONTENT_TYPE);
+    Duration patience = query.follow() && vocabulary != null ? Route.FOREVER : endpoints.patience();
+    return route.call(
+        Call.repeatable(path, request, SILENCE), patience, stream -> readFrames(stream, consumer));
+  }
+
+  private boolean readFrames(InputStream stream, Consumer<Verdicts> consumer) throws IOException {
+    boolean gotSomewhere = false;
+    try {
+      while (!closed) {
+        switch (VerdictFrame.read(stream)) {
+          case Start start -> begin(start);
+          case Edition edition -> editions.add(edition);
+          case Verdicts frame -> gotSomewhere |= take(frame, consumer);
+          case KeepAlive() -> gotSomewhere |= query.follow();
+          case End() -> {
+            return true;
+          }
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      // With the cursor where it was, the same request can be tried again, under the same patience.
+      if (!gotSomewhere) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void begin(Start start) {
+    vocabulary = start.vocabulary();
+    cursor = cursor().map(query::after).orElse(query).start(start.partitions());
+  }
+
+  private boolean take(Verdicts frame, Consumer<Verdicts> consumer) {
+    Cursor before = cursor().orElseThrow(() -> new BadInput("the verdict stream has no start"));
+    long next = before.count(frame.partition());
+    // A log that keeps only its newer verdicts begins above 0, which is no loss to a new reader.
+    if (frame.first() > next && next > 0) {
+      throw new BadInput(
+          "verdicts %d to %d of partition %d are no longer in the log"
+              .formatted(next, frame.first() - 1, frame.partition()));
+    }
+    if (frame.next() <= next) {
+      return false;
+    }
+    consumer.accept(frame.select(next, VerdictFilter.ALL));
+    cursor = before.with(frame.partition(), frame.next());
+    return true;
+  }
+
+  private void replay(Verdicts frame, VerdictBlock.Reader reader, VerdictSink sink) {
+    try {
+      reader.replay(sink);
+    } catch (RuntimeException e) {
+      cursor = cursorAt(frame, Math.max(0, reader.covered() - 1));
+      throw e;
+    }
+  }
+
+  private void describe(Verdicts frame, Consumer<LoggedVerdict> action) {
+    Vocabulary names = vocabulary();
+    EventJson events = new EventJson(names);
+    VerdictBlock.Reader reader = frame.block().reader();
+    VerdictSink sink =
+        (rule, node, epoch, index, verdict, evidence) -> {
+          Edition edition = editions.inForceAt(epoch);
+          boolean triggered = node != VerdictSink.NONE;
+          Optional<Evidence> why = Optional.ofNullable(evidence);
+          action.accept(
+              new LoggedVerdict(
+                  edition.rules().get(rule),
+                  edition.version(),
+                  triggered ? Optional.of(names.nodeName(node)) : Optional.empty(),
+                  epoch,
+                  triggered ? OptionalInt.of(index) : OptionalInt.empty(),
+                  verdict,
+                  why.map(Evidence::trigger).map(events::members).orElse(Map.of()),
+                  why.map(Evidence::reason),
+                  cursorAt(frame, reader.covered())));
+        };
+    replay(frame, reader, sink);
+  }
+
+  private Cursor cursorAt(Verdicts frame, int covered) {
+    return cursor().orElseThrow().with(frame.partition(), frame.first() + covered);
+  }
+}

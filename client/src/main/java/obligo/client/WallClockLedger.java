@@ -1,0 +1,178 @@
+package obligo.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Position;
+
+/**
+ * A ledger for a source with no epochs of its own. An event belongs to the epoch in which it is
+ * recorded, and each epoch is sealed when the clock passes its end. Any thread may record.
+ *
+ * <p>Epochs never go back. If the clock does, the open epoch lasts until the clock has caught up,
+ * and its events are saved meanwhile as usual.
+ */
+public final class WallClockLedger implements AutoCloseable {
+  private static final int MAX_BATCH_EVENTS = 10_000;
+
+  /** When epoch 0 begins, and how long each lasts. All ledgers of a deployment must agree. */
+  public record Timetable(Instant origin, Duration epochLength) {
+    public Timetable {
+      if (!epochLength.isPositive()) {
+        throw new BadInput("an epoch must have a length");
+      }
+    }
+
+    /** The epoch of an instant. Before the origin, that is epoch 0. */
+    public long epochAt(Instant instant) {
+      return Math.max(0, Duration.between(origin, instant).dividedBy(epochLength));
+    }
+
+    public Instant endOf(long epoch) {
+      return origin.plus(epochLength.multipliedBy(epoch + 1));
+    }
+  }
+
+  private final Ledger ledger;
+  private final Timetable timetable;
+  private final InstantSource clock;
+
+  private List<Event> events = new ArrayList<>();
+  private CompletableFuture<Position> saved = new CompletableFuture<>();
+  private boolean restated;
+  private long openEpoch;
+  private boolean closed;
+
+  /** Seals an epoch only when told to {@link #tick}, or when an event shows that it is over. */
+  WallClockLedger(Ledger ledger, Timetable timetable, InstantSource clock) {
+    this.ledger = ledger;
+    this.timetable = timetable;
+    this.clock = clock;
+    Instant now = clock.instant();
+    if (!now.isBefore(timetable.origin()) || !ledger.position().equals(Position.START)) {
+      // Nobody watched since the last seal, and that includes the beginning of the present epoch.
+      long downThrough = Math.max(timetable.epochAt(now), ledger.position().epoch());
+      var _ = ledger.endThrough(downThrough, Batch.End.GAP);
+    }
+    this.openEpoch = ledger.position().epoch();
+  }
+
+  /**
+   * Takes over a ledger. All epochs from its position through the present one are declared a gap,
+   * and events recorded during the rest of the present one go in the next.
+   */
+  public static WallClockLedger start(Ledger ledger, Timetable timetable, InstantSource clock) {
+    WallClockLedger started = new WallClockLedger(ledger, timetable, clock);
+    Thread.ofPlatform().daemon().name("ledger-clock").start(started::keepTime);
+    return started;
+  }
+
+  /** Records an event. The future completes once it is saved, about an epoch later at most. */
+  public synchronized CompletableFuture<Position> record(Event event) {
+    if (closed) {
+      throw new Unavailable("the ledger was closed");
+    }
+    sealPastEpochs();
+    CompletableFuture<Position> result = saved.copy();
+    events.add(event);
+    if (events.size() >= MAX_BATCH_EVENTS) {
+      send(Batch.End.MORE);
+    }
+    return result;
+  }
+
+  /**
+   * Makes every state known again after a gap: each key is off, but for those that these events
+   * turn on. Record nothing between reading the source's state and this call.
+   */
+  public synchronized CompletableFuture<Position> restate(List<Event> turningOn) {
+    sealPastEpochs();
+    restated = true;
+    CompletableFuture<Position> result = saved.copy();
+    events.addAll(turningOn);
+    send(Batch.End.MORE);
+    return result;
+  }
+
+  /**
+   * Ends the open epoch as a gap, since nobody will watch the rest of it, and closes the ledger.
+   */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try (ledger) {
+      sealPastEpochs();
+      send(Batch.End.GAP);
+    }
+  }
+
+  /** Sends all that is due. Returns false once there will be no more. */
+  synchronized boolean tick() {
+    if (!closed) {
+      sealPastEpochs();
+      if (!events.isEmpty()) {
+        send(Batch.End.MORE);
+      }
+    }
+    return !closed;
+  }
+
+  private void keepTime() {
+    try {
+      while (tick()) {
+        LockSupport.parkNanos(untilNextTick().toNanos());
+      }
+    } catch (BadInput | Unavailable stopped) {
+      // The ledger keeps its failure, and throws it at whoever records or closes next.
+    }
+  }
+
+  /** Never more than an epoch, as the clock may step either way while we sleep. */
+  private synchronized Duration untilNextTick() {
+    Duration left = Duration.between(clock.instant(), timetable.endOf(openEpoch));
+    return left.compareTo(timetable.epochLength()) < 0 ? left : timetable.epochLength();
+  }
+
+  private void sealPastEpochs() {
+    long present = timetable.epochAt(clock.instant());
+    if (present > openEpoch) {
+      send(Batch.End.SEAL);
+      var _ = ledger.endThrough(present - 1, Batch.End.SEAL);
+      openEpoch = present;
+    }
+  }
+
+  private void send(Batch.End end) {
+    Batch batch =
+        new Batch(openEpoch, ledger.position().offset(), events, end, openEpoch, restated, false);
+    CompletableFuture<Position> promised = saved;
+    try {
+      var _ =
+          ledger
+              .send(batch)
+              .handle(
+                  (position, failure) ->
+                      failure == null
+                          ? promised.complete(position)
+                          : promised.completeExceptionally(failure));
+    } catch (RuntimeException e) {
+      // These events are lost, so this ledger must never seal their epoch.
+      ledger.abort();
+      promised.completeExceptionally(e);
+      throw e;
+    }
+    events = new ArrayList<>();
+    saved = new CompletableFuture<>();
+    restated = false;
+  }
+}
