@@ -1,30 +1,53 @@
 package obligo.verdicts;
 
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
+import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
+import obligo.verdicts.Message.Envelope;
 
 /**
  * The replicated state of one partition: each owner's lease and docket. It is deterministic, and
  * lets each instance's verdict through once.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Register {
+  private static final int SNAPSHOT_FORMAT = 1;
+
+  private final Layout layout;
+  private final int partition;
   private final Rulebook rulebook;
+  private final long fingerprint;
+  private SortedMap<Integer, Account> accounts = new TreeMap<>();
 
   public Register(Layout layout, int partition, Rulebook first) {
+    this.layout = layout;
+    this.partition = partition;
     this.rulebook = first;
+    fingerprint = Fingerprint.of(layout, first);
   }
 
   /**
    * Applies a committed command, gives its verdicts to the sink, and returns the reply. Never
-   * throws.
+   * throws: a malformed command does nothing, and a malformed record costs its sender the lease.
    */
   public byte[] apply(byte[] command, VerdictSink sink) {
-    throw new UnsupportedOperationException();
+    var reply = new ByteWriter();
+    for (Envelope envelope : parse(command)) {
+      apply(envelope, sink, answer -> answer.write(reply));
+    }
+    return reply.toByteArray();
   }
 
   /** The editions that this partition knows. */
@@ -33,11 +56,84 @@ public final class Register {
   }
 
   public void save(OutputStream snapshot) throws IOException {
-    throw new UnsupportedOperationException();
+    var out = new DataOutputStream(snapshot);
+    out.writeInt(SNAPSHOT_FORMAT);
+    out.writeLong(fingerprint);
+    out.writeInt(accounts.size());
+    var bytes = new ByteWriter();
+    for (var entry : accounts.entrySet()) {
+      bytes.clear();
+      bytes.writeVarint(entry.getKey());
+      entry.getValue().save(bytes);
+      out.writeInt(bytes.size());
+      bytes.writeTo(out);
+    }
+    out.flush();
   }
 
-  /** Replaces this register's state. */
+  /** Replaces this register's state. Reads exactly what {@link #save} wrote. */
   public void load(InputStream snapshot) throws IOException {
-    throw new UnsupportedOperationException();
+    var in = new DataInputStream(snapshot);
+    if (in.readInt() != SNAPSHOT_FORMAT) {
+      throw new IOException("The verdict log's snapshot is of an unknown format");
+    }
+    if (in.readLong() != fingerprint) {
+      throw new BadInput(mismatch("this process"));
+    }
+    SortedMap<Integer, Account> loaded = new TreeMap<>();
+    try {
+      for (int left = in.readInt(); left > 0; left--) {
+        var bytes = new ByteReader(in.readNBytes(Math.max(0, in.readInt())));
+        int owner = bytes.readBelow(layout.participants());
+        loaded.computeIfAbsent(owner, this::newAccount).load(bytes);
+        bytes.expectEnd();
+      }
+    } catch (BadInput e) {
+      throw new IOException("The verdict log's snapshot is damaged: " + e.getMessage(), e);
+    }
+    accounts = loaded;
+  }
+
+  private void apply(Envelope envelope, VerdictSink sink, Consumer<Envelope> reply) {
+    int owner = envelope.owner();
+    int seat = envelope.seat();
+    switch (envelope.message()) {
+      case Message.RollCall _ -> accounts.values().forEach(each -> reply.accept(each.holder()));
+      case Message.Request request when request.fingerprint() != fingerprint || !serves(owner) -> {
+        var refused = new Message.Refused(request.nonce(), mismatch("participant " + owner));
+        reply.accept(new Envelope(owner, seat, refused));
+      }
+      case Message.Request request ->
+          accounts.computeIfAbsent(owner, this::newAccount).request(seat, request, reply);
+      case Message.Segment segment when accounts.get(owner) instanceof Account account ->
+          reply.accept(new Envelope(owner, seat, account.append(segment, sink)));
+      default -> {}
+    }
+  }
+
+  private boolean serves(int owner) {
+    return owner < layout.participants() && layout.partitionOf(owner) == partition;
+  }
+
+  private Account newAccount(int owner) {
+    return new Account(owner, new Docket(layout, owner, rulebook));
+  }
+
+  private String mismatch(String who) {
+    return ("The rules, topology or placement of %s differ from those of partition %d of the verdict"
+            + " log. Start every process with the files that the cluster was first started with.")
+        .formatted(who, partition);
+  }
+
+  private static List<Envelope> parse(byte[] command) {
+    List<Envelope> envelopes = new ArrayList<>();
+    try {
+      for (var in = new ByteReader(command); in.hasMore(); ) {
+        envelopes.add(Envelope.read(in));
+      }
+    } catch (BadInput e) {
+      return List.of();
+    }
+    return envelopes;
   }
 }

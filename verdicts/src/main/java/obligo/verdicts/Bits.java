@@ -1,0 +1,36 @@
+package obligo.verdicts;
+
+/**
+ * Rows of bits in plain arrays, which unlike a {@code BitSet} can be read 64 at a time anywhere.
+ */
+final class Bits {
+  private Bits() {}
+
+  /** A row of zeros, with a word to spare so that {@link #read} needs no branch. */
+  static long[] row(int bits) {
+    return new long[(bits >>> 6) + 2];
+  }
+
+  static boolean get(long[] row, int bit) {
+    return (row[bit >>> 6] >>> bit & 1) != 0;
+  }
+
+  static void flip(long[] row, int bit) {
+    row[bit >>> 6] ^= 1L << bit;
+  }
+
+  /** The first 64 bits, or fewer, of those from {@code from} up to a later {@code to}. */
+  static long read(long[] row, int from, int to) {
+    long bits = row[from >>> 6] >>> from | row[(from >>> 6) + 1] << 1 << ~from;
+    return bits & -1L >>> (64 - Math.min(64, to - from));
+  }
+
+  static boolean any(long[] row, int from, int to) {
+    for (; from < to; from += 64) {
+      if (read(row, from, to) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,79 @@
+package obligo.verdicts;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import org.jspecify.annotations.Nullable;
+
+/** The verdicts that one record brings for one page. Each is met unless it is a failure. */
+final class Decisions {
+  /** A verdict of broken or undecided. */
+  record Failure(int instance, Verdict verdict, @Nullable Evidence evidence) {}
+
+  final Page page;
+
+  /** A bit for each instance of the page. */
+  final long[] decided;
+
+  /** The entries that have a decided instance. */
+  final BitSet touched;
+
+  /** By ascending instance, once they are in a report. */
+  final List<Failure> failures = new ArrayList<>();
+
+  Decisions(Page page) {
+    this.page = page;
+    decided = Bits.row(page.instances());
+    touched = new BitSet(page.size());
+  }
+
+  void add(int entry, int instance) {
+    decided[instance >>> 6] |= 1L << instance;
+    touched.set(entry);
+  }
+
+  /** Whether every instance decided here is open, and every failure is one of them, once. */
+  boolean areSound() {
+    for (int word = 0; word < decided.length; word++) {
+      if ((decided[word] & ~page.open[word]) != 0) {
+        return false;
+      }
+    }
+    int last = -1;
+    for (Failure failure : failures) {
+      int instance = failure.instance;
+      if (instance <= last || instance >= page.instances() || !Bits.get(decided, instance)) {
+        return false;
+      }
+      last = instance;
+    }
+    return true;
+  }
+
+  /** Gives out every verdict, in the order of the page. */
+  void announce(int node, VerdictSink sink) {
+    long epoch = page.epoch();
+    int failure = 0;
+    for (int entry = touched.nextSetBit(0); entry >= 0; entry = touched.nextSetBit(entry + 1)) {
+      int[] rules = page.rules(entry);
+      int index = page.index(entry);
+      int first = page.firstInstance(entry);
+      int end = page.firstInstance(entry + 1);
+      for (int from = first; from < end; from += 64) {
+        for (long bits = Bits.read(decided, from, end); bits != 0; bits &= bits - 1) {
+          int instance = from + Long.numberOfTrailingZeros(bits);
+          int rule = rules[instance - first];
+          if (failure < failures.size() && failures.get(failure).instance == instance) {
+            Failure failed = failures.get(failure++);
+            sink.accept(rule, node, epoch, index, failed.verdict, failed.evidence);
+          } else {
+            sink.accept(rule, node, epoch, index, Verdict.MET, null);
+          }
+        }
+      }
+    }
+  }
+}

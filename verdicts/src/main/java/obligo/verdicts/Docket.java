@@ -1,0 +1,254 @@
+package obligo.verdicts;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Layout;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's open instances. The owner declares and decides them here, and the register follows on
+ * its own copy, one {@link Report} at a time.
+ */
+public final class Docket {
+  private final Layout layout;
+  private final int owner;
+  private final Rulebook rulebook;
+  private final Map<Integer, Triggers> triggersByVersion = new HashMap<>();
+
+  /** A skip list, so that a caller may decide pages while it goes through them. */
+  private final NavigableMap<Long, Page> pages = new ConcurrentSkipListMap<>();
+
+  private final News news = new News();
+  private long next;
+  private boolean started;
+  private long openInstances;
+  private long openEntries;
+
+  Docket(Layout layout, int owner, Rulebook rulebook) {
+    this.layout = layout;
+    this.owner = owner;
+    this.rulebook = rulebook;
+  }
+
+  /** The first epoch that is not yet declared. */
+  public long next() {
+    return next;
+  }
+
+  /**
+   * Declares a node's epoch, and that those skipped since {@link #next} held nothing. Returns null
+   * if no event triggers a rule.
+   */
+  public @Nullable Page declare(long epoch, List<Event> events) {
+    if (epoch < next || (isHub() && !events.isEmpty())) {
+      throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
+    }
+    Triggers triggers = triggersAt(epoch);
+    var builder = new Page.Builder();
+    IntList cells = new IntArrayList();
+    int index = 0;
+    for (Event event : events) {
+      int[] rules = triggers.rulesOf(event);
+      if (rules.length > 0) {
+        builder.add(index, rules);
+        cells.add(event.type());
+        for (int axis = 0; axis < triggers.axes(event.type()).length; axis++) {
+          cells.add(triggers.floor(axis));
+        }
+      }
+      index++;
+    }
+    next = epoch + 1;
+    return announce(builder, epoch, cells);
+  }
+
+  /**
+   * Declares a hub's next epoch: its rules of {@code on epoch}, and those of {@code on start} that
+   * a later edition brings. Returns null if there are none.
+   */
+  public @Nullable Page declareGlobal(long epoch) {
+    if (epoch != next || !isHub()) {
+      throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
+    }
+    next = epoch + 1;
+    return announce(global(epoch), epoch, IntList.of());
+  }
+
+  /**
+   * Declares a hub's rules of {@code on start} at epoch 0, which exist even if no epoch ever ends.
+   * Returns null if there are none, or if they have been declared before.
+   */
+  public @Nullable Page declareStart() {
+    if (started) {
+      return null;
+    }
+    started = true;
+    return announce(global(Page.START), Page.START, IntList.of());
+  }
+
+  /** Whether this event triggers exactly the entry's rules. */
+  public boolean triggers(Page page, int entry, Event event) {
+    return Arrays.equals(page.rules(entry), triggersAt(page.epoch()).rulesOf(event));
+  }
+
+  /** The page from {@link #declare} or {@link #declareGlobal}, while it is open. */
+  public @Nullable Page page(long epoch) {
+    return pages.get(epoch);
+  }
+
+  /** A view of the open pages, oldest first. They may be decided while it is gone through. */
+  public Collection<Page> pages() {
+    return Collections.unmodifiableCollection(pages.values());
+  }
+
+  /** Gives an open instance its verdict. The evidence of a met one is dropped. */
+  public void decide(Page page, int entry, int slot, Verdict verdict, @Nullable Evidence evidence) {
+    int instance = page.instance(entry, slot);
+    if (!Bits.get(page.open, instance)) {
+      throw new IllegalStateException("An instance of epoch " + page.epoch() + " is decided twice");
+    }
+    Decisions decisions = news.about(page);
+    decisions.add(entry, instance);
+    if (verdict != Verdict.MET) {
+      decisions.failures.add(new Decisions.Failure(instance, verdict, evidence));
+    }
+    Bits.flip(page.open, instance);
+    openInstances--;
+    retireIfClosed(page, entry);
+  }
+
+  public long openInstances() {
+    return openInstances;
+  }
+
+  public long openEntries() {
+    return openEntries;
+  }
+
+  boolean isHub() {
+    return layout.isHub(owner);
+  }
+
+  boolean started() {
+    return started;
+  }
+
+  Rulebook rulebook() {
+    return rulebook;
+  }
+
+  News news() {
+    return news;
+  }
+
+  Triggers triggersAt(long epoch) {
+    Rulebook.Edition edition = rulebook.inForceAt(Math.max(epoch, 0));
+    Triggers triggers =
+        triggersByVersion.computeIfAbsent(
+            edition.version(), _ -> new Triggers(layout, owner, rulebook, edition));
+    triggers.expect(openEntries);
+    return triggers;
+  }
+
+  /** The entry of a hub's page with this key, if it has any rules. */
+  Page.Builder global(long key) {
+    Triggers triggers = triggersAt(key);
+    int[] rules = key == Page.START ? triggers.onStart() : triggers.globalAt(key);
+    return new Page.Builder().add(VerdictSink.NONE, rules);
+  }
+
+  /** Takes over what a saved docket or a report has declared. */
+  void adopt(long newNext, boolean newStarted, List<Page> newPages) {
+    next = newNext;
+    started = newStarted;
+    newPages.forEach(this::file);
+  }
+
+  /**
+   * Refuses a report that would declare an instance again, or decide one that is not open. This
+   * does not rely on the codec: it is the last guard of "exactly one verdict".
+   */
+  void check(Report report) {
+    require(report.next() >= next && (report.started() || !started), "goes back in time");
+    Map<Long, Page> fresh = new HashMap<>();
+    for (Report.Declaration declaration : report.declared()) {
+      long key = declaration.page().key();
+      boolean isNew =
+          key == Page.START ? report.started() && !started : key >= next && key < report.next();
+      require(isNew && fresh.put(key, declaration.page()) == null, "declares an epoch again");
+    }
+    long last = Long.MIN_VALUE;
+    for (Decisions decisions : report.decided()) {
+      long key = decisions.page.key();
+      boolean known = decisions.page.equals(fresh.getOrDefault(key, pages.get(key)));
+      require(key > last && known && decisions.areSound(), "decides what is not open");
+      last = key;
+    }
+  }
+
+  /** Follows a report that has passed {@link #check}, and gives out its verdicts. */
+  void follow(Report report, VerdictSink sink) {
+    List<Page> declared = new ArrayList<>();
+    report.declared().forEach(declaration -> declared.add(declaration.page()));
+    adopt(report.next(), report.started(), declared);
+    for (Decisions decisions : report.decided()) {
+      Page page = decisions.page;
+      for (int word = 0; word < page.open.length; word++) {
+        page.open[word] &= ~decisions.decided[word];
+        openInstances -= Long.bitCount(decisions.decided[word]);
+      }
+      var touched = decisions.touched;
+      for (int entry = touched.nextSetBit(0); entry >= 0; entry = touched.nextSetBit(entry + 1)) {
+        retireIfClosed(page, entry);
+      }
+      decisions.announce(isHub() ? VerdictSink.NONE : owner, sink);
+    }
+  }
+
+  private @Nullable Page announce(Page.Builder builder, long key, IntList cells) {
+    news.advanced();
+    if (builder.isEmpty()) {
+      return null;
+    }
+    Page page = builder.build(key);
+    file(page);
+    news.declared(new Report.Declaration(page, cells));
+    return page;
+  }
+
+  private void file(Page page) {
+    pages.put(page.key(), page);
+    openInstances += page.openInstances();
+    openEntries += page.openEntries();
+  }
+
+  private void retireIfClosed(Page page, int entry) {
+    if (page.retireIfClosed(entry)) {
+      openEntries--;
+      if (!page.isOpen()) {
+        pages.remove(page.key());
+      }
+    }
+  }
+
+  private static void require(boolean holds, String fault) {
+    if (!holds) {
+      throw new BadInput("A record " + fault);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package obligo.verdicts;
+
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/** What a reporter, a registrar and a register say to each other. Any of it may be said twice. */
+sealed interface Message {
+  /** What a registrar takes from an owner. */
+  sealed interface FromOwner extends Message {}
+
+  /** Asks for the lease, and for the docket's bytes from {@code offset} on. */
+  record Request(long term, long nonce, long fingerprint, int offset) implements FromOwner {}
+
+  /** A piece of a lease's stream, in which each record follows its length. */
+  record Segment(int incarnation, long offset, byte[] bytes) implements FromOwner {}
+
+  /** The lease, with a piece of the docket, which has {@code total} bytes. */
+  record Grant(long nonce, int incarnation, int total, int offset, byte[] bytes)
+      implements Message {}
+
+  /** The stream is committed up to here. */
+  record Ack(int incarnation, long offset) implements Message {}
+
+  /** The leases up to this incarnation are over. */
+  record Deposed(int incarnation, String reason) implements Message {}
+
+  /** A later monitor has the lease. */
+  record Denied(long nonce) implements Message {}
+
+  /** The monitor was started with files that the log does not agree with. */
+  record Refused(long nonce, String reason) implements Message {}
+
+  /** A new registrar's question, which gets a {@link Holder} for each lease. */
+  record RollCall() implements Message {}
+
+  record Holder(int incarnation) implements Message {}
+
+  /** A message from or for an owner. Commands and their replies are runs of these. */
+  record Envelope(int owner, int seat, Message message) {
+    void write(ByteWriter out) {
+      out.writeVarint(owner);
+      out.writeVarint(seat);
+      message.write(out);
+    }
+
+    static Envelope read(ByteReader in) {
+      return new Envelope(in.readInt(), in.readInt(), Message.read(in));
+    }
+  }
+
+  default byte[] toBytes() {
+    var out = new ByteWriter();
+    write(out);
+    return out.toByteArray();
+  }
+
+  static Message parse(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    Message message = read(in);
+    in.expectEnd();
+    return message;
+  }
+
+  private void write(ByteWriter out) {
+    switch (this) {
+      case Request(long term, long nonce, long fingerprint, int offset) -> {
+        out.writeByte(0);
+        out.writeZigzag(term);
+        out.writeLong(nonce);
+        out.writeLong(fingerprint);
+        out.writeVarint(offset);
+      }
+      case Segment(int incarnation, long offset, byte[] bytes) -> {
+        out.writeByte(1);
+        out.writeVarint(incarnation);
+        out.writeVarint(offset);
+        out.writeBytes(bytes);
+      }
+      case Grant(long nonce, int incarnation, int total, int offset, byte[] bytes) -> {
+        out.writeByte(2);
+        out.writeLong(nonce);
+        out.writeVarint(incarnation);
+        out.writeVarint(total);
+        out.writeVarint(offset);
+        out.writeBytes(bytes);
+      }
+      case Ack(int incarnation, long offset) -> {
+        out.writeByte(3);
+        out.writeVarint(incarnation);
+        out.writeVarint(offset);
+      }
+      case Deposed(int incarnation, String reason) -> {
+        out.writeByte(4);
+        out.writeVarint(incarnation);
+        out.writeText(reason);
+      }
+      case Denied(long nonce) -> {
+        out.writeByte(5);
+        out.writeLong(nonce);
+      }
+      case Refused(long nonce, String reason) -> {
+        out.writeByte(6);
+        out.writeLong(nonce);
+        out.writeText(reason);
+      }
+      case RollCall() -> out.writeByte(7);
+      case Holder(int incarnation) -> {
+        out.writeByte(8);
+        out.writeVarint(incarnation);
+      }
+    }
+  }
+
+  private static Message read(ByteReader in) {
+    return switch (in.readByte()) {
+      case 0 -> new Request(in.readZigzag(), in.readLong(), in.readLong(), in.readInt());
+      case 1 -> new Segment(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2), in.readBytes());
+      case 2 -> new Grant(in.readLong(), in.readInt(), in.readInt(), in.readInt(), in.readBytes());
+      case 3 -> new Ack(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2));
+      case 4 -> new Deposed(in.readInt(), in.readText());
+      case 5 -> new Denied(in.readLong());
+      case 6 -> new Refused(in.readLong(), in.readText());
+      case 7 -> new RollCall();
+      case 8 -> new Holder(in.readInt());
+      default -> throw in.bad("no message about verdicts is of this kind");
+    };
+  }
+}

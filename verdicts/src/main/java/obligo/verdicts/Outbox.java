@@ -1,0 +1,98 @@
+package obligo.verdicts;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import obligo.formats.ByteWriter;
+
+/** The end of a lease's stream that is not yet acknowledged. After a silence it all goes again. */
+final class Outbox {
+  static final int RESEND_MS = 700;
+  private static final int SEGMENT_BYTES = 1 << 18;
+  private static final int WINDOW_BYTES = 1 << 20;
+
+  /** Bounds the count of cuts too: a quiet owner's are only a few bytes each. */
+  private static final int MAX_CUTS = 20_000;
+
+  /** The records that were cut together, and where they begin in the stream. */
+  private record Cut(long start, byte[] bytes) {
+    long end() {
+      return start + bytes.length;
+    }
+  }
+
+  private final Deque<Cut> waiting = new ArrayDeque<>();
+  private long cuts;
+  private long acknowledged;
+  private long sent;
+  private long end;
+  private long resendAtMs = Long.MAX_VALUE;
+
+  void add(byte[] records) {
+    waiting.add(new Cut(end, records));
+    end += records.length;
+    cuts++;
+  }
+
+  long cuts() {
+    return cuts;
+  }
+
+  long acknowledgedCuts() {
+    return cuts - waiting.size();
+  }
+
+  boolean congested() {
+    return end - acknowledged > 4 * WINDOW_BYTES || waiting.size() > MAX_CUTS;
+  }
+
+  long dueMs() {
+    return maySend() ? 0 : resendAtMs;
+  }
+
+  void acknowledge(long offset, long nowMs) {
+    if (offset <= acknowledged || offset > end) {
+      return;
+    }
+    acknowledged = offset;
+    sent = Math.max(sent, offset);
+    while (!waiting.isEmpty() && waiting.getFirst().end() <= offset) {
+      waiting.removeFirst();
+    }
+    resendAtMs = waiting.isEmpty() ? Long.MAX_VALUE : nowMs + RESEND_MS;
+  }
+
+  void rewind() {
+    sent = acknowledged;
+  }
+
+  void send(int incarnation, long nowMs, Consumer<byte[]> toHub) {
+    if (nowMs >= resendAtMs) {
+      rewind();
+    }
+    while (maySend()) {
+      if (sent == acknowledged) {
+        resendAtMs = nowMs + RESEND_MS;
+      }
+      var segment = new Message.Segment(incarnation, sent, slice(sent));
+      sent += segment.bytes().length;
+      toHub.accept(segment.toBytes());
+    }
+  }
+
+  private boolean maySend() {
+    return sent < end && sent - acknowledged < WINDOW_BYTES;
+  }
+
+  private byte[] slice(long from) {
+    var out = new ByteWriter();
+    for (Cut cut : waiting) {
+      long first = Math.max(from, cut.start);
+      long length = Math.min(cut.end(), from + SEGMENT_BYTES) - first;
+      if (length > 0) {
+        out.writeRaw(cut.bytes, (int) (first - cut.start), (int) length);
+      }
+    }
+    return out.toByteArray();
+  }
+}

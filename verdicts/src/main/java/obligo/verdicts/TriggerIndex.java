@@ -1,0 +1,87 @@
+package obligo.verdicts;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import obligo.language.FieldTest;
+import obligo.language.Trigger;
+
+/** The triggers of one type of event: an axis for each tested field, and a sieve for each place. */
+final class TriggerIndex {
+  /** The tests that share an axis. */
+  private record Key(String field, boolean ordered) {
+    static Key of(FieldTest test) {
+      return new Key(test.field().name(), Axis.ordered(test));
+    }
+  }
+
+  private record Placed(List<Integer> members, Sieve sieve) {}
+
+  private final List<Axis> axes;
+  private final List<Placed> places = new ArrayList<>();
+
+  /** Takes the triggers by the numbers of their rules. */
+  TriggerIndex(SortedMap<Integer, Trigger.OnEvent> triggers) {
+    Map<Key, Axis> byKey = axesFor(triggers);
+    // Names come first: they part the rules best, and copy none.
+    axes =
+        byKey.values().stream()
+            .sorted(
+                Comparator.comparing((Axis axis) -> axis instanceof Axis.Bands)
+                    .thenComparing(axis -> -axis.cells()))
+            .toList();
+    Map<String, List<Integer>> members = new HashMap<>();
+    Map<String, List<Sieve.Candidate>> candidates = new TreeMap<>();
+    triggers.forEach(
+        (rule, trigger) -> {
+          members.put(trigger.place().name(), trigger.place().members());
+          candidates
+              .computeIfAbsent(trigger.place().name(), _ -> new ArrayList<>())
+              .add(new Sieve.Candidate(rule, conditions(trigger, byKey), 1));
+        });
+    candidates.forEach(
+        (place, rules) ->
+            places.add(new Placed(members.getOrDefault(place, List.of()), new Sieve(rules))));
+  }
+
+  Axis[] axes() {
+    return axes.toArray(Axis[]::new);
+  }
+
+  /** The sieves of the places that a node is in. */
+  Sieve[] sievesAt(int node) {
+    return places.stream()
+        .filter(place -> Collections.binarySearch(place.members, node) >= 0)
+        .map(Placed::sieve)
+        .toArray(Sieve[]::new);
+  }
+
+  private static Map<Key, Axis> axesFor(SortedMap<Integer, Trigger.OnEvent> triggers) {
+    Map<Key, List<FieldTest>> tests = new LinkedHashMap<>();
+    for (Trigger.OnEvent trigger : triggers.values()) {
+      for (FieldTest test : trigger.tests()) {
+        tests.computeIfAbsent(Key.of(test), _ -> new ArrayList<>()).add(test);
+      }
+    }
+    Map<Key, Axis> byKey = new LinkedHashMap<>();
+    tests.forEach((key, sharing) -> byKey.put(key, Axis.of(sharing)));
+    return byKey;
+  }
+
+  private List<Sieve.Condition> conditions(Trigger.OnEvent trigger, Map<Key, Axis> byKey) {
+    Map<Integer, int[]> edges = new TreeMap<>();
+    for (FieldTest test : trigger.tests()) {
+      int axis = axes.indexOf(byKey.get(Key.of(test)));
+      edges.merge(axis, axes.get(axis).passing(test), Axis::intersect);
+    }
+    return edges.entrySet().stream()
+        .map(entry -> new Sieve.Condition(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+}

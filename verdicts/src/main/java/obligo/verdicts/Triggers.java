@@ -1,0 +1,143 @@
+package obligo.verdicts;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import obligo.language.Rule;
+import obligo.language.Rulebook;
+import obligo.language.Trigger;
+import obligo.model.Event;
+import obligo.model.Layout;
+
+/** What starts the instances of one owner, under one edition. */
+final class Triggers {
+  static final int[] NO_RULES = {};
+  private static final int MAX_SHARED = 1 << 20;
+
+  private final Rulebook.Edition edition;
+  private final Catalog catalog;
+  private final Axis[][] axes;
+  private final Sieve[][] sieves;
+  private final int[] onEpoch;
+  private final int[] onStart;
+
+  private final int[] cells;
+  private final int[] floors;
+  private final IntArrayList found = new IntArrayList();
+
+  /**
+   * Recent lists of rules by their hash, so that entries share them. A newer one takes the place.
+   */
+  private int[][] shared = new int[256][];
+
+  Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Edition edition) {
+    this.edition = edition;
+    catalog = Catalog.of(edition.ruleSet());
+    axes = catalog.indexes().stream().map(TriggerIndex::axes).toArray(Axis[][]::new);
+    sieves = catalog.indexes().stream().map(each -> each.sievesAt(owner)).toArray(Sieve[][]::new);
+    cells = new int[Arrays.stream(axes).mapToInt(each -> each.length).max().orElse(0)];
+    floors = new int[cells.length];
+    Map<String, Rule> before = new HashMap<>();
+    if (layout.isHub(owner) && edition.start() > 0) {
+      for (Rule rule : rulebook.inForceAt(edition.start() - 1).ruleSet().rules()) {
+        before.put(rule.name(), rule);
+      }
+    }
+    Predicate<Rule> carriedOver =
+        rule -> before.get(rule.name()) instanceof Rule old && old.meansTheSameAs(rule);
+    onEpoch = owned(layout, owner, rule -> rule.trigger() instanceof Trigger.OnEpoch);
+    onStart =
+        owned(
+            layout,
+            owner,
+            rule -> rule.trigger() instanceof Trigger.OnStart && !carriedOver.test(rule));
+  }
+
+  Rulebook.Edition edition() {
+    return edition;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  int types() {
+    return axes.length;
+  }
+
+  Axis[] axes(int type) {
+    return axes[type];
+  }
+
+  /** The rules of {@code on start} that begin with this edition. */
+  int[] onStart() {
+    return onStart;
+  }
+
+  /** The rules of a hub's page. Those that start at epoch 0 have a page of their own. */
+  int[] globalAt(long epoch) {
+    if (epoch == 0 || epoch != edition.start()) {
+      return onEpoch;
+    }
+    return IntStream.concat(Arrays.stream(onEpoch), Arrays.stream(onStart)).sorted().toArray();
+  }
+
+  /** The rules that an event triggers, in ascending order. */
+  int[] rulesOf(Event event) {
+    int type = event.type();
+    if (type < 0 || sieves[type].length == 0) {
+      return NO_RULES;
+    }
+    for (int axis = 0; axis < axes[type].length; axis++) {
+      cells[axis] = axes[type][axis].cellOf(event);
+    }
+    return rulesIn(type, cells);
+  }
+
+  /** The rules that an event in these cells triggers, in ascending order. */
+  int[] rulesIn(int type, int[] at) {
+    Arrays.fill(floors, 0);
+    found.clear();
+    for (Sieve sieve : sieves[type]) {
+      sieve.sift(at, floors, found);
+    }
+    return found.isEmpty() ? NO_RULES : share();
+  }
+
+  /** The lowest cell of an axis that stands for the event that was looked up last. */
+  int floor(int axis) {
+    return floors[axis];
+  }
+
+  /** Makes room to share rules among this many entries, at under a byte for each. */
+  void expect(long entries) {
+    if (entries / 32 > shared.length && shared.length < MAX_SHARED) {
+      shared = new int[4 * shared.length][];
+    }
+  }
+
+  private int[] share() {
+    int[] rules = found.elements();
+    int count = found.size();
+    Arrays.sort(rules, 0, count);
+    int place = HashCommon.mix(found.hashCode()) & (shared.length - 1);
+    int[] known = shared[place];
+    if (known == null || !Arrays.equals(known, 0, known.length, rules, 0, count)) {
+      shared[place] = found.toIntArray();
+    }
+    return shared[place];
+  }
+
+  private int[] owned(Layout layout, int owner, Predicate<Rule> wanted) {
+    List<Rule> rules = layout.isHub(owner) ? edition.ruleSet().rules() : List.of();
+    return IntStream.range(0, rules.size())
+        .filter(rule -> wanted.test(rules.get(rule)))
+        .filter(rule -> layout.ownerOfGlobalRule(rules.get(rule).name()) == owner)
+        .toArray();
+  }
+}
