@@ -1,0 +1,240 @@
+package obligo.verdicts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import obligo.language.Rulebook;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.verdicts.Log.Instance;
+import obligo.verdicts.Log.Outcome;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Monitors and hubs come and go, while their messages are dropped, repeated and reordered. */
+class ExactlyOnceTest {
+  private static final int EPOCHS = 60;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 60));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void everyInstanceGetsItsVerdictOnce(int seed) {
+    new World(seed).run();
+  }
+
+  private record Running(int owner, int seat, Reporter reporter) {}
+
+  private static final class World implements Registrar.Listener {
+    private final int seed;
+    private final Random random;
+    private final Rulebook rulebook;
+    private final Log log;
+    private final Log twin;
+
+    /** Earlier monitors stay here, and go on working until they learn that they are deposed. */
+    private final List<Running> monitors = new ArrayList<>();
+
+    private final Map<Integer, Running> latest = new HashMap<>();
+    private final List<Runnable> network = new ArrayList<>();
+    private final Deque<Runnable> uncommitted = new ArrayDeque<>();
+    private Registrar registrar;
+    private long term;
+    private long nowMs;
+    private boolean faulty = true;
+
+    World(int seed) {
+      this.seed = seed;
+      random = new Random(seed);
+      rulebook =
+          Rulebook.of(Samples.rules(random, 1 + random.nextInt(seed % 4 == 0 ? 300 : 30)))
+              .extend(1 + random.nextInt(EPOCHS), Samples.rules(random, 20));
+      log = new Log(rulebook);
+      twin = new Log(rulebook);
+      registrar = newRegistrar();
+    }
+
+    void run() {
+      for (int owner = 0; owner <= Samples.HUB; owner++) {
+        start(owner);
+      }
+      for (; faulty || !latest.values().stream().allMatch(this::finished); nowMs += 50) {
+        assertThat(nowMs).as("time to finish").isLessThan(200_000);
+        faulty = nowMs < 20_000;
+        if (faulty) {
+          injectFaults();
+        }
+        List.copyOf(monitors).forEach(this::work);
+        registrar.step(nowMs);
+        while (!uncommitted.isEmpty() && random.nextInt(4) > 0) {
+          uncommitted.remove().run();
+        }
+        deliver();
+      }
+      assertThat(log.verdicts).isEqualTo(expected());
+      assertThat(twin.snapshot()).isEqualTo(log.snapshot());
+    }
+
+    @Override
+    public void send(int owner, int seat, byte[] message, boolean urgent) {
+      network.add(
+          () ->
+              monitors.stream()
+                  .filter(monitor -> monitor.owner == owner && monitor.seat == seat)
+                  .forEach(monitor -> monitor.reporter.receive(message, nowMs)));
+    }
+
+    @Override
+    public void leased(int owner, int seat, int incarnation) {}
+
+    private Registrar newRegistrar() {
+      Partition partition =
+          (command, onReply) ->
+              uncommitted.add(
+                  () -> {
+                    byte[] reply = log.apply(command);
+                    assertThat(twin.apply(command)).isEqualTo(reply);
+                    onReply.accept(reply);
+                  });
+      return new Registrar(Samples.LAYOUT, 0, partition, this);
+    }
+
+    private void start(int owner) {
+      int seat = random.nextInt(3);
+      var reporter = new Reporter(Samples.LAYOUT, owner, seat, term, random.nextLong(), rulebook);
+      monitors.add(new Running(owner, seat, reporter));
+      latest.put(owner, monitors.getLast());
+    }
+
+    private void injectFaults() {
+      switch (random.nextInt(60)) {
+        case 0, 1 -> {
+          term += random.nextInt(2);
+          start(random.nextInt(Samples.HUB + 1));
+        }
+        case 2 -> {
+          uncommitted.clear();
+          registrar = newRegistrar();
+        }
+        case 3, 4, 5 -> log.restartFromSnapshot();
+        default -> {}
+      }
+    }
+
+    private void deliver() {
+      for (int left = network.size(); left > 0; left--) {
+        Runnable packet = network.remove(faulty ? random.nextInt(network.size()) : 0);
+        if (!faulty || random.nextInt(5) > 0) {
+          packet.run();
+        }
+        if (faulty && random.nextInt(3) == 0) {
+          network.add(packet);
+        }
+      }
+    }
+
+    private void work(Running monitor) {
+      Reporter reporter = monitor.reporter;
+      if (reporter.deposed()) {
+        assertThat(reporter.deposedBecause().orElseThrow()).contains("a later monitor");
+        monitors.remove(monitor);
+        if (monitor.equals(latest.get(monitor.owner))) {
+          start(monitor.owner);
+        }
+        return;
+      }
+      if (reporter.leased() && random.nextInt(4) == 0) {
+        declare(monitor.owner, reporter.docket());
+        decideSome(monitor.owner, reporter.docket());
+      }
+      if (random.nextInt(5) == 0 || nowMs >= reporter.retryAtMs()) {
+        reporter.drain(
+            nowMs,
+            bytes ->
+                network.add(() -> registrar.receive(monitor.owner, monitor.seat, bytes, nowMs)));
+      }
+    }
+
+    private void declare(int owner, Docket docket) {
+      if (owner == Samples.HUB && (random.nextInt(5) == 0 || docket.next() > 3)) {
+        docket.declareStart();
+      }
+      declareNext(owner, docket);
+    }
+
+    private void declareNext(int owner, Docket docket) {
+      long epoch = docket.next();
+      if (epoch < EPOCHS && owner == Samples.HUB) {
+        docket.declareGlobal(epoch);
+      } else if (epoch < EPOCHS) {
+        var ledger = new Random(seed * 1_000_003L + epoch * 7919 + owner);
+        docket.declare(epoch, Samples.events(ledger, ledger.nextInt(epoch == 7 ? 700 : 8)));
+      }
+    }
+
+    private void decideSome(int owner, Docket docket) {
+      for (Page page : docket.pages()) {
+        double share = faulty ? Math.pow(random.nextDouble(), 12) : 1;
+        for (int entry = 0; entry < page.size(); entry++) {
+          for (int slot = 0; slot < page.rules(entry).length; slot++) {
+            if (page.isOpen(entry, slot) && random.nextDouble() < share) {
+              Outcome outcome = outcome(instance(owner, page, entry, slot));
+              docket.decide(page, entry, slot, outcome.verdict(), outcome.evidence());
+            }
+          }
+        }
+      }
+    }
+
+    private boolean finished(Running monitor) {
+      Reporter reporter = monitor.reporter;
+      return reporter.leased()
+          && reporter.docket().next() == EPOCHS
+          && reporter.docket().openInstances() == 0
+          && reporter.docket().openEntries() == 0
+          && reporter.logged(reporter.newsStamp());
+    }
+
+    private Map<Instance, Outcome> expected() {
+      Map<Instance, Outcome> expected = new HashMap<>();
+      for (int owner = 0; owner <= Samples.HUB; owner++) {
+        var docket = new Docket(Samples.LAYOUT, owner, rulebook);
+        while (docket.next() < EPOCHS) {
+          declare(owner, docket);
+        }
+        for (Page page : docket.pages()) {
+          for (int entry = 0; entry < page.size(); entry++) {
+            for (int slot = 0; slot < page.rules(entry).length; slot++) {
+              Instance instance = instance(owner, page, entry, slot);
+              expected.put(instance, outcome(instance));
+            }
+          }
+        }
+      }
+      return expected;
+    }
+
+    private static Instance instance(int owner, Page page, int entry, int slot) {
+      int node = owner == Samples.HUB ? VerdictSink.NONE : owner;
+      return new Instance(page.rules(entry)[slot], node, page.epoch(), page.index(entry));
+    }
+
+    private static Outcome outcome(Instance instance) {
+      var truth = new Random(instance.hashCode());
+      return switch (truth.nextInt(21)) {
+        case 0 -> new Outcome(Verdict.BROKEN, Samples.evidence(truth));
+        case 1 -> new Outcome(Verdict.UNDECIDED, Samples.evidence(truth));
+        default -> new Outcome(Verdict.MET, null);
+      };
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package obligo.verdicts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import obligo.language.Rulebook;
+import obligo.model.Evidence;
+import obligo.model.Layout;
+import obligo.model.Verdict;
+import org.junit.jupiter.api.Test;
+
+class LeaseTest {
+  private static final String RULE = "rule r on h: hold at all expect eventually[0,%d] ping at b";
+
+  private final Random random = new Random(1);
+  private final Rulebook rulebook = Rulebook.of(Samples.compile(RULE.formatted(5)));
+  private final Log log = new Log(rulebook);
+
+  @Test
+  void aDeposedMonitorLogsNothing() {
+    Reporter first = log.lease(0, 1, 11);
+    Page page = declareOne(first);
+    log.serve(0, first);
+    Reporter second = log.lease(0, 2, 12);
+    first.docket().decide(page, 0, 0, Verdict.MET, null);
+    long stamp = first.newsStamp();
+
+    assertThat(log.serve(0, first).deposed()).isTrue();
+    assertThat(first.logged(stamp)).isFalse();
+    assertThat(log.verdicts).isEmpty();
+    assertThat(second.incarnation()).isEqualTo(2);
+    assertThat(second.docket().openInstances()).isEqualTo(1);
+  }
+
+  @Test
+  void neitherAnOldTermNorAnOldRequestTakesTheLease() {
+    log.lease(0, 5, 11);
+    Reporter holder = log.lease(0, 5, 12);
+
+    assertThat(log.lease(0, 4, 13).deposed()).isTrue();
+    assertThat(log.lease(0, 5, 11).deposed()).isTrue();
+    declareOne(holder);
+    assertThat(log.serve(0, holder).logged(holder.newsStamp())).isTrue();
+  }
+
+  @Test
+  void otherRulesOrAnotherLayoutAreRefused() {
+    Rulebook other = Rulebook.of(Samples.compile(RULE.formatted(6)));
+    Rulebook same = Rulebook.of(Samples.compile(RULE.formatted(5)));
+    var wider = new Layout(List.of(0, 0, 1), 2);
+
+    assertThat(log.serve(0, new Reporter(Samples.LAYOUT, 0, 0, 1, 1, other)).refusal()).isPresent();
+    assertThat(log.serve(0, new Reporter(wider, 0, 0, 1, 2, rulebook)).refusal()).isPresent();
+    assertThat(log.serve(0, new Reporter(Samples.LAYOUT, 0, 0, 1, 3, same)).leased()).isTrue();
+  }
+
+  @Test
+  void anEpochDeclaredUnderTheWrongEditionIsRefused() {
+    var ahead = new Log(rulebook.extend(1, Samples.compile(RULE.formatted(6))));
+    Reporter behind = ahead.serve(0, new Reporter(Samples.LAYOUT, 0, 0, 1, 1, rulebook));
+    declareOne(behind);
+    assertThat(ahead.serve(0, behind).deposed()).isFalse();
+    declareOne(behind);
+
+    assertThat(ahead.serve(0, behind).deposedBecause().orElseThrow()).contains("edition");
+    assertThat(ahead.lease(0, 1, 2).docket().next()).isEqualTo(1);
+  }
+
+  @Test
+  void recordsAndDocketsMayBeLargerThanAMessage() {
+    Reporter first = log.lease(0, 1, 11);
+    for (int epoch = 0; epoch < 8; epoch++) {
+      Page page =
+          Objects.requireNonNull(first.docket().declare(epoch, Samples.events(random, 40_000)));
+      first.docket().decide(page, 9_000, 0, Verdict.BROKEN, new Evidence(null, "late"));
+    }
+    byte[] checkpoint = new byte[5 << 20];
+    random.nextBytes(checkpoint);
+    first.saveCheckpoint(checkpoint);
+    List<byte[]> lost = new ArrayList<>();
+    first.drain(0, lost::add);
+    assertThat(first.congested()).isTrue();
+    assertThat(log.serve(0, first).congested()).isFalse();
+
+    Reporter second = log.lease(0, 2, 12);
+    assertThat(log.verdicts).hasSize(8);
+    assertThat(second.checkpoint()).contains(checkpoint);
+    assertThat(second.docket().openEntries()).isEqualTo(first.docket().openEntries());
+  }
+
+  @Test
+  void anOwnerCannotDecideAnInstanceTwice() {
+    Reporter reporter = log.lease(0, 1, 11);
+    Page page = declareOne(reporter);
+    reporter.docket().decide(page, 0, 0, Verdict.MET, null);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> reporter.docket().decide(page, 0, 0, Verdict.BROKEN, null));
+  }
+
+  private Page declareOne(Reporter reporter) {
+    Docket docket = reporter.docket();
+    return Objects.requireNonNull(docket.declare(docket.next(), List.of(Samples.hold(random))));
+  }
+}

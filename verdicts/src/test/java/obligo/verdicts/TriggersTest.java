@@ -1,0 +1,90 @@
+package obligo.verdicts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import obligo.language.Comparison;
+import obligo.language.FieldTest;
+import obligo.language.Literal;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.language.Trigger;
+import obligo.model.Event;
+import obligo.model.Field;
+import org.junit.jupiter.api.Test;
+
+class TriggersTest {
+  @Test
+  void findsTheRulesThatTryingEachOneFinds() {
+    for (int seed = 0; seed < 40; seed++) {
+      var random = new Random(seed);
+      RuleSet rules = Samples.rules(random, 1 + random.nextInt(400));
+      int node = random.nextInt(3);
+      Triggers triggers = new Docket(Samples.LAYOUT, node, Rulebook.of(rules)).triggersAt(0);
+      for (Event event : Samples.events(random, 300)) {
+        int[] expected = tryEach(rules, node, event);
+        assertThat(triggers.rulesOf(event)).as("seed %d, %s", seed, event).isEqualTo(expected);
+        if (expected.length > 0) {
+          int axes = triggers.axes(event.type()).length;
+          int[] floors = IntStream.range(0, axes).map(triggers::floor).toArray();
+          assertThat(triggers.rulesIn(event.type(), floors)).as("seed " + seed).isEqualTo(expected);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRuleOfOnStartBeginsAgainOnlyIfANewEditionChangesIt() {
+    String rules =
+        """
+        rule kept on start expect always ping at a
+        rule changed on start expect always ping at %s
+        rule each on epoch expect ping at a
+        """;
+    Rulebook book =
+        Rulebook.of(Samples.compile(rules.formatted("a")))
+            .extend(1, Samples.compile(rules.formatted("b")));
+    var docket = new Docket(Samples.LAYOUT, Samples.HUB, book);
+    for (int epoch = 0; epoch < 3; epoch++) {
+      docket.declareGlobal(epoch);
+      docket.declareStart();
+    }
+    assertThat(docket.pages()).map(Page::epoch).containsExactly(0L, 0L, 1L, 2L);
+    assertThat(docket.pages().stream().map(page -> page.rules(0)).toArray(int[][]::new))
+        .isDeepEqualTo(new int[][] {{0, 1}, {2}, {1, 2}, {2}});
+  }
+
+  private static int[] tryEach(RuleSet rules, int node, Event event) {
+    return IntStream.range(0, rules.rules().size())
+        .filter(
+            rule ->
+                rules.rules().get(rule).trigger() instanceof Trigger.OnEvent trigger
+                    && trigger.type().id() == event.type()
+                    && trigger.place().members().contains(node)
+                    && trigger.tests().stream().allMatch(test -> passes(test, event)))
+        .toArray();
+  }
+
+  private static boolean passes(FieldTest test, Event event) {
+    Literal value = valueOf(test.field(), event);
+    return switch (test) {
+      case FieldTest.OneOf(_, List<Literal> values) -> values.contains(value);
+      case FieldTest.Constant(_, var comparison, Literal.Word(long constant)) ->
+          comparison.holds(((Literal.Word) value).value(), constant);
+      case FieldTest.Constant(_, var comparison, var constant) ->
+          constant.equals(value) == (comparison == Comparison.EQUAL);
+      case FieldTest.Bound _ -> throw new AssertionError();
+    };
+  }
+
+  private static Literal valueOf(Field field, Event event) {
+    int slot = field.slot();
+    return switch (field.type()) {
+      case TEXT -> new Literal.Text(event.texts()[slot]);
+      case UUID -> new Literal.Uuid(event.words()[slot], event.words()[slot + 1]);
+      case INT, BOOL, NODE -> new Literal.Word(event.words()[slot]);
+    };
+  }
+}
