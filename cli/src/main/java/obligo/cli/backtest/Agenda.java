@@ -1,0 +1,38 @@
+package obligo.cli.backtest;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Virtual time: tasks run in the order of their times, and then in the order they were set. */
+public final class Agenda {
+  private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
+  private long nowMs;
+
+  public long nowMs() {
+    return nowMs;
+  }
+
+  /** A time that has passed means as soon as possible. */
+  public void at(long timeMs, Runnable task) {
+    tasks.computeIfAbsent(Math.max(timeMs, nowMs), _ -> new ArrayList<>()).add(task);
+  }
+
+  public void after(long delayMs, Runnable task) {
+    at(nowMs + delayMs, task);
+  }
+
+  /**
+   * Runs the earliest tasks, or moves time to the limit and returns false if none is due by then.
+   */
+  boolean runNext(long limitMs) {
+    if (tasks.isEmpty() || tasks.firstKey() > limitMs) {
+      nowMs = Math.max(nowMs, limitMs);
+      return false;
+    }
+    var due = tasks.pollFirstEntry();
+    nowMs = due.getKey();
+    due.getValue().forEach(Runnable::run);
+    return true;
+  }
+}

@@ -1,0 +1,94 @@
+package obligo.cli.backtest;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
+import obligo.language.RuleSet;
+import obligo.model.Batch;
+import obligo.model.Layout;
+import obligo.model.VerdictSink;
+import obligo.monitor.Tuning;
+
+/** Runs a trace through a {@link VirtualCluster} in which nothing goes wrong. */
+public final class Backtest {
+  private static final int PARTITIONS = 2;
+
+  /** With fewer nodes than this, handing turns to other cores costs more than it saves. */
+  private static final int PARALLEL_FROM_NODES = 16;
+
+  /** Virtual time with no progress at all after which the monitors are taken to be stuck. */
+  private static final long PATIENCE_MS = 600_000;
+
+  private record Head(int node, Batch batch) {}
+
+  private final List<? extends Iterator<Batch>> ledgers;
+  private final VirtualCluster cluster;
+  private final PriorityQueue<Head> heads =
+      new PriorityQueue<>(
+          Comparator.comparingLong((Head head) -> head.batch().epoch())
+              .thenComparingInt(Head::node));
+
+  private Backtest(RuleSet rules, List<? extends Iterator<Batch>> ledgers, VerdictSink sink) {
+    int nodes = rules.topology().nodes().size();
+    var layout =
+        new Layout(
+            IntStream.range(0, nodes).mapToObj(node -> node % PARTITIONS).toList(), PARTITIONS);
+    var plan =
+        new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, nodes >= PARALLEL_FROM_NODES);
+    this.ledgers = ledgers;
+    this.cluster = new VirtualCluster(plan, new Agenda(), Conditions.IDEAL, sink);
+  }
+
+  /**
+   * Gives the sink the verdict of every instance, on this thread. A node is closed where its
+   * batches end. Batches are taken an epoch at a time, so a trace need not fit in memory.
+   *
+   * @param ledgers each node's batches, in the order of the topology
+   * @throws obligo.model.BadInput if a journal refuses a batch
+   */
+  public static void run(RuleSet rules, List<? extends Iterator<Batch>> ledgers, VerdictSink sink) {
+    var backtest = new Backtest(rules, ledgers, sink);
+    backtest.feed();
+    backtest.awaitCompletion();
+  }
+
+  private void feed() {
+    cluster.start();
+    IntStream.range(0, ledgers.size()).forEach(this::takeNext);
+    while (!heads.isEmpty()) {
+      long epoch = heads.element().batch().epoch();
+      while (!heads.isEmpty() && heads.element().batch().epoch() <= epoch) {
+        Head head = heads.remove();
+        cluster.save(head.node(), head.batch());
+        takeNext(head.node());
+      }
+      cluster.runFor(Tuning.DEFAULT.epochMs());
+    }
+  }
+
+  private void takeNext(int node) {
+    MemoryJournal journal = cluster.journal(node);
+    if (ledgers.get(node).hasNext()) {
+      heads.add(new Head(node, ledgers.get(node).next()));
+    } else if (!journal.closed()) {
+      cluster.save(node, Batch.closing(journal.position()));
+    }
+  }
+
+  private void awaitCompletion() {
+    var completion = new Completion(cluster);
+    String left = "";
+    while (!completion.reached()) {
+      String leftBefore = left;
+      left = completion.whatIsLeft();
+      if (left.equals(leftBefore)) {
+        throw new IllegalStateException("the monitors are stuck:\n" + left);
+      }
+      for (long ms = 0; ms < PATIENCE_MS && !completion.reached(); ms += ms + 100) {
+        cluster.runFor(ms + 100);
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package obligo.cli.backtest;
+
+import java.util.function.LongConsumer;
+import obligo.monitor.Address;
+
+/** How the network, the disks and the clocks of a {@link VirtualCluster} behave. */
+public interface Conditions {
+  /** Nothing takes time, and nothing is lost. */
+  Conditions IDEAL = new Conditions() {};
+
+  /** A machine's clock, which reads {@code offsetMs} at the start and runs at its own rate. */
+  record Clock(long offsetMs, double rate) {
+    long readAt(long timeMs) {
+      return offsetMs + (long) (timeMs * rate);
+    }
+  }
+
+  /** Calls {@code arriveAfterMs} once for each copy of a packet that arrives. */
+  default void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+    arriveAfterMs.accept(0);
+  }
+
+  /** How long a hub's partition takes to commit a command. */
+  default long commitMs(int hub, byte[] command) {
+    return 0;
+  }
+
+  /** How long a node's journal takes to save a checkpoint. */
+  default long checkpointMs(int node, byte[] checkpoint) {
+    return 0;
+  }
+
+  /** Asked once for each monitor. */
+  default Clock clockOf(Address seat) {
+    return new Clock(0, 1);
+  }
+}

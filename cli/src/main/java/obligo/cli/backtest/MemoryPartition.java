@@ -1,0 +1,70 @@
+package obligo.cli.backtest;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import obligo.model.VerdictSink;
+import obligo.verdicts.Register;
+
+/** A partition of the verdict log: a register, and the commands on their way to it, in order. */
+public final class MemoryPartition {
+  private record Proposal(byte[] command, long commitAtMs, Consumer<byte[]> onReply) {}
+
+  private final Agenda agenda;
+  private final Supplier<Register> emptyRegister;
+  private final VerdictSink sink;
+  private final Queue<Proposal> inFlight = new ArrayDeque<>();
+  private Register register;
+
+  MemoryPartition(Agenda agenda, Supplier<Register> emptyRegister, VerdictSink sink) {
+    this.agenda = agenda;
+    this.emptyRegister = emptyRegister;
+    this.sink = sink;
+    this.register = emptyRegister.get();
+  }
+
+  Register register() {
+    return register;
+  }
+
+  public int commandsInFlight() {
+    return inFlight.size();
+  }
+
+  /**
+   * Ends a term: the oldest of the commands in flight commit, unanswered, and the rest are lost.
+   */
+  public void endTerm(int committed) {
+    inFlight.stream().limit(committed).forEach(last -> register.apply(last.command(), sink));
+    inFlight.clear();
+  }
+
+  /** Goes on with a new register that knows only the old one's snapshot. */
+  public void reload() {
+    try {
+      var snapshot = new ByteArrayOutputStream();
+      register.save(snapshot);
+      register = emptyRegister.get();
+      register.load(new ByteArrayInputStream(snapshot.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void propose(byte[] command, long commitMs, Consumer<byte[]> onReply) {
+    inFlight.add(new Proposal(command, agenda.nowMs() + commitMs, onReply));
+    agenda.after(commitMs, this::commitWhatIsDue);
+  }
+
+  private void commitWhatIsDue() {
+    while (!inFlight.isEmpty() && inFlight.element().commitAtMs() <= agenda.nowMs()) {
+      Proposal proposal = inFlight.remove();
+      proposal.onReply().accept(register.apply(proposal.command(), sink));
+    }
+  }
+}

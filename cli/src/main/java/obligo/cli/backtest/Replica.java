@@ -1,0 +1,156 @@
+package obligo.cli.backtest;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import obligo.monitor.Address;
+import obligo.monitor.Monitor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One monitor and the thread that it would have. A turn touches nothing shared: what the monitor
+ * does to the world is held back until all turns of that moment are over. So turns may run in
+ * parallel, and a run is the same whether they do or not.
+ */
+public final class Replica {
+  /** A monitor that always has work left must not stop time. */
+  private static final int MOST_TURNS_A_MILLISECOND = 200;
+
+  /** Timers further off than this are cut short, which a monitor cannot tell from a packet. */
+  private static final long LONGEST_SLEEP_MS = 3_600_000;
+
+  private final Address address;
+  private final long term;
+  private final Agenda agenda;
+  private final Conditions.Clock clock;
+  private final Consumer<Replica> whenReady;
+  private final Queue<Runnable> inbox = new ArrayDeque<>();
+  private final List<Runnable> effects = new ArrayList<>();
+  private final Monitor monitor;
+
+  private boolean running = true;
+  private boolean leading = true;
+  private long pausedUntilMs;
+  private long sleepMs;
+  private long alarmMs = -1;
+  private long turns;
+  private long busyNanos;
+  private @Nullable RuntimeException thrown;
+
+  Replica(
+      Address address,
+      long term,
+      Agenda agenda,
+      Conditions.Clock clock,
+      Consumer<Replica> whenReady,
+      Function<Replica, Monitor> newMonitor) {
+    this.address = address;
+    this.term = term;
+    this.agenda = agenda;
+    this.clock = clock;
+    this.whenReady = whenReady;
+    this.monitor = newMonitor.apply(this);
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public Monitor monitor() {
+    return monitor;
+  }
+
+  /** The real time that has been spent in the monitor. */
+  public long busyNanos() {
+    return busyNanos;
+  }
+
+  /** Takes no turn for a while. What is sent to it meanwhile waits. */
+  public void pause(long durationMs) {
+    pausedUntilMs = Math.max(pausedUntilMs, agenda.nowMs() + durationMs);
+    agenda.at(pausedUntilMs, this::wake);
+  }
+
+  public void stop() {
+    running = false;
+    leading = false;
+    inbox.clear();
+  }
+
+  void loseLead() {
+    leading = false;
+  }
+
+  boolean leading() {
+    return leading;
+  }
+
+  /** Runs a task on the monitor's thread, with a step after it. */
+  void post(Runnable task) {
+    if (running) {
+      inbox.add(task);
+      wake();
+    }
+  }
+
+  void wake() {
+    if (awake()) {
+      whenReady.accept(this);
+    }
+  }
+
+  /** Holds back something that the monitor does to the world until its turn is over. */
+  void afterTurn(Runnable effect) {
+    effects.add(effect);
+  }
+
+  void takeTurn() {
+    if (!awake()) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    try {
+      while (!inbox.isEmpty()) {
+        inbox.remove().run();
+      }
+      long clockMs = clock.readAt(agenda.nowMs());
+      long againMs = Math.clamp(monitor.step(clockMs), clockMs, clockMs + LONGEST_SLEEP_MS);
+      sleepMs = (long) Math.ceil((againMs - clockMs) / clock.rate());
+    } catch (RuntimeException e) {
+      thrown = e;
+    }
+    busyNanos += System.nanoTime() - startNanos;
+  }
+
+  /** Lets the turn's effects happen, sets the alarm, and returns what the monitor threw. */
+  @Nullable RuntimeException finishTurn() {
+    effects.forEach(Runnable::run);
+    effects.clear();
+    turns = sleepMs == 0 ? turns + 1 : 0;
+    long timeMs =
+        agenda.nowMs() + (sleepMs == 0 && turns % MOST_TURNS_A_MILLISECOND == 0 ? 1 : sleepMs);
+    if (alarmMs != timeMs) {
+      alarmMs = timeMs;
+      agenda.at(timeMs, this::ring);
+    }
+    return thrown;
+  }
+
+  private void ring() {
+    if (alarmMs == agenda.nowMs()) {
+      alarmMs = -1;
+      wake();
+    }
+  }
+
+  private boolean awake() {
+    return running && agenda.nowMs() >= pausedUntilMs;
+  }
+}

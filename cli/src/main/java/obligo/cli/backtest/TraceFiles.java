@@ -1,0 +1,78 @@
+package obligo.cli.backtest;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import obligo.formats.BatchJson;
+import obligo.formats.NodeBatch;
+import obligo.formats.Vocabulary;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+
+/** A folder's trace, read a batch at a time. */
+public final class TraceFiles implements AutoCloseable {
+  private final WorkloadFolder folder;
+  private final BatchJson format;
+  private final List<BatchJson.Reader> readers = new ArrayList<>();
+
+  public TraceFiles(WorkloadFolder folder, Vocabulary vocabulary) {
+    this.folder = folder;
+    this.format = new BatchJson(vocabulary);
+  }
+
+  /** Each node's batches, in the order of the topology. A node with no file has none. */
+  public List<Iterator<Batch>> ledgers() throws IOException {
+    List<Path> files = folder.topology().nodes().stream().map(folder::traceOf).toList();
+    refuseStrays(files);
+    List<Iterator<Batch>> ledgers = new ArrayList<>();
+    for (Path file : files) {
+      ledgers.add(Files.exists(file) ? open(file, ledgers.size()) : Collections.emptyIterator());
+    }
+    return ledgers;
+  }
+
+  /** A misnamed file would leave its node without events, and the verdicts silently different. */
+  private static void refuseStrays(List<Path> files) throws IOException {
+    Path trace = files.getFirst().resolveSibling("");
+    try (Stream<Path> present = Files.isDirectory(trace) ? Files.list(trace) : Stream.empty()) {
+      Optional<Path> stray =
+          present.filter(f -> f.toString().endsWith(".jsonl") && !files.contains(f)).findAny();
+      if (stray.isPresent()) {
+        throw new BadInput(stray.get() + " is not named after a node of the topology");
+      }
+    }
+  }
+
+  private Iterator<Batch> open(Path file, int node) throws IOException {
+    BatchJson.Reader reader = format.open(Files.newInputStream(file));
+    readers.add(reader);
+    return Stream.generate(() -> next(reader, file, node))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .iterator();
+  }
+
+  private static Optional<Batch> next(BatchJson.Reader reader, Path file, int node) {
+    try {
+      Optional<NodeBatch> next = reader.next();
+      if (next.isPresent() && next.get().node() != node) {
+        throw new BadInput("line " + reader.line() + ": this batch is another node's");
+      }
+      return next.map(NodeBatch::batch);
+    } catch (BadInput e) {
+      throw new BadInput(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    readers.forEach(BatchJson.Reader::close);
+  }
+}

@@ -1,0 +1,256 @@
+package obligo.cli.backtest;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.model.Batch;
+import obligo.model.Layout;
+import obligo.model.VerdictSink;
+import obligo.monitor.Address;
+import obligo.monitor.Deposed;
+import obligo.monitor.HubMonitor;
+import obligo.monitor.Monitor;
+import obligo.monitor.NodeMonitor;
+import obligo.monitor.Seating;
+import obligo.monitor.Tuning;
+import obligo.monitor.Wire;
+import obligo.verdicts.Register;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every participant's monitor, journal and partition, joined up. Given the same calls and the same
+ * {@link Conditions}, it does the same every time.
+ */
+public final class VirtualCluster {
+  public static final int SEATS = 3;
+
+  /**
+   * What a cluster is made of.
+   *
+   * @param seed gives the monitors their nonces
+   * @param parallel whether monitors that are ready at the same moment run on several cores
+   */
+  public record Plan(RuleSet ruleSet, Layout layout, Tuning tuning, long seed, boolean parallel) {}
+
+  private final Plan plan;
+  private final Layout layout;
+  private final Agenda agenda;
+  private final Conditions conditions;
+  private final SplittableRandom nonces;
+  private final List<MemoryJournal> journals = new ArrayList<>();
+  private final List<MemoryPartition> partitions = new ArrayList<>();
+  private final @Nullable Replica[][] seats;
+  private final SequencedSet<Replica> ready = new LinkedHashSet<>();
+
+  /** No monitor runs until one is given the {@link #lead}. */
+  public VirtualCluster(Plan plan, Agenda agenda, Conditions conditions, VerdictSink sink) {
+    this.plan = plan;
+    this.layout = plan.layout();
+    this.agenda = agenda;
+    this.conditions = conditions;
+    this.nonces = new SplittableRandom(plan.seed());
+    this.seats = new Replica[layout.participants()][SEATS];
+    for (int node = 0; node < layout.nodes(); node++) {
+      journals.add(new MemoryJournal());
+    }
+    Rulebook first = Rulebook.of(plan.ruleSet());
+    for (int partition : IntStream.range(0, layout.partitions()).toArray()) {
+      partitions.add(
+          new MemoryPartition(agenda, () -> new Register(layout, partition, first), sink));
+    }
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  public MemoryJournal journal(int node) {
+    return journals.get(node);
+  }
+
+  public MemoryPartition partitionOf(int participant) {
+    return partitions.get(layout.partitionOf(participant));
+  }
+
+  public Optional<Replica> leader(int participant) {
+    for (Replica replica : seats[participant]) {
+      if (replica != null && replica.leading()) {
+        return Optional.of(replica);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Gives every participant's lead to its first seat. */
+  public void start() {
+    for (int participant = 0; participant < layout.participants(); participant++) {
+      lead(new Address(participant, 0), 0);
+    }
+  }
+
+  /**
+   * Starts a new monitor in a seat, in place of any that runs there. A leader in another seat is
+   * deposed.
+   */
+  public void lead(Address seat, long term) {
+    depose(seat.participant());
+    Replica previous = seats[seat.participant()][seat.seat()];
+    if (previous != null) {
+      previous.stop();
+    }
+    Replica replica =
+        new Replica(seat, term, agenda, conditions.clockOf(seat), ready::add, this::newMonitor);
+    seats[seat.participant()][seat.seat()] = replica;
+    agenda.after(0, replica::wake);
+  }
+
+  /** Takes the lead from a participant's leader, which runs on without knowing. */
+  public void depose(int participant) {
+    Optional<Replica> leader = leader(participant);
+    if (leader.isPresent() && !layout.isHub(participant)) {
+      // The deposed monitor keeps the journal as it stood, and its successor goes on with a copy.
+      journals.set(participant, journal(participant).copy());
+    }
+    leader.ifPresent(Replica::loseLead);
+  }
+
+  /** Stops a node, and leaves it an empty journal. */
+  public void loseDisk(int node) {
+    leader(node).ifPresent(Replica::stop);
+    journals.set(node, new MemoryJournal());
+  }
+
+  /**
+   * Saves a batch in a node's journal.
+   *
+   * @throws obligo.model.BadInput if the journal refuses it
+   */
+  public void save(int node, Batch batch) {
+    journal(node).append(batch);
+    leader(node).ifPresent(leader -> agenda.after(0, leader::wake));
+  }
+
+  /**
+   * Lets virtual time pass.
+   *
+   * @throws IllegalStateException if a monitor fails
+   */
+  public void runFor(long durationMs) {
+    long limitMs = agenda.nowMs() + durationMs;
+    while (agenda.runNext(limitMs)) {
+      List<Replica> turns = List.copyOf(ready);
+      ready.clear();
+      (plan.parallel() ? turns.parallelStream() : turns.stream()).forEach(Replica::takeTurn);
+      turns.forEach(this::finishTurn);
+    }
+  }
+
+  /** A participant's name, for people. */
+  public String nameOf(int participant) {
+    return layout.isHub(participant)
+        ? "hub " + layout.partitionOf(participant)
+        : plan.ruleSet().topology().nodes().get(participant);
+  }
+
+  private void finishTurn(Replica replica) {
+    RuntimeException thrown = replica.finishTurn();
+    if (thrown == null) {
+      return;
+    }
+    if (!(thrown instanceof Deposed)) {
+      throw new IllegalStateException(
+          "the monitor of %s%s failed at %d ms: %s"
+              .formatted(
+                  nameOf(replica.address().participant()),
+                  replica.leading() ? "" : " (deposed)",
+                  agenda.nowMs(),
+                  thrown),
+          thrown);
+    }
+    boolean leading = replica.leading();
+    replica.stop();
+    if (leading) {
+      lead(replica.address(), replica.term());
+    }
+  }
+
+  private Monitor newMonitor(Replica replica) {
+    Address self = replica.address();
+    int participant = self.participant();
+    Wire wire = (to, packet) -> replica.afterTurn(() -> send(self, to, packet));
+    // A hub has its register at hand; a node knows only what it was deployed with.
+    Rulebook known =
+        layout.isHub(participant)
+            ? partitionOf(participant).register().rulebook()
+            : Rulebook.of(plan.ruleSet());
+    var seating =
+        new Seating(layout, self, replica.term(), nonces.nextLong(), known, plan.tuning());
+    if (layout.isHub(participant)) {
+      return new HubMonitor(
+          seating,
+          (command, onReply) -> replica.afterTurn(() -> propose(replica, command, onReply)),
+          wire);
+    }
+    return new NodeMonitor(
+        seating,
+        journal(participant)
+            .epochs(
+                (checkpoint, whenSaved) ->
+                    replica.afterTurn(() -> saveCheckpoint(replica, checkpoint, whenSaved))),
+        wire);
+  }
+
+  private void send(Address from, Address to, byte[] packet) {
+    if (packet.length > Wire.MAX_PACKET_BYTES) {
+      throw new IllegalStateException(from + " sent a packet of " + packet.length + " bytes");
+    }
+    if (to.seat() == Address.EVERY_SEAT) {
+      for (int seat = 0; seat < SEATS; seat++) {
+        send(from, new Address(to.participant(), seat), packet);
+      }
+    } else {
+      conditions.carry(
+          from, to, packet, delayMs -> agenda.after(delayMs, () -> deliver(from, to, packet)));
+    }
+  }
+
+  private void deliver(Address from, Address to, byte[] packet) {
+    Replica receiver = seats[to.participant()][to.seat()];
+    if (receiver != null) {
+      receiver.post(() -> receiver.monitor().receive(from, packet));
+    }
+  }
+
+  private void propose(Replica hub, byte[] command, Consumer<byte[]> onReply) {
+    int participant = hub.address().participant();
+    if (hub.leading()) {
+      partitionOf(participant)
+          .propose(
+              command,
+              conditions.commitMs(participant, command),
+              reply -> hub.post(() -> onReply.accept(reply)));
+    }
+  }
+
+  private void saveCheckpoint(Replica replica, byte[] checkpoint, Runnable whenSaved) {
+    int node = replica.address().participant();
+    long delayMs = conditions.checkpointMs(node, checkpoint);
+    // A checkpoint is in the journal some time before its monitor hears so, and a crash may come
+    // on either side of that.
+    agenda.after(
+        delayMs / 2,
+        () -> {
+          if (replica.leading()) {
+            journal(node).keepCheckpoint(checkpoint);
+            agenda.after(delayMs / 2, () -> replica.post(whenSaved));
+          }
+        });
+  }
+}

@@ -1,0 +1,124 @@
+package obligo.testbed.conformance;
+
+import static obligo.model.VerdictSink.NONE;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import obligo.cli.backtest.BacktestCommand;
+import obligo.cli.backtest.TraceFiles;
+import obligo.formats.Json;
+import obligo.formats.Vocabulary;
+import obligo.language.Rule;
+import obligo.language.RuleSet;
+import obligo.language.WorkloadFolder;
+import obligo.model.Batch;
+import obligo.model.Verdict;
+import obligo.testbed.oracle.Instance;
+import obligo.testbed.oracle.Knowledge;
+import obligo.testbed.oracle.Oracle;
+import obligo.testbed.oracle.Trace;
+
+/** A workload folder with an {@code expected.jsonl}, which may also give {@code decidable}. */
+final class Conformance {
+  private record Line(Instance instance, Verdict verdict, Optional<Long> decidable) {}
+
+  private final WorkloadFolder folder;
+  private final RuleSet rules;
+  private final List<String> ruleNames;
+  private final List<Line> expected;
+
+  Conformance(Path path) throws IOException {
+    folder = WorkloadFolder.load(path);
+    rules = folder.ruleSet();
+    ruleNames = rules.rules().stream().map(Rule::name).toList();
+    expected = parse(Files.readString(path.resolve("expected.jsonl")));
+  }
+
+  int instances() {
+    return expected.size();
+  }
+
+  /** Where the oracle differs from what is expected. */
+  List<String> checkOracle() throws IOException {
+    List<List<Batch>> batches = new ArrayList<>();
+    try (var files =
+        new TraceFiles(folder, new Vocabulary(rules.schema(), rules.topology(), true))) {
+      for (Iterator<Batch> ledger : files.ledgers()) {
+        batches.add(new ArrayList<>());
+        ledger.forEachRemaining(batches.getLast()::add);
+      }
+    }
+    var oracle = new Oracle(rules, new Trace(batches), Knowledge.BY_EPOCH);
+    List<Line> found = new ArrayList<>();
+    for (Instance instance : oracle.instances()) {
+      Oracle.Ruling ruling = oracle.rule(instance);
+      found.add(new Line(instance, ruling.verdict(), Optional.of(ruling.knownAt())));
+    }
+    return differences("the oracle", found);
+  }
+
+  /** Where what {@code backtest} prints differs from what is expected. */
+  List<String> checkBacktest() throws IOException {
+    var printed = new ByteArrayOutputStream();
+    BacktestCommand.print(folder, /* allowUndeclared= */ true, printed);
+    return differences("backtest", parse(printed.toString(StandardCharsets.UTF_8)));
+  }
+
+  private List<String> differences(String who, List<Line> found) {
+    Map<Instance, Line> awaited = new LinkedHashMap<>();
+    expected.forEach(line -> awaited.put(line.instance(), line));
+    List<String> differences = new ArrayList<>();
+    for (Line line : found) {
+      Line right = awaited.remove(line.instance());
+      if (right == null) {
+        differences.add(who + " has an extra verdict for " + line.instance().describe(rules));
+      } else if (!agree(line, right)) {
+        differences.add(
+            "%s has %s for %s, but expected is %s"
+                .formatted(who, told(line), line.instance().describe(rules), told(right)));
+      }
+    }
+    awaited.keySet().forEach(lost -> differences.add(who + " misses " + lost.describe(rules)));
+    return differences;
+  }
+
+  private static boolean agree(Line one, Line other) {
+    return one.verdict() == other.verdict()
+        && Stream.concat(one.decidable().stream(), other.decidable().stream()).distinct().count()
+            <= 1;
+  }
+
+  private static String told(Line line) {
+    return line.verdict() + line.decidable().map(epoch -> " at epoch " + epoch).orElse("");
+  }
+
+  private List<Line> parse(String lines) {
+    return lines.lines().map(Json::parse).map(this::parse).toList();
+  }
+
+  private Line parse(Json line) {
+    var instance =
+        new Instance(
+            ruleNames.indexOf(line.get("rule").text()),
+            line.find("node")
+                .map(node -> rules.topology().nodes().indexOf(node.text()))
+                .orElse(NONE),
+            line.get("epoch").integer(),
+            line.find("index").map(index -> (int) index.integer()).orElse(NONE));
+    return new Line(
+        instance,
+        Verdict.valueOf(line.get("verdict").text().toUpperCase(Locale.ROOT)),
+        line.find("decidable").map(Json::integer));
+  }
+}

@@ -1,0 +1,72 @@
+package obligo.testbed.oracle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Topology;
+
+/**
+ * A small random workload.
+ *
+ * @param rules the text of each rule, on one line
+ * @param batches each node's; the last of them closes the node
+ */
+public record RandomCase(Topology topology, List<String> rules, List<List<Batch>> batches) {
+  private static final String DECLARATIONS =
+      """
+      event open(id: uuid, key: int, size: int, tag: text, hard: bool, peer: node, far: node)
+      event done(size: int, tag: text, id: uuid, key: int, hard: bool, peer: node)
+      event fail(key: int, hard: bool, id: uuid, tag: text)
+      event up(unit: int, tag: text, peer: node)
+      event down(tag: text, size: int, peer: node, unit: int)
+      event tick()
+      state live(unit) from up to down
+      state lane(tag, unit) from up to down
+      state link(peer) from down to up
+      state held(id) from open to done
+      state alarm() from fail to tick
+      """;
+
+  public static RandomCase of(long seed) {
+    Dice dice = new Dice(seed);
+    List<String> nodes = IntStream.range(0, dice.between(3, 9)).mapToObj(i -> "n" + i).toList();
+    var topology =
+        new Topology(
+            nodes,
+            Map.of(
+                "front", nodes.subList(0, nodes.size() - 2),
+                "back", nodes.subList(nodes.size() - 3, nodes.size())));
+    RuleSet declared = Rules.compile(DECLARATIONS, topology);
+    var values = new RandomValues(dice, nodes);
+    return new RandomCase(
+        topology,
+        rules(dice, new RandomRules(dice, values, declared)),
+        new RandomTrace(dice, values, declared).batches());
+  }
+
+  /** Few rules let journals forget sooner, and many share more work, so both are common. */
+  private static List<String> rules(Dice dice, RandomRules writer) {
+    int count = dice.oneOf(1, 2, 4, 8, 16, 30);
+    double families = dice.oneOf(0.0, 0.2, 1.0);
+    List<String> bodies = new ArrayList<>();
+    while (bodies.size() < count) {
+      bodies.addAll(dice.chance(families) ? RuleFamilies.family(dice) : List.of(writer.next()));
+    }
+    return IntStream.range(0, bodies.size())
+        .mapToObj(number -> "rule r" + number + " " + bodies.get(number))
+        .toList();
+  }
+
+  /** The whole of {@code rules.obl}. */
+  public String rulesText() {
+    return DECLARATIONS + String.join("\n", rules) + "\n";
+  }
+
+  public RuleSet compile() {
+    return Rules.compile(rulesText(), topology);
+  }
+}

@@ -1,0 +1,144 @@
+package obligo.testbed.oracle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.language.Literal;
+import obligo.language.RuleSet;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Field;
+import obligo.model.Position;
+import obligo.model.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Makes events that have to do with each other, and cuts them into batches in every legal way. */
+final class RandomTrace {
+  private final Dice dice;
+  private final RandomValues values;
+  private final Schema schema;
+  private final int epochs;
+  private final double gaps;
+
+  /** By node, then by epoch. */
+  private final List<List<List<Event>>> events;
+
+  RandomTrace(Dice dice, RandomValues values, RuleSet declared) {
+    this.dice = dice;
+    this.values = values;
+    this.schema = declared.schema();
+    this.epochs = dice.chance(0.15) ? dice.between(150, 500) : dice.between(1, 80);
+    this.gaps = dice.oneOf(0.0, 0.0, 0.005, 0.03, 0.15);
+    this.events = declared.topology().nodes().stream().map(_ -> emptyEpochs()).toList();
+  }
+
+  private List<List<Event>> emptyEpochs() {
+    return Stream.<List<Event>>generate(ArrayList::new).limit(epochs).toList();
+  }
+
+  /** Each node's batches. The last of them closes the node. */
+  List<List<Batch>> batches() {
+    int lull = dice.below(epochs);
+    int lullEnd = dice.chance(0.3) ? dice.between(lull, epochs) : lull;
+    int perNode = Math.min(dice.oneOf(1, 2, 4, 8) * epochs / 4 + 1, 120);
+    for (int left = perNode * events.size(); left > 0; left--) {
+      int epoch = dice.below(epochs);
+      if (epoch < lull || epoch >= lullEnd) {
+        happen(dice.below(events.size()), epoch);
+      }
+    }
+    return IntStream.range(0, events.size()).mapToObj(this::batchesOf).toList();
+  }
+
+  private void happen(int node, int epoch) {
+    String name = dice.oneOf("open", "open", "open", "done", "fail", "up", "down", "tick");
+    Event event = event(name, null, node);
+    add(node, epoch, dice.chance(0.02) ? Event.UNDECLARED : event);
+    if (name.equals("open")) {
+      int at = epoch;
+      for (int left = dice.oneOf(0, 1, 1, 1, 2, 3); left > 0; left--) {
+        at += dice.oneOf(0, 1, 2, 3, 5, dice.below(35));
+        Field place = type("open").field(dice.oneOf("peer", "peer", "far")).orElseThrow();
+        Event sequel = event(dice.oneOf("done", "done", "fail"), event, node);
+        add((int) event.words()[place.slot()], at, sequel);
+      }
+    }
+  }
+
+  private void add(int node, int epoch, Event event) {
+    if (epoch < epochs) {
+      List<Event> others = events.get(node).get(epoch);
+      others.add(dice.between(0, others.size()), event);
+    }
+  }
+
+  /** A sequel to an {@code open} repeats most of its fields, and names its node as the peer. */
+  private Event event(String name, @Nullable Event open, int origin) {
+    EventType type = type(name);
+    Event event = new Event(type.id(), new long[type.wordCount()], new String[type.textCount()]);
+    for (Field field : type.fields()) {
+      Literal value = values.draw(field);
+      if (open != null && dice.chance(0.9)) {
+        value =
+            field.name().equals("peer")
+                ? new Literal.Word(origin)
+                : Binding.valueOf(open, type("open").field(field.name()).orElseThrow());
+      }
+      switch (value) {
+        case Literal.Text(String text) -> event.texts()[field.slot()] = text;
+        case Literal.Word(long word) -> event.words()[field.slot()] = word;
+        case Literal.Uuid(long high, long low) -> {
+          event.words()[field.slot()] = high;
+          event.words()[field.slot() + 1] = low;
+        }
+      }
+    }
+    return event;
+  }
+
+  private EventType type(String name) {
+    return schema.type(name).orElseThrow();
+  }
+
+  private List<Batch> batchesOf(int node) {
+    int length = dice.chance(0.15) ? dice.oneOf(0, dice.below(epochs), dice.below(epochs)) : epochs;
+    List<List<Event>> own = events.get(node).subList(0, length);
+    List<Batch> batches = new ArrayList<>();
+    Position next = Position.START;
+    while (next.epoch() < length) {
+      batches.add(batchAt(next, own));
+      next = batches.getLast().next();
+      if (next.epoch() == length - 1 && next.offset() > 0 && dice.chance(0.5)) {
+        break;
+      }
+    }
+    if (batches.isEmpty() || dice.chance(0.7)) {
+      batches.add(Batch.closing(next));
+    } else {
+      Batch b = batches.removeLast();
+      batches.add(
+          new Batch(b.epoch(), b.offset(), b.events(), b.end(), b.through(), b.restate(), true));
+    }
+    return List.copyOf(batches);
+  }
+
+  private Batch batchAt(Position at, List<List<Event>> own) {
+    int epoch = (int) at.epoch();
+    List<Event> rest = own.get(epoch).subList(at.offset(), own.get(epoch).size());
+    boolean restate = dice.chance(0.02 + gaps);
+    if (!rest.isEmpty() && dice.chance(0.15)) {
+      List<Event> some = List.copyOf(rest.subList(0, dice.between(1, rest.size())));
+      return new Batch(epoch, at.offset(), some, Batch.End.MORE, epoch, restate, false);
+    }
+    int through = epoch;
+    if (dice.chance(0.3)) {
+      while (through + 1 < own.size() && own.get(through + 1).isEmpty() && dice.chance(0.99)) {
+        through++;
+      }
+    }
+    Batch.End end = dice.chance(gaps) ? Batch.End.GAP : Batch.End.SEAL;
+    return new Batch(epoch, at.offset(), List.copyOf(rest), end, through, restate, false);
+  }
+}

@@ -1,0 +1,112 @@
+package obligo.testbed.simulator;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** Runs many seeds, on all cores, and keeps the score. */
+public final class Campaign {
+  /** Real time. A run takes a fraction of a second, so one that takes this long is looping. */
+  private static final long LONGEST_RUN_S = 120;
+
+  private static final int STACK_LINES = 12;
+
+  /** A seed that broke something, with its gravest violation first. */
+  public record Failure(long seed, Mode mode, List<Violation> violations) {
+    @Override
+    public String toString() {
+      return "seed %d broke %s%n  (%d in all) ./obligo simulate --seed %d --mode %s --shrink"
+          .formatted(
+              seed,
+              violations.getFirst(),
+              violations.size(),
+              seed,
+              mode.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private final Optional<Mode> mode;
+  private final Consumer<Failure> onFailure;
+  private final Map<Invariant, Integer> failures = new EnumMap<>(Invariant.class);
+  private long runs;
+  private long faults;
+  private long verdicts;
+  private long forgottenEpochs;
+
+  /** With no mode, each seed picks its own. Failures are told one at a time. */
+  public Campaign(Optional<Mode> mode, Consumer<Failure> onFailure) {
+    this.mode = mode;
+    this.onFailure = onFailure;
+  }
+
+  public void run(long firstSeed, int seeds) {
+    LongStream.range(firstSeed, firstSeed + seeds).parallel().forEach(this::run);
+  }
+
+  private void run(long seed) {
+    Scenario scenario = Scenario.of(seed, mode.orElse(Mode.of(seed)));
+    score(scenario, watch(scenario));
+  }
+
+  /** Virtual time cannot end a loop inside a monitor, so the run gets a thread that can be left. */
+  private static Simulation.Result watch(Scenario scenario) {
+    var task = new FutureTask<>(() -> Simulation.run(scenario));
+    Thread thread = Thread.ofPlatform().daemon().start(task);
+    try {
+      return task.get(LONGEST_RUN_S, TimeUnit.SECONDS);
+    } catch (TimeoutException e) {
+      String where =
+          Arrays.stream(thread.getStackTrace())
+              .limit(STACK_LINES)
+              .map(frame -> "\n\tat " + frame)
+              .collect(joining());
+      var violation = new Violation(Invariant.NO_MONITOR_FAILS, "the run does not end" + where);
+      return new Simulation.Result(List.of(violation), 0, 0);
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("seed " + scenario.seed() + ": " + e.getCause(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted", e);
+    }
+  }
+
+  private synchronized void score(Scenario scenario, Simulation.Result result) {
+    runs++;
+    faults += scenario.faults().size();
+    verdicts += result.verdicts();
+    forgottenEpochs += result.forgottenEpochs();
+    if (!result.violations().isEmpty()) {
+      failures.merge(result.violations().getFirst().invariant(), 1, Integer::sum);
+      onFailure.accept(new Failure(scenario.seed(), scenario.mode(), result.violations()));
+    }
+  }
+
+  public synchronized int failedRuns() {
+    return failures.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  public synchronized long verdicts() {
+    return verdicts;
+  }
+
+  public synchronized String summary() {
+    return "%d runs, %d faults, %d verdicts audited, %d epochs forgotten by journals; %s"
+        .formatted(
+            runs,
+            faults,
+            verdicts,
+            forgottenEpochs,
+            failures.isEmpty() ? "every invariant held" : failedRuns() + " FAILED " + failures);
+  }
+}

@@ -1,0 +1,37 @@
+package obligo.testbed.simulator;
+
+/** What must hold in a run. */
+public enum Invariant {
+  /** No monitor throws, or reads an epoch that it has let its journal forget. */
+  NO_MONITOR_FAILS,
+
+  /** Promise 1: every instance of a saved event gets a verdict, once the faults are over. */
+  NOTHING_SAVED_IS_DROPPED,
+
+  /** Promise 2: a verdict is the one that the whole trace gives. */
+  VERDICTS_ARE_RIGHT,
+
+  /** Promise 2: met or broken is logged only when what is saved by then proves it. */
+  VERDICTS_ARE_PROVEN,
+
+  /** Promise 3: no instance has two verdicts, and no verdict lacks an instance. */
+  EXACTLY_ONE_VERDICT,
+
+  /** Promise 4: with all nodes healthy, met and broken come within five epochs. */
+  VERDICTS_ARE_ON_TIME,
+
+  /** Promise 4: a silent node delays only what needs it, and the rest by a second at most. */
+  SILENCE_DELAYS_NOTHING_ELSE,
+
+  /** Undecided is logged only when nothing that could still be saved would decide the instance. */
+  UNDECIDED_IS_NOT_EARLY,
+
+  /** With all nodes healthy, undecided follows the end of all that the formula could read. */
+  UNDECIDED_IS_NOT_OVERDUE,
+
+  /** Evidence shows the event that did trigger the instance. */
+  EVIDENCE_IS_TRUE,
+
+  /** After every node has closed, every monitor reports that it is done. */
+  MONITORS_COME_TO_REST
+}

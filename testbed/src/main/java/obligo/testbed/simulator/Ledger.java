@@ -1,0 +1,128 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.Scenario.EPOCH_MS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import obligo.cli.backtest.Agenda;
+import obligo.cli.backtest.VirtualCluster;
+import obligo.model.Batch;
+import obligo.monitor.NodeMonitor;
+import obligo.testbed.oracle.Knowledge;
+
+/** Sends one node its batches as their epochs end, and remembers when each was saved. */
+final class Ledger {
+  private static final int RETRY_MS = 50;
+  private static final int BETWEEN_BATCHES_MS = 2;
+
+  private final int node;
+  private final List<Batch> batches;
+  private final int traceEpochs;
+  private final Agenda agenda;
+  private final VirtualCluster cluster;
+  private final List<Long> firstSavedAtMs = new ArrayList<>();
+  private int next;
+  private long stalledUntilMs;
+  private long rushingUntilMs;
+  private long alarm;
+
+  Ledger(int node, List<Batch> batches, int traceEpochs, Agenda agenda, VirtualCluster cluster) {
+    this.node = node;
+    this.batches = batches;
+    this.traceEpochs = traceEpochs;
+    this.agenda = agenda;
+    this.cluster = cluster;
+  }
+
+  void sendFromTheStart() {
+    next = 0;
+    sendAt(agenda.nowMs());
+  }
+
+  void stall(long untilMs) {
+    stalledUntilMs = Math.max(stalledUntilMs, untilMs);
+  }
+
+  void rush(long untilMs) {
+    rushingUntilMs = Math.max(rushingUntilMs, untilMs);
+    sendAt(agenda.nowMs());
+  }
+
+  /** When an epoch ends in a healthy run: when its seal, or the close, is sent. */
+  long endOfEpochMs(long epoch) {
+    long last = batches.getLast().next().epoch() - 1;
+    return Math.max(timeOfEnd(epoch, this::dueMs), endMs(Math.min(epoch, last)));
+  }
+
+  /** When the batch that ended an epoch, or else the close, was first saved. */
+  long savedAtMs(long epoch) {
+    return timeOfEnd(
+        epoch, i -> i < firstSavedAtMs.size() ? firstSavedAtMs.get(i) : Knowledge.NEVER);
+  }
+
+  int batchesSavedBy(long timeMs) {
+    return (int) firstSavedAtMs.stream().filter(savedMs -> savedMs <= timeMs).count();
+  }
+
+  private long timeOfEnd(long epoch, IntToLongFunction timeOfBatch) {
+    int low = 0;
+    int high = batches.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (batches.get(middle).next().epoch() > epoch) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return timeOfBatch.applyAsLong(low);
+  }
+
+  private long dueMs(int index) {
+    Batch batch = batches.get(index);
+    if (batch.epoch() >= traceEpochs) {
+      return endMs(traceEpochs - 1L) + Scenario.CLOSE_AFTER_MS;
+    }
+    boolean endsItsEpoch = batch.end() != Batch.End.MORE || batch.close();
+    return endMs(batch.epoch()) - (endsItsEpoch ? 0 : EPOCH_MS / 2);
+  }
+
+  private static long endMs(long epoch) {
+    return Scenario.START_MS + (epoch + 1) * EPOCH_MS;
+  }
+
+  private void sendAt(long timeMs) {
+    long mine = ++alarm;
+    agenda.at(
+        timeMs,
+        () -> {
+          if (mine == alarm && next < batches.size()) {
+            send();
+          }
+        });
+  }
+
+  private void send() {
+    long nowMs = agenda.nowMs();
+    long arrivesMs = dueMs(next) + Network.SAVE_MS;
+    if (nowMs < arrivesMs && nowMs >= rushingUntilMs) {
+      sendAt(arrivesMs);
+    } else if (nowMs < stalledUntilMs || !accepting()) {
+      sendAt(nowMs + RETRY_MS);
+    } else {
+      cluster.save(node, batches.get(next++));
+      if (next > firstSavedAtMs.size()) {
+        firstSavedAtMs.add(nowMs);
+      }
+      sendAt(nowMs + BETWEEN_BATCHES_MS);
+    }
+  }
+
+  private boolean accepting() {
+    return cluster
+        .leader(node)
+        .filter(leader -> leader.monitor() instanceof NodeMonitor monitor && !monitor.overloaded())
+        .isPresent();
+  }
+}

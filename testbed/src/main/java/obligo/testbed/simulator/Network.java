@@ -1,0 +1,82 @@
+package obligo.testbed.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import obligo.cli.backtest.Conditions;
+import obligo.monitor.Address;
+import obligo.testbed.oracle.Dice;
+
+/** The links, disks and clocks of a simulated cluster that is spread over sites. */
+final class Network implements Conditions {
+  /** From a ledger's sending a batch until it is saved. */
+  static final int SAVE_MS = 10;
+
+  /** From the commit of a verdict until a subscriber in another site holds it. */
+  static final int SUBSCRIBER_MS = 20;
+
+  private static final int COMMIT_MS = 20;
+  private static final int BETWEEN_SITES_MS = 20;
+  private static final int WITHIN_SITE_MS = 1;
+  private static final int STRAGGLER_MS = 8_000;
+
+  private final List<Integer> siteOfParticipant;
+  private final Weather weather;
+  private final Dice dice;
+  private final List<Fault.Partition> partitions = new ArrayList<>();
+
+  Network(List<Integer> siteOfParticipant, Weather weather, Dice dice) {
+    this.siteOfParticipant = siteOfParticipant;
+    this.weather = weather;
+    this.dice = dice;
+  }
+
+  void cut(Fault.Partition partition) {
+    partitions.add(partition);
+  }
+
+  void heal(Fault.Partition partition) {
+    partitions.remove(partition);
+  }
+
+  @Override
+  public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+    if (isCut(from.participant(), to.participant()) || dice.chance(weather.loss())) {
+      return;
+    }
+    boolean sameSite =
+        siteOfParticipant.get(from.participant()).equals(siteOfParticipant.get(to.participant()));
+    for (int copies = dice.chance(weather.repeats()) ? 2 : 1; copies > 0; copies--) {
+      int extraMs = dice.chance(weather.stragglers()) ? STRAGGLER_MS : weather.jitterMs();
+      arriveAfterMs.accept(
+          (long) (sameSite ? WITHIN_SITE_MS : BETWEEN_SITES_MS) + dice.between(0, extraMs));
+    }
+  }
+
+  private boolean isCut(int from, int to) {
+    for (Fault.Partition partition : partitions) {
+      boolean leaves = partition.side().contains(from);
+      if (leaves != partition.side().contains(to) && (leaves || !partition.oneWay())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public long commitMs(int hub, byte[] command) {
+    return (long) COMMIT_MS + dice.between(0, weather.slowDiskMs());
+  }
+
+  @Override
+  public long checkpointMs(int node, byte[] checkpoint) {
+    return (long) SAVE_MS + dice.between(0, weather.slowDiskMs());
+  }
+
+  @Override
+  public Clock clockOf(Address seat) {
+    // A monotonic clock starts anywhere, even on a healthy machine.
+    long offsetMs = dice.oneOf(0L, 1L, 1_800_000_000_000L) + dice.below(1_000_000);
+    return new Clock(offsetMs, weather.wrongClocks() ? dice.oneOf(0.3, 0.9, 1.0, 1.1, 4.0) : 1);
+  }
+}

@@ -1,0 +1,115 @@
+package obligo.testbed.simulator;
+
+import java.util.List;
+import java.util.Optional;
+import obligo.cli.backtest.Agenda;
+import obligo.cli.backtest.MemoryPartition;
+import obligo.cli.backtest.Replica;
+import obligo.cli.backtest.VirtualCluster;
+import obligo.model.Layout;
+import obligo.monitor.Address;
+import obligo.testbed.oracle.Dice;
+
+/** Makes faults happen to a cluster, and holds the elections that follow them. */
+final class Saboteur {
+  private final Scenario.Setup setup;
+  private final Layout layout;
+  private final Agenda agenda;
+  private final VirtualCluster cluster;
+  private final Network network;
+  private final List<Ledger> ledgers;
+  private final Dice dice;
+  private long term;
+
+  Saboteur(
+      Scenario scenario,
+      Agenda agenda,
+      VirtualCluster cluster,
+      Network network,
+      List<Ledger> ledgers) {
+    this.setup = scenario.setup();
+    this.layout = setup.layout();
+    this.agenda = agenda;
+    this.cluster = cluster;
+    this.network = network;
+    this.ledgers = ledgers;
+    this.dice = new Dice(scenario.seed() + 1);
+  }
+
+  void plan(Fault fault) {
+    agenda.at(fault.atMs(), () -> begin(fault));
+  }
+
+  private void begin(Fault fault) {
+    long overAtMs = fault.overAtMs();
+    switch (fault.kind()) {
+      case Fault.Crash(int participant) -> crash(participant, overAtMs);
+      case Fault.Blackout() -> {
+        for (int participant = 0; participant < layout.participants(); participant++) {
+          crash(participant, overAtMs - dice.between(0, (int) fault.forMs() / 2));
+        }
+      }
+      case Fault.Failover(int participant) ->
+          takeOver(participant).ifPresent(deposed -> agenda.at(overAtMs, deposed::stop));
+      case Fault.Pause(int participant, boolean takenOver) -> {
+        cluster.leader(participant).ifPresent(leader -> leader.pause(fault.forMs()));
+        if (takenOver) {
+          takeOver(participant)
+              .ifPresent(deposed -> agenda.at(overAtMs + dice.below(1_000), deposed::stop));
+        }
+      }
+      case Fault.Partition partition -> {
+        network.cut(partition);
+        agenda.at(overAtMs, () -> network.heal(partition));
+      }
+      case Fault.DiskLoss(int node) -> {
+        crash(node, overAtMs);
+        cluster.loseDisk(node);
+        ledgers.get(node).sendFromTheStart();
+      }
+      case Fault.Stall(int node) -> ledgers.get(node).stall(overAtMs);
+      case Fault.Rush(int node) -> ledgers.get(node).rush(overAtMs);
+    }
+  }
+
+  private void crash(int participant, long restartAtMs) {
+    cluster.leader(participant).ifPresent(Replica::stop);
+    endTerm(participant);
+    agenda.at(
+        restartAtMs,
+        () -> {
+          if (cluster.leader(participant).isEmpty()) {
+            elect(participant, dice.below(VirtualCluster.SEATS));
+          }
+        });
+  }
+
+  /** Returns the deposed leader. */
+  private Optional<Replica> takeOver(int participant) {
+    Optional<Replica> leader = cluster.leader(participant);
+    if (leader.isPresent()) {
+      endTerm(participant);
+      int seat = leader.get().address().seat() + dice.between(1, VirtualCluster.SEATS - 1);
+      elect(participant, seat % VirtualCluster.SEATS);
+    }
+    return leader;
+  }
+
+  private void endTerm(int participant) {
+    if (layout.isHub(participant)) {
+      MemoryPartition partition = cluster.partitionOf(participant);
+      partition.endTerm(dice.between(0, partition.commandsInFlight()));
+      if (dice.chance(0.8)) {
+        partition.reload();
+      }
+    }
+  }
+
+  private void elect(int participant, int seat) {
+    if (setup.replicated() || layout.isHub(participant)) {
+      cluster.lead(new Address(participant, seat), ++term);
+    } else {
+      cluster.lead(new Address(participant, 0), 0);
+    }
+  }
+}

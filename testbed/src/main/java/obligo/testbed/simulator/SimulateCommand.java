@@ -1,0 +1,95 @@
+package obligo.testbed.simulator;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import obligo.cli.Subcommand;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ./obligo simulate}. */
+@Command(
+    name = "simulate",
+    description = "Run the monitors in virtual time, under seeded faults, and audit every verdict.",
+    footer = {
+      "",
+      "Examples:",
+      "  ./obligo simulate --seeds 10000",
+      "  ./obligo simulate --seed 4711 --shrink"
+    })
+public final class SimulateCommand implements Subcommand {
+  private static final int MOST_FAILURES_SHOWN = 10;
+
+  @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: 1.")
+  long seed = 1;
+
+  @Option(names = "--seeds", paramLabel = "K", description = "How many to run. Default: 1.")
+  int seeds = 1;
+
+  @Option(
+      names = "--mode",
+      paramLabel = "MODE",
+      description = "healthy, silent (one node goes away) or faulty. Default: a mix.")
+  @Nullable Mode mode;
+
+  @Option(names = "--healthy", description = "The same as --mode healthy.")
+  boolean healthy;
+
+  @Option(names = "--shrink", description = "Cut one failing seed down, and print what is left.")
+  boolean shrink;
+
+  @Option(names = "--keep", paramLabel = "FOLDER", description = "Write one seed's workload here.")
+  @Nullable Path keep;
+
+  @Override
+  public Integer call() throws IOException {
+    Optional<Mode> chosen = healthy ? Optional.of(Mode.HEALTHY) : Optional.ofNullable(mode);
+    if (seeds < 1) {
+      throw new BadInput("--seeds must be at least 1");
+    }
+    if (!shrink && keep == null) {
+      return runCampaign(chosen);
+    }
+    if (seeds > 1) {
+      throw new BadInput("--shrink and --keep work on one seed; leave out --seeds");
+    }
+    return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))));
+  }
+
+  private int runCampaign(Optional<Mode> chosen) {
+    var shown = new AtomicInteger();
+    var campaign =
+        new Campaign(
+            chosen,
+            failure ->
+                System.out.println(
+                    shown.incrementAndGet() <= MOST_FAILURES_SHOWN
+                        ? failure
+                        : "seed %d broke %s"
+                            .formatted(
+                                failure.seed(), failure.violations().getFirst().invariant())));
+    campaign.run(seed, seeds);
+    System.out.println(campaign.summary());
+    return campaign.failedRuns() == 0 ? 0 : 1;
+  }
+
+  private int examine(Scenario whole) throws IOException {
+    Scenario scenario = whole;
+    List<Violation> violations = Simulation.run(scenario).violations();
+    if (shrink && !violations.isEmpty()) {
+      scenario = Shrinker.shrink(whole, violations.getFirst().invariant());
+      violations = Simulation.run(scenario).violations();
+      new Story(scenario).tell(System.out);
+    }
+    if (keep != null) {
+      new Story(scenario).write(keep);
+    }
+    violations.stream().limit(MOST_FAILURES_SHOWN).forEach(System.out::println);
+    System.out.println(violations.size() + " violations");
+    return violations.isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,46 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+
+/** Every run takes fresh seeds. A failure prints the command that repeats it. */
+class SimulatorTest {
+  private final long firstSeed = ThreadLocalRandom.current().nextLong(1L << 40);
+
+  @Test
+  void healthyClustersGiveEveryVerdictOnTime() {
+    assertEveryInvariantHolds(Mode.HEALTHY, 40);
+  }
+
+  @Test
+  void aSilentNodeDelaysOnlyWhatNeedsIt() {
+    assertEveryInvariantHolds(Mode.SILENT, 40);
+  }
+
+  @Test
+  void faultsCostTimeButNeverAVerdict() {
+    assertEveryInvariantHolds(Mode.FAULTY, 160);
+  }
+
+  @Test
+  void aSeedFixesTheWholeRun() {
+    for (long seed = firstSeed; seed < firstSeed + 10; seed++) {
+      assertThat(Simulation.logOf(Scenario.of(seed, Mode.FAULTY)))
+          .as("seed %d", seed)
+          .isEqualTo(Simulation.logOf(Scenario.of(seed, Mode.FAULTY)));
+    }
+  }
+
+  private void assertEveryInvariantHolds(Mode mode, int seeds) {
+    List<Campaign.Failure> failures = new ArrayList<>();
+    var campaign = new Campaign(Optional.of(mode), failures::add);
+    campaign.run(firstSeed, seeds);
+    assertThat(failures).isEmpty();
+    assertThat(campaign.verdicts()).isPositive();
+  }
+}
