@@ -138,7 +138,7 @@ record AtomChecker(
     return new FieldTest.Bound(field, comparison, other);
   }
 
-  private Literal literal(Field field, ValueContext value) {
+  Literal literal(Field field, ValueContext value) {
     if (value.reference() != null && value.reference().member != null) {
       throw new Mistake(value, "a list holds literals only; compare with == and join with or");
     }

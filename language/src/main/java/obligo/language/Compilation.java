@@ -36,7 +36,7 @@ final class Compilation {
   }
 
   RuleSet compile(List<Source> sources) {
-    sources.forEach(source -> diagnostics.addAll(DeclarationReader.read(source, this::take)));
+    sources.forEach(source -> diagnostics.addAll(DeclarationReader.readRules(source, this::take)));
     // A mistake in one declaration would show again in all that use it, so each stage needs the
     // last.
     if (diagnostics.isEmpty()) {
@@ -98,8 +98,8 @@ final class Compilation {
         Token first = taken.putIfAbsent(rule.name(), family.name());
         if (first != null) {
           String message =
-              "the rule at %s:%d is also called '%s'; rename one of them"
-                  .formatted(first.getInputStream().getSourceName(), first.getLine(), rule.name());
+              "the rule at %s is also called '%s'; rename one of them"
+                  .formatted(Tokens.where(first), rule.name());
           diagnostics.add(new Mistake(family.name(), message).diagnostic());
           break;
         }

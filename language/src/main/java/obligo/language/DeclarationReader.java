@@ -2,6 +2,7 @@ package obligo.language;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import obligo.language.syntax.OblLexer;
 import obligo.language.syntax.OblParser;
@@ -29,31 +30,35 @@ final class DeclarationReader extends OblParser {
   }
 
   /** Hands over each declaration that parses, and returns a diagnostic for each that does not. */
-  static List<Diagnostic> read(Source source, Consumer<DeclarationContext> each) {
+  static List<Diagnostic> readRules(Source source, Consumer<? super DeclarationContext> each) {
     var reader = new DeclarationReader(source);
+    return reader.readAll(() -> each.accept(reader.declaration()), Set.of(EVENT, STATE, RULE));
+  }
+
+  /** The same for a file of scenarios. */
+  static List<Diagnostic> readScenarios(Source source, Consumer<? super ScenarioContext> each) {
+    var reader = new DeclarationReader(source);
+    return reader.readAll(() -> each.accept(reader.scenario()), Set.of(SCENARIO));
+  }
+
+  private List<Diagnostic> readAll(Runnable readOne, Set<Integer> firstWords) {
     List<Diagnostic> diagnostics = new ArrayList<>();
-    while (reader.getCurrentToken().getType() != Token.EOF) {
+    while (_input.LA(1) != EOF) {
       try {
-        each.accept(reader.declaration());
+        readOne.run();
       } catch (Mistake mistake) {
         diagnostics.add(mistake.diagnostic());
-        reader.skipToNextDeclaration();
+        // No word is reserved, so only one that begins a line is taken to begin a declaration.
+        while (_input.LA(1) != EOF && !(firstWords.contains(_input.LA(1)) && beginsLine())) {
+          _input.consume();
+        }
       }
     }
     return diagnostics;
   }
 
-  /** No word is reserved, so only one that begins a line is taken to begin a declaration. */
-  private void skipToNextDeclaration() {
-    while (_input.LA(1) != Token.EOF) {
-      int type = _input.LA(1);
-      boolean beginsLine =
-          _input.LT(-1) == null || _input.LT(-1).getLine() < _input.LT(1).getLine();
-      if (beginsLine && (type == EVENT || type == STATE || type == RULE)) {
-        return;
-      }
-      _input.consume();
-    }
+  private boolean beginsLine() {
+    return _input.LT(-1) == null || _input.LT(-1).getLine() < _input.LT(1).getLine();
   }
 
   @Override
@@ -133,6 +138,9 @@ final class DeclarationReader extends OblParser {
       case CountedContext _ -> "write: nodes(ATOM) <= 1, or: count[0,30](ATOM) <= 1";
       case BracketedContext _ -> "close the bracket, or join formulas with an operator";
       case UnaryContext _ -> "write one such as eventually[0,30] capture(id == h.id) at h.settle";
+      case ScenarioContext _ -> "write: scenario \"title\" through 40, then steps, then expect";
+      case StepContext _ -> "write: 3: hold(amount = 5) at r0, or: 4..6: gap at r0";
+      case ExpectationContext _ -> "write: expect RULE at r0 in 3..5: met";
       default -> form(context.getParent());
     };
   }

@@ -40,6 +40,13 @@ final class Declarations {
     this.topology = topology;
   }
 
+  static Declarations of(RuleSet rules) {
+    var declared = new Declarations(rules.topology());
+    rules.schema().types().forEach(event -> declared.events.put(event.name(), event));
+    rules.states().forEach(state -> declared.states.put(state.name(), state));
+    return declared;
+  }
+
   Topology topology() {
     return topology;
   }

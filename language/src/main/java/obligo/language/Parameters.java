@@ -18,8 +18,8 @@ import org.antlr.v4.runtime.Token;
 /** One choice of a value for each of a rule's {@code for each} clauses. */
 final class Parameters {
   static final int MAX_CHOICES = 100_000;
+  static final Parameters NONE = new Parameters(Map.of());
 
-  private static final Parameters NONE = new Parameters(Map.of());
   private static final Pattern MENTION = Pattern.compile("\\$[A-Za-z_][A-Za-z0-9_-]*");
 
   /** Each value is the token that would have been written in the place of its parameter. */

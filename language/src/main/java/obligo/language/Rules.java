@@ -3,7 +3,7 @@ package obligo.language;
 import java.util.List;
 import obligo.model.Topology;
 
-/** Compiles rules. */
+/** Compiles and formats rules. */
 public final class Rules {
   private Rules() {}
 
@@ -19,5 +19,14 @@ public final class Rules {
 
   public static RuleSet compile(String text, Topology topology) {
     return compile(List.of(new Source("rules.obl", text)), topology);
+  }
+
+  /**
+   * The same rules or scenarios in the standard layout, with their comments.
+   *
+   * @throws BadRules if they do not parse
+   */
+  public static String format(Source source) {
+    return Formatter.format(source);
   }
 }

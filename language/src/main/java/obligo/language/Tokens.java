@@ -17,6 +17,12 @@ final class Tokens {
     return context.getStart().getText();
   }
 
+  /** As {@code file:line:column}. */
+  static String where(Token token) {
+    String file = token.getInputStream().getSourceName();
+    return file + ":" + token.getLine() + ":" + (token.getCharPositionInLine() + 1);
+  }
+
   static long integer(Token token) {
     try {
       return Long.parseLong(token.getText());

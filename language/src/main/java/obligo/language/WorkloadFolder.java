@@ -1,7 +1,9 @@
 package obligo.language;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,22 +29,31 @@ public record WorkloadFolder(Path path, List<Source> sources, RuleSet ruleSet) {
     if (!Files.isDirectory(folder)) {
       throw new BadInput(folder + " is not a folder; name one with topology.json and rules.obl");
     }
+    List<Path> files = filesOfKind(folder, ".obl");
+    if (files.isEmpty()) {
+      throw new BadInput(folder + " has no rules; write them in rules.obl, or in rules/*.obl");
+    }
+    return files;
+  }
+
+  /** A folder's files of scenarios, which lie beside its rule files. */
+  public static List<Path> scenarioFiles(Path folder) {
+    return filesOfKind(folder, Scenario.EXTENSION);
+  }
+
+  private static List<Path> filesOfKind(Path folder, String extension) {
     Path many = folder.resolve("rules");
-    try (Stream<Path> under = Files.isDirectory(many) ? Files.walk(many) : Stream.empty()) {
-      List<Path> files =
-          Stream.concat(Stream.of(folder.resolve("rules.obl")), under.sorted())
-              .filter(file -> file.toString().endsWith(".obl") && Files.isRegularFile(file))
-              .toList();
-      if (files.isEmpty()) {
-        throw new BadInput(folder + " has no rules; write them in rules.obl, or in rules/*.obl");
-      }
-      return files;
-    } catch (IOException e) {
+    try (Stream<Path> under =
+        Files.isDirectory(many) ? Files.walk(many, FileVisitOption.FOLLOW_LINKS) : Stream.empty()) {
+      return Stream.concat(Stream.of(folder.resolve("rules" + extension)), under.sorted())
+          .filter(file -> file.toString().endsWith(extension) && Files.isRegularFile(file))
+          .toList();
+    } catch (IOException | UncheckedIOException e) {
       throw new BadInput("cannot list " + many + ": " + e.getMessage(), e);
     }
   }
 
-  /** Reads one rule file. */
+  /** Reads one file of rules or of scenarios. */
   public static Source read(Path file) {
     try {
       return new Source(file.toString(), Files.readString(file));

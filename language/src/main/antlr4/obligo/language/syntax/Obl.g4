@@ -38,14 +38,23 @@ place      : PARAMETER | reference ;
 reference  : name ('.' member=name)? ;
 integer    : INT | PARAMETER ;
 
+// A file of tests is a series of scenarios.
+scenario    : 'scenario' STRING 'through' INT step* expectation* ;
+step        : epochs ':' what=name assignments? 'at' node=name ;
+assignments : '(' (assignment (',' assignment)*)? ')' ;
+assignment  : name '=' value ;
+expectation : 'expect' ruleName=name ('at' node=name)? ('in' epochs)? ':' verdicts ;
+verdicts    : name (',' name)* ;
+epochs      : first=INT ('..' last=INT)? ;
+
 // No word is reserved, but the subject of an atom cannot be one that begins a formula.
 subject
   : NAME | 'event' | 'state' | 'from' | 'to' | 'rule' | 'for' | 'each' | 'in' | 'label' | 'on'
-  | 'expect' | 'at' | 'implies' | 'or' | 'and' | 'until' | 'unless' | 'since'
+  | 'expect' | 'at' | 'implies' | 'or' | 'and' | 'until' | 'unless' | 'since' | 'scenario' | 'through'
   ;
 name
   : NAME | 'event' | 'state' | 'from' | 'to' | 'rule' | 'for' | 'each' | 'in' | 'label' | 'on'
-  | 'expect' | 'at' | 'implies' | 'or' | 'and' | 'until' | 'unless' | 'since'
+  | 'expect' | 'at' | 'implies' | 'or' | 'and' | 'until' | 'unless' | 'since' | 'scenario' | 'through'
   | 'not' | 'next' | 'previous' | 'eventually' | 'always' | 'once' | 'historically' | 'nodes'
   | 'count'
   ;
@@ -53,6 +62,7 @@ name
 EVENT     : 'event' ;
 STATE     : 'state' ;
 RULE      : 'rule' ;
+SCENARIO  : 'scenario' ;
 NAME      : [A-Za-z_] [A-Za-z0-9_-]* ;
 PARAMETER : '$' NAME ;
 INT       : '-'? [0-9]+ ;
