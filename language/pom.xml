@@ -12,6 +12,8 @@
 
   <properties>
     <antlr.version>4.13.2</antlr.version>
+    <!-- Jazzer names every class that it instruments. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
   </properties>
 
   <dependencies>

@@ -25,7 +25,7 @@ final class ClusterOptions {
   @Nullable JournalMode journal;
 
   @Option(
-      names = "--undeclared-types",
+      names = "--allow-undeclared",
       description = "Let events of undeclared types through, as payload.")
   boolean undeclaredTypes;
 

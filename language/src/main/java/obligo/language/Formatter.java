@@ -111,10 +111,11 @@ final class Formatter {
   private static boolean beginsClause(TerminalNode token) {
     return switch (token.getParent()) {
       case RuleDeclarationContext _ -> token.getSymbol().getType() != OblParser.STRING;
-      case ParserRuleContext parent when parent.getStart() != token.getSymbol() -> false;
+      case ParserRuleContext parent when !parent.getStart().equals(token.getSymbol()) -> false;
       case ForEachContext _, LabelContext _, ExpectationContext _ -> true;
       case ParseTree parent ->
-          parent.getParent() instanceof StepContext step && step.getStart() == token.getSymbol();
+          parent.getParent() instanceof StepContext step
+              && step.getStart().equals(token.getSymbol());
     };
   }
 

@@ -29,7 +29,7 @@ final class Mistake extends RuntimeException {
 
   /** The known name that is closest to a wrong one, or else a short list of them, or else help. */
   static String suggest(String wrong, Collection<String> known, String help) {
-    var distance = new LevenshteinDistance(Math.clamp((wrong.length() + 1) / 3, 1, 3));
+    var distance = new LevenshteinDistance(Math.clamp(wrong.length() / 2, 1, 2));
     String lower = wrong.toLowerCase(Locale.ROOT);
     return known.stream()
         .filter(name -> distance.apply(lower, name.toLowerCase(Locale.ROOT)) >= 0)

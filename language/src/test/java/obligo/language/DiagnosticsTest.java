@@ -38,7 +38,7 @@ class DiagnosticsTest {
           hold(currency == ^"\\x") at r0            | escape
           hold(currency == ^"\\ud800") at r0        | surrogate
           hold(currency == ^"EUR) at r0             | add the closing
-          hold(amount ^= 3) at r0                   | expected '=='
+          hold(amount ^= 3) at r0                   | or '==' or
           ^primary(shard == 1) at r0                | add: zone == VALUE
           primary(^shard > 1, zone == "") at r0     | write: shard == VALUE
           primary(^shard in [1], zone == "") at r0  | write: shard == VALUE

@@ -120,6 +120,16 @@ public record DataFolder(Path path) {
     Files.deleteIfExists(tokenFile());
   }
 
+  void delete() {
+    try (var files = Files.walk(path)) {
+      for (Path file : files.toList().reversed()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      System.err.println("could not delete " + path + ": " + e.getMessage());
+    }
+  }
+
   private void copy(WorkloadFolder workload) throws IOException {
     Path copy = Files.createDirectories(path.resolve(WORKLOAD));
     Files.write(

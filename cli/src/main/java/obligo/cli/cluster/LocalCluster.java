@@ -4,15 +4,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import obligo.client.Operator;
+import obligo.client.Unavailable;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
@@ -27,17 +26,22 @@ public final class LocalCluster implements AutoCloseable {
   private final FileChannel lock;
   private final Deployment deployment;
   private final String token;
+  private final Connection connection;
   private final Processes processes;
 
-  private LocalCluster(DataFolder folder, FileChannel lock, Deployment deployment)
+  private LocalCluster(
+      DataFolder folder, FileChannel lock, Deployment deployment, boolean temporary)
       throws IOException {
     this.folder = folder;
     this.lock = lock;
     this.deployment = deployment;
     this.token = folder.operatorToken(deployment);
+    this.connection = new Connection(deployment, token);
     Processes.requireFreePorts(deployment.processes());
     folder.withdraw();
-    this.processes = Processes.start(folder.deploymentFile(), deployment.processes());
+    this.processes =
+        Processes.start(
+            folder.deploymentFile(), deployment.processes(), temporary ? folder::delete : () -> {});
   }
 
   /**
@@ -49,6 +53,19 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster start(
       WorkloadFolder workload, Path data, Settings settings, Set<String> busy)
       throws IOException, InterruptedException {
+    return start(workload, data, settings, busy, false);
+  }
+
+  /** The same in a new folder, which is deleted when the cluster stops, unless a process failed. */
+  public static LocalCluster startTemporary(
+      WorkloadFolder workload, Settings settings, Set<String> busy)
+      throws IOException, InterruptedException {
+    return start(workload, Files.createTempDirectory("obligo-"), settings, busy, true);
+  }
+
+  private static LocalCluster start(
+      WorkloadFolder workload, Path data, Settings settings, Set<String> busy, boolean temporary)
+      throws IOException, InterruptedException {
     if (Files.exists(data) && !Files.isDirectory(data)) {
       throw new BadInput(data + " is not a folder; give --data a folder, or a name for a new one");
     }
@@ -59,7 +76,7 @@ public final class LocalCluster implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new BadInput("a cluster is running in " + data + "; stop it, or use another --data");
       }
-      cluster = new LocalCluster(folder, lock, folder.prepare(workload, settings, busy));
+      cluster = new LocalCluster(folder, lock, folder.prepare(workload, settings, busy), temporary);
       cluster.awaitServing();
       cluster.announce();
       return cluster;
@@ -84,6 +101,10 @@ public final class LocalCluster implements AutoCloseable {
   /** An operator's token. */
   public String token() {
     return token;
+  }
+
+  public Connection connection() {
+    return connection;
   }
 
   public List<Processes.Child> children() {
@@ -115,28 +136,23 @@ public final class LocalCluster implements AutoCloseable {
     System.err.println("starting " + all.size() + " processes");
     int toACore = all.size() / Runtime.getRuntime().availableProcessors();
     long deadline = System.nanoTime() + Duration.ofSeconds(120 + 20L * toACore).toNanos();
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      for (ProcessSpec process : all) {
-        while (!serves(http, process)) {
-          requireAlive();
-          if (System.nanoTime() > deadline) {
-            throw new IllegalStateException(
-                process.name() + " does not serve; see " + folder.path().resolve("logs"));
-          }
-          Thread.sleep(BETWEEN_LOOKS);
+    for (ProcessSpec process : all) {
+      while (!serves(process)) {
+        requireAlive();
+        if (System.nanoTime() > deadline) {
+          throw processes.failure(
+              process.name() + " does not serve; see " + folder.path().resolve("logs"));
         }
+        Thread.sleep(BETWEEN_LOOKS);
       }
     }
   }
 
-  private boolean serves(HttpClient http, ProcessSpec process) throws InterruptedException {
-    var request =
-        HttpRequest.newBuilder(process.url(deployment.settings()).resolve("/healthz"))
-            .header("Authorization", "Bearer " + token)
-            .timeout(Duration.ofSeconds(5));
+  private boolean serves(ProcessSpec process) {
     try {
-      return http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
-    } catch (IOException notYet) {
+      new Operator(connection.only(process).withPatience(Duration.ZERO)).get("/healthz");
+      return true;
+    } catch (Unavailable notYet) {
       return false;
     }
   }

@@ -28,15 +28,25 @@ public final class Processes implements AutoCloseable {
 
   private final List<Child> children = new ArrayList<>();
   private final Thread stopOnExit = new Thread(this::stop, "stop-processes");
+  private final Runnable cleanUp;
   private boolean stopped;
+  private boolean failed;
 
-  private Processes() {}
+  private Processes(Runnable cleanUp) {
+    this.cleanUp = cleanUp;
+  }
 
   /** Starts these processes of a deployment. Their logs go in {@code logs/}, beside its file. */
   public static Processes start(Path deploymentFile, List<ProcessSpec> specs) throws IOException {
+    return start(deploymentFile, specs, () -> {});
+  }
+
+  /** {@code cleanUp} runs once they have stopped, unless an error has pointed to a log. */
+  static Processes start(Path deploymentFile, List<ProcessSpec> specs, Runnable cleanUp)
+      throws IOException {
     Path logs = Files.createDirectories(deploymentFile.toAbsolutePath().resolveSibling("logs"));
     var java = new JavaCommand(deploymentFile, specs.size());
-    var processes = new Processes();
+    var processes = new Processes(cleanUp);
     Runtime.getRuntime().addShutdownHook(processes.stopOnExit);
     try {
       for (ProcessSpec spec : specs) {
@@ -74,10 +84,17 @@ public final class Processes implements AutoCloseable {
   public synchronized void requireAlive() {
     for (Child child : children) {
       if (!stopped && !child.process().isAlive()) {
+        failed = true;
         boolean badInput = child.process().exitValue() == 2;
         throw badInput ? new BadInput(obituary(child)) : new IllegalStateException(obituary(child));
       }
     }
+  }
+
+  /** A failure that the logs may explain, which are therefore kept. */
+  synchronized IllegalStateException failure(String message) {
+    failed = true;
+    return new IllegalStateException(message);
   }
 
   /** What to do once a process has been started again. */
@@ -142,6 +159,9 @@ public final class Processes implements AutoCloseable {
 
   /** Killing loses nothing that was saved, so one that is slow to stop, or paused, is killed. */
   private synchronized void stop() {
+    if (stopped) {
+      return;
+    }
     stopped = true;
     children.forEach(child -> child.process().destroy());
     long deadline = System.nanoTime() + TIME_TO_STOP.toNanos();
@@ -154,6 +174,9 @@ public final class Processes implements AutoCloseable {
     }
     children.forEach(child -> child.process().destroyForcibly());
     children.forEach(child -> child.process().onExit().join());
+    if (!failed) {
+      cleanUp.run();
+    }
   }
 
   private static String obituary(Child child) {

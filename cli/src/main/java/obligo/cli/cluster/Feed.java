@@ -1,0 +1,135 @@
+package obligo.cli.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import obligo.cli.backtest.TraceFiles;
+import obligo.client.Ledger;
+import obligo.client.Operator;
+import obligo.formats.Vocabulary;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a folder's trace to a cluster. Each node has a thread, so one that is away delays no other.
+ */
+public final class Feed {
+  private static final Duration EPOCH = Duration.ofMillis(100);
+  private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Duration.ofDays(1);
+  private static final Ledger.Options BUFFERS = Ledger.Options.DEFAULT.withBufferBytes(4 << 20);
+
+  /** One node's batches, of which the first has been read. */
+  private record Trace(int node, @Nullable Batch first, Iterator<Batch> rest) {}
+
+  private final Connection connection;
+  private final WorkloadFolder folder;
+  private final boolean pace;
+  private final boolean close;
+  private final LongAdder events = new LongAdder();
+
+  /** With {@code pace}, an epoch is sent every 100 ms. With {@code close}, each node is closed. */
+  public Feed(Connection connection, WorkloadFolder folder, boolean pace, boolean close) {
+    this.connection = connection;
+    this.folder = folder;
+    this.pace = pace;
+    this.close = close;
+  }
+
+  /**
+   * Returns once these nodes have saved all their batches.
+   *
+   * @param watchdog runs now and then, and throws to give up
+   */
+  public void run(List<Integer> nodes, Runnable watchdog)
+      throws IOException, InterruptedException, ExecutionException {
+    Vocabulary vocabulary = new Operator(connection.any()).vocabulary();
+    if (!vocabulary.topology().nodes().equals(folder.topology().nodes())) {
+      throw new BadInput("the cluster's nodes are not those of " + folder.path());
+    }
+    try (var files = new TraceFiles(folder, vocabulary)) {
+      List<Iterator<Batch>> all = files.ledgers();
+      List<Trace> traces = nodes.stream().map(node -> begin(node, all.get(node))).toList();
+      long firstEpoch =
+          traces.stream()
+              .mapToLong(trace -> trace.first() == null ? Long.MAX_VALUE : trace.first().epoch())
+              .min()
+              .orElse(0);
+      var clock = new Clock(System.nanoTime(), firstEpoch);
+      runAll(
+          traces.stream().<Callable<Trace>>map(trace -> () -> send(trace, clock)).toList(),
+          watchdog);
+    }
+    System.err.printf("%,d events saved at %d nodes%n", events.sum(), nodes.size());
+  }
+
+  private static Trace begin(int node, Iterator<Batch> batches) {
+    return new Trace(node, batches.hasNext() ? batches.next() : null, batches);
+  }
+
+  private void runAll(List<Callable<Trace>> senders, Runnable watchdog)
+      throws InterruptedException, ExecutionException {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var finished = new ExecutorCompletionService<Trace>(threads);
+      try {
+        List<Future<Trace>> started = senders.stream().map(finished::submit).toList();
+        for (int left = started.size(); left > 0; ) {
+          Future<Trace> one = finished.poll(BETWEEN_REPORTS.toMillis(), TimeUnit.MILLISECONDS);
+          if (one == null) {
+            watchdog.run();
+            System.err.printf("%,d events sent; %d nodes to finish%n", events.sum(), left);
+          } else {
+            one.get();
+            left--;
+          }
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private Trace send(Trace trace, Clock clock) throws InterruptedException {
+    String name = folder.topology().nodes().get(trace.node());
+    var replicas = connection.replicasOf(trace.node()).withPatience(PATIENCE);
+    Ledger ledger = Ledger.open(replicas, name, BUFFERS);
+    try {
+      boolean closed = false;
+      for (Batch batch = trace.first();
+          batch != null;
+          batch = trace.rest().hasNext() ? trace.rest().next() : null) {
+        if (pace) {
+          clock.awaitEndOf(batch.epoch());
+        }
+        var _ = ledger.send(batch);
+        events.add(batch.events().size());
+        closed |= batch.close();
+      }
+      if (close && !closed) {
+        var _ = ledger.closeNode();
+      }
+      ledger.flush();
+      return trace;
+    } finally {
+      ledger.abort();
+    }
+  }
+
+  /** The clock starts at the first epoch of the trace, which need not be epoch 0. */
+  private record Clock(long startNanos, long firstEpoch) {
+    void awaitEndOf(long epoch) throws InterruptedException {
+      Duration due = EPOCH.multipliedBy(epoch - firstEpoch + 1);
+      Thread.sleep(due.minusNanos(System.nanoTime() - startNanos));
+    }
+  }
+}
