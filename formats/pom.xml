@@ -10,6 +10,11 @@
   <artifactId>obligo-formats</artifactId>
   <description>Batches, topologies and verdicts as JSON and as bytes.</description>
 
+  <properties>
+    <!-- Jazzer prints a line for every class that it instruments. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.obligo</groupId>
@@ -19,6 +24,12 @@
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
       <version>3.3.0</version>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <version>0.30.0</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

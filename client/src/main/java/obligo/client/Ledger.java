@@ -18,6 +18,7 @@ import obligo.formats.SchemaJson;
 import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Position;
@@ -78,6 +79,7 @@ public final class Ledger implements AutoCloseable {
   private final Outbox outbox;
   private Position position;
   private @Nullable RuntimeException failure;
+  private boolean failureThrown;
 
   private Ledger(Endpoints endpoints, String name, Options options) {
     this.endpoints = endpoints;
@@ -138,6 +140,9 @@ public final class Ledger implements AutoCloseable {
 
   /** Ends the current epoch, and every one up to {@code through}, with no more events. */
   public CompletableFuture<Position> endThrough(long through, Batch.End end) {
+    if (end == Batch.End.MORE || through > Epochs.MAX) {
+      throw new BadInput("epochs end with a seal or a gap, and the last is " + Epochs.MAX);
+    }
     CompletableFuture<Position> last = CompletableFuture.completedFuture(position());
     for (Batch batch : empty(position(), through, end)) {
       last = send(batch);
@@ -184,12 +189,15 @@ public final class Ledger implements AutoCloseable {
     await(outbox::isEmpty, patience);
   }
 
-  /** Flushes, with the endpoints' patience, and stops. The node itself stays open. */
+  /**
+   * Flushes, with the endpoints' patience, and stops. It throws a failure that no other call has.
+   * The node itself stays open.
+   */
   @Override
   public void close() {
     try {
       synchronized (this) {
-        if (failure == null) {
+        if (!failureThrown) {
           flush(endpoints.patience());
         }
       }
@@ -201,6 +209,9 @@ public final class Ledger implements AutoCloseable {
   /** Stops at once. What was not acknowledged may or may not be saved. */
   public void abort() {
     fail(new Unavailable("the ledger was closed"));
+    synchronized (this) {
+      failureThrown = true;
+    }
   }
 
   static Position position(Json json) {
@@ -315,6 +326,7 @@ public final class Ledger implements AutoCloseable {
       }
     }
     if (failure != null) {
+      failureThrown = true;
       throw failure;
     }
   }
@@ -323,14 +335,8 @@ public final class Ledger implements AutoCloseable {
   private static List<Batch> empty(Position from, long through, Batch.End end) {
     List<Batch> batches = new ArrayList<>();
     for (Position at = from; at.epoch() <= through; at = batches.getLast().next()) {
-      // One short of the limit, so that each batch ends a round 100,000 epochs.
-      long last = Math.min(through, at.epoch() + BatchLimits.MAX_THROUGH_EPOCHS - 1);
-      batches.add(
-          BatchLimits.check(
-              new Batch(at.epoch(), at.offset(), List.of(), end, last, false, false)));
-      if (end == Batch.End.MORE) {
-        throw new BadInput("only a seal or a gap ends an epoch");
-      }
+      long last = Math.min(through, at.epoch() + BatchLimits.MAX_THROUGH_EPOCHS);
+      batches.add(new Batch(at.epoch(), at.offset(), List.of(), end, last, false, false));
     }
     return batches;
   }

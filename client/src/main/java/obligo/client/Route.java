@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -113,7 +112,7 @@ final class Route {
   private String turnedAway(HttpResponse<?> response, byte[] body) {
     Refused refusal = Refused.of(response.statusCode(), body);
     switch (response.statusCode()) {
-      case 307 -> learnFrom(response, true);
+      case 307 -> goTo(redirectOf(response));
       case 429 -> {}
       case 408, 500, 502, 503, 504 -> moveOn();
       default -> throw refusal;
@@ -121,27 +120,28 @@ final class Route {
     return String.valueOf(refusal.getMessage());
   }
 
-  /** Notes the process that a redirect names, which may be a replacement we have not heard of. */
-  private void learnFrom(HttpResponse<?> redirect, boolean goThere) {
+  private static URI redirectOf(HttpResponse<?> redirect) {
     URI named = Endpoints.origin(redirect.headers().firstValue("Location").orElse("(nothing)"));
     if (redirect.uri().getScheme().equals("https") && !named.getScheme().equals("https")) {
       throw new BadInput(
           redirect.uri() + " redirects to " + named + ", which would expose the token");
     }
-    if (!processes.contains(named)) {
-      if (processes.size() < endpoints.urls().size() + MAX_LEARNED_PROCESSES) {
-        processes.add(named);
-      } else {
-        processes.set(processes.size() - 1, named);
+    return named;
+  }
+
+  /** The process may be a replacement that we have not heard of. */
+  private void goTo(URI process) {
+    if (!processes.contains(process)) {
+      if (processes.size() == endpoints.urls().size() + MAX_LEARNED_PROCESSES) {
+        processes.remove(endpoints.urls().size());
       }
+      processes.add(process);
     }
-    if (goThere) {
-      current = processes.indexOf(named);
-    }
+    current = processes.indexOf(process);
   }
 
   private HttpResponse<InputStream> send(Call call, Duration silence) throws IOException {
-    TimedBody body = new TimedBody(call.probePath().isPresent() ? MAX_SILENCE : silence);
+    TimedBody body = new TimedBody(call.probePath().isPresent() ? MAX_SILENCE : call.silence());
     var request = call.request().uri(URI.create(processes.get(current) + call.path())).build();
     var response = endpoints.http().sendAsync(request, _ -> body);
     Runnable cancel =
@@ -152,16 +152,10 @@ final class Route {
     abandon = cancel;
     try {
       checkOpen();
-      long began = System.nanoTime();
-      Probes probes = new Probes();
-      while (!arrives(response, silence)) {
-        if (call.probePath().isEmpty() || System.nanoTime() - began > MAX_SILENCE.toNanos()) {
-          throw new HttpTimeoutException("no answer");
-        }
-        probes.ask(call.probePath().get());
-        if (probes.awaitMove(response, silence)) {
-          throw new HttpTimeoutException("no answer, and another process has taken over");
-        }
+      if (call.probePath().isPresent()) {
+        awaitWhileProbing(response, call.probePath().get(), silence);
+      } else if (!arrives(response, silence)) {
+        throw new HttpTimeoutException("no answer");
       }
       return result(response);
     } catch (IOException | RuntimeException e) {
@@ -170,38 +164,49 @@ final class Route {
     }
   }
 
-  /** Questions to the other processes, while the current one says nothing. */
-  private final class Probes {
-    private final List<CompletableFuture<HttpResponse<Void>>> asked = new ArrayList<>();
-    private final CompletableFuture<URI> successor = new CompletableFuture<>();
-
-    void ask(String path) {
-      for (var probe : asked) {
-        if (probe.state() == Future.State.SUCCESS && probe.resultNow().statusCode() == 307) {
-          learnFrom(probe.resultNow(), false);
-        }
+  /** Waits for the response, unless another process shows that it has taken over. */
+  private void awaitWhileProbing(CompletableFuture<?> response, String path, Duration interval)
+      throws HttpTimeoutException {
+    long began = System.nanoTime();
+    CompletableFuture<URI> successor = new CompletableFuture<>();
+    CompletableFuture<?> either = CompletableFuture.anyOf(response, successor);
+    while (!arrives(either, interval)) {
+      if (System.nanoTime() - began > MAX_SILENCE.toNanos()) {
+        throw new HttpTimeoutException("no answer");
       }
-      asked.removeIf(CompletableFuture::isDone);
-      for (URI other : processes) {
-        if (!other.equals(processes.get(current))) {
-          var request = endpoints.request().uri(URI.create(other + path)).timeout(PROBE_TIMEOUT);
-          var probe =
-              endpoints.http().sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
-          asked.add(probe);
-          var _ =
-              probe.thenApply(answer -> answer.statusCode() == 200 && successor.complete(other));
-        }
+      probeOthers(path, successor);
+    }
+    if (!response.isDone()) {
+      goTo(successor.resultNow());
+      throw new HttpTimeoutException("no answer, and another process has taken over");
+    }
+  }
+
+  /**
+   * Asks each other process. One that redirects to a stranger has named a new replica: ask that.
+   */
+  private void probeOthers(String path, CompletableFuture<URI> successor) {
+    List<URI> known = List.copyOf(processes);
+    for (URI other : known) {
+      if (!other.equals(known.get(current))) {
+        var _ =
+            probe(other, path, successor)
+                .thenAccept(
+                    answer -> {
+                      if (answer.statusCode() == 307 && !known.contains(redirectOf(answer))) {
+                        var _ = probe(redirectOf(answer), path, successor);
+                      }
+                    });
       }
     }
+  }
 
-    boolean awaitMove(CompletableFuture<?> response, Duration wait) {
-      arrives(CompletableFuture.anyOf(response, successor), wait);
-      if (response.isDone() || !successor.isDone()) {
-        return false;
-      }
-      current = Math.max(0, processes.indexOf(successor.resultNow()));
-      return true;
-    }
+  private CompletableFuture<HttpResponse<Void>> probe(
+      URI process, String path, CompletableFuture<URI> successor) {
+    var request = endpoints.request().uri(URI.create(process + path)).timeout(PROBE_TIMEOUT);
+    var probe = endpoints.http().sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
+    var _ = probe.thenApply(answer -> answer.statusCode() == 200 && successor.complete(process));
+    return probe;
   }
 
   private static boolean arrives(CompletableFuture<?> future, Duration wait) {

@@ -156,7 +156,7 @@ public final class Subscriber implements AutoCloseable {
     Cursor before = cursor().orElseThrow(() -> new BadInput("the verdict stream has no start"));
     long next = before.count(frame.partition());
     // A log that keeps only its newer verdicts begins above 0, which is no loss to a new reader.
-    if (frame.first() > next && next > 0) {
+    if (frame.first() > next && (next > 0 || query.after().isPresent())) {
       throw new BadInput(
           "verdicts %d to %d of partition %d are no longer in the log"
               .formatted(next, frame.first() - 1, frame.partition()));

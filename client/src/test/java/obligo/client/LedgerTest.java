@@ -1,0 +1,250 @@
+package obligo.client;
+
+import static obligo.client.StubJournal.paid;
+import static obligo.client.StubProcess.answer;
+import static obligo.client.StubProcess.endpoints;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.LongStream;
+import obligo.client.Ledger.Options;
+import obligo.model.Batch;
+import obligo.model.Position;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LedgerTest {
+  /** Room for two of this test's batches, and not for three. */
+  private static final int TWO_BATCHES_BYTES = 500;
+
+  private final StubJournal journal = new StubJournal();
+  @AutoClose private final StubProcess leader = new StubProcess(journal);
+  @AutoClose private final StubProcess follower = new StubProcess(leader.redirectHere());
+
+  @Test
+  void followsARedirectAndResumesFromTheNodesPosition() {
+    try (Ledger ledger = Ledger.open(endpoints(follower), "r0")) {
+      var _ = ledger.seal(List.of(ledger.event("paid").set("amount", 0).build()));
+      var _ = ledger.more(List.of(paid(1)));
+    }
+    try (Ledger ledger = Ledger.open(endpoints(follower), "r0")) {
+      assertThat(ledger.position()).isEqualTo(new Position(1, 1));
+      assertThat(ledger.seal(List.of()).join()).isEqualTo(new Position(2, 0));
+    }
+    assertThat(journal.saved()).hasSize(3).startsWith(epoch(0));
+  }
+
+  @Test
+  void sendsWhatHasQueuedUpInOneRequestAndTimesEachBatch() throws InterruptedException {
+    Queue<Long> latencies = new ConcurrentLinkedQueue<>();
+    try (Ledger ledger = open(Options.DEFAULT.withLatencyNanos(latencies::add))) {
+      CountDownLatch arrived = new CountDownLatch(1);
+      CountDownLatch release = holdBatches(arrived);
+      send(ledger, 0, 1);
+      arrived.await();
+      send(ledger, 1, 6);
+      release.countDown();
+    }
+    assertThat(journal.requestSizes()).containsExactly(1, 5);
+    assertThat(latencies).hasSize(6).allMatch(nanos -> nanos > 0);
+  }
+
+  @Test
+  void blocksWhileItsBufferIsFull() throws InterruptedException {
+    try (Ledger ledger = open(Options.DEFAULT.withBufferBytes(TWO_BATCHES_BYTES))) {
+      CountDownLatch release = holdBatches(new CountDownLatch(1));
+      send(ledger, 0, 2);
+      Thread third = Thread.ofPlatform().start(() -> send(ledger, 2, 3));
+      while (third.isAlive() && third.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      assertThat(ledger.position().epoch()).isEqualTo(2);
+      release.countDown();
+      third.join();
+    }
+    assertThat(journal.saved()).isEqualTo(epochs(0, 3));
+  }
+
+  @Test
+  void resendsUntilItHearsThatABatchIsSaved() {
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      Queue<Integer> troubles = new ConcurrentLinkedQueue<>(List.of(429, 503, 0, 429));
+      leader.behave(
+          exchange -> {
+            switch (exchange.getRequestMethod().equals("POST") ? troubles.poll() : null) {
+              case null -> journal.handle(exchange);
+              case 0 -> throw new IOException("crashed after saving: " + journal.save(exchange));
+              case Integer status -> answer(exchange, status, "{}");
+            }
+          });
+      send(ledger, 0, 1);
+    }
+    assertThat(journal.saved()).isEqualTo(epochs(0, 1));
+    assertThat(journal.requestSizes()).containsExactly(1, 1);
+  }
+
+  @Test
+  void movesToTheReplicaThatTakesOverFromADeadOne() {
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      leader.close();
+      send(ledger, 0, 3);
+      follower.behave(journal);
+    }
+    assertThat(journal.saved()).isEqualTo(epochs(0, 3));
+  }
+
+  @Test
+  void leavesASilentLeaderForAReplacementThatItHadNotHeardOf() {
+    try (StubProcess replacement = new StubProcess(journal);
+        Ledger ledger = open(Options.DEFAULT)) {
+      leader.behave(_ -> StubProcess.hang());
+      follower.behave(replacement.redirectHere());
+      send(ledger, 0, 3);
+    }
+    assertThat(journal.saved()).isEqualTo(epochs(0, 3));
+  }
+
+  @Test
+  void staysWithALeaderThatIsOnlySlow() throws InterruptedException {
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      CountDownLatch release = holdBatches(new CountDownLatch(1));
+      CountDownLatch probes = new CountDownLatch(3);
+      follower.behave(
+          exchange -> {
+            leader.redirectHere().handle(exchange);
+            probes.countDown();
+          });
+      send(ledger, 0, 1);
+      probes.await();
+      release.countDown();
+    }
+    assertThat(journal.requestSizes()).containsExactly(1);
+  }
+
+  @Test
+  void refusesToSkipAnEpoch() {
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      assertThatThrownBy(() -> ledger.send(epoch(1))).hasMessageContaining("r0 is at epoch 0");
+    }
+  }
+
+  @Test
+  void stopsAtAContradictionAndSaysSoOnClosing() {
+    Ledger ledger = open(Options.DEFAULT);
+    sendOneByOne(ledger, 0, 2);
+
+    assertThatThrownBy(ledger.send(Batch.sealed(1, List.of()))::join)
+        .cause()
+        .isInstanceOf(Refused.class);
+    assertThatThrownBy(ledger::close)
+        .isInstanceOfSatisfying(
+            Refused.class, refusal -> assertThat(refusal.position()).contains(new Position(2, 0)));
+  }
+
+  @Test
+  void refillsANodeThatLostItsDisk() {
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      sendOneByOne(ledger, 0, 5);
+      journal.loseDisk();
+      send(ledger, 5, 6);
+    }
+    assertThat(journal.saved()).isEqualTo(epochs(0, 6));
+  }
+
+  @Test
+  void stopsIfTheNodeLostMoreThanIsKept() {
+    try (Ledger ledger = open(Options.DEFAULT.withKeepBytes(TWO_BATCHES_BYTES))) {
+      sendOneByOne(ledger, 0, 5);
+      journal.loseDisk();
+      send(ledger, 5, 6);
+
+      assertThatThrownBy(ledger::flush)
+          .isInstanceOfSatisfying(
+              Refused.class, refusal -> assertThat(refusal.position()).contains(Position.START));
+    }
+    assertThat(journal.saved()).isEmpty();
+  }
+
+  @Test
+  void declaresAGapThroughEveryEpochThatIsNotKeptWholeIfAsked() {
+    try (Ledger ledger =
+        open(Options.DEFAULT.withKeepBytes(TWO_BATCHES_BYTES).declaringLossAGap())) {
+      sendOneByOne(ledger, 0, 3);
+      ledger.more(List.of(paid(3))).join();
+      ledger.seal(List.of(paid(3))).join();
+      sendOneByOne(ledger, 4, 5);
+      journal.loseDisk();
+      send(ledger, 5, 6);
+    }
+    Batch gap = new Batch(0, 0, List.of(), Batch.End.GAP, 3, false, false);
+    assertThat(journal.saved()).containsExactly(gap, epoch(4), epoch(5));
+  }
+
+  @Test
+  void saysWhyItCannotOpen() {
+    assertThatThrownBy(() -> Ledger.open(Endpoints.of(List.of(leader.url()), "wrong"), "r0"))
+        .isInstanceOf(Refused.class)
+        .hasMessage("no such token (HTTP 401)");
+    assertThatThrownBy(() -> Ledger.open(endpoints(leader), "r9")).hasMessageContaining("no node");
+    leader.close();
+    assertThatThrownBy(() -> Ledger.open(endpoints(leader).withPatience(Duration.ZERO), "r0"))
+        .isInstanceOf(Unavailable.class)
+        .hasMessageContaining(leader.url());
+  }
+
+  @Test
+  void anOperatorsPostIsNotRepeatedWhenItsFateIsUnknown() {
+    Queue<String> posts = new ConcurrentLinkedQueue<>();
+    leader.behave(
+        exchange -> {
+          posts.add(exchange.getRequestURI().getPath());
+          throw new IOException("crashed");
+        });
+
+    assertThatThrownBy(() -> new Operator(endpoints(follower)).post("/v1/rules", "{}"))
+        .hasMessageContaining("may have taken effect");
+    assertThat(posts).containsExactly("/v1/rules");
+  }
+
+  private Ledger open(Options options) {
+    return Ledger.open(endpoints(leader, follower), "r0", options);
+  }
+
+  /** Makes the leader wait for the latch that it returns. */
+  private CountDownLatch holdBatches(CountDownLatch arrived) {
+    CountDownLatch release = new CountDownLatch(1);
+    leader.behave(
+        exchange -> {
+          arrived.countDown();
+          StubProcess.await(release);
+          journal.handle(exchange);
+        });
+    return release;
+  }
+
+  private static void send(Ledger ledger, long from, long to) {
+    for (Batch batch : epochs(from, to)) {
+      var _ = ledger.send(batch);
+    }
+  }
+
+  private static void sendOneByOne(Ledger ledger, long from, long to) {
+    epochs(from, to).forEach(batch -> ledger.send(batch).join());
+  }
+
+  private static List<Batch> epochs(long from, long to) {
+    return LongStream.range(from, to).mapToObj(LedgerTest::epoch).toList();
+  }
+
+  private static Batch epoch(long epoch) {
+    return Batch.sealed(epoch, List.of(paid(epoch)));
+  }
+}

@@ -1,0 +1,81 @@
+package obligo.client;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.formats.BatchRequest;
+import obligo.formats.NodeBatch;
+import obligo.formats.SchemaJson;
+import obligo.formats.Vocabulary;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Position;
+
+/** The node {@code r0} as its leader serves it, in memory. */
+final class StubJournal implements HttpHandler {
+  static final Vocabulary VOCABULARY =
+      SchemaJson.fromText(
+          """
+          {"nodes": ["s0", "r0"], "allows_undeclared": false,
+           "events": [{"name": "paid", "fields": [{"name": "amount", "type": "int"}]}]}
+          """);
+
+  private List<Batch> saved = List.of();
+  private final List<Integer> requestSizes = new ArrayList<>();
+
+  static Event paid(long amount) {
+    return new Event(0, new long[] {amount}, Event.NO_TEXTS);
+  }
+
+  synchronized List<Batch> saved() {
+    return saved;
+  }
+
+  /** How many batches each request held. */
+  synchronized List<Integer> requestSizes() {
+    return List.copyOf(requestSizes);
+  }
+
+  synchronized void loseDisk() {
+    saved = List.of();
+  }
+
+  @Override
+  public synchronized void handle(HttpExchange exchange) throws IOException {
+    switch (exchange.getRequestURI().getPath()) {
+      case "/v1/schema" -> StubProcess.answer(exchange, 200, SchemaJson.toText(VOCABULARY));
+      case "/v1/nodes/r0/position" -> answer(exchange, 200);
+      default -> answer(exchange, save(exchange) ? 200 : 409);
+    }
+  }
+
+  /** Saves all of a request's batches or none. */
+  synchronized boolean save(HttpExchange exchange) throws IOException {
+    var request = new BatchRequest(VOCABULARY).read(exchange.getRequestBody().readAllBytes());
+    requestSizes.add(request.size());
+    List<Batch> after = new ArrayList<>(saved);
+    for (NodeBatch named : request) {
+      Batch batch = named.batch();
+      if (named.node() == 1
+          && position(after).equals(new Position(batch.epoch(), batch.offset()))) {
+        after.add(batch);
+      } else if (!after.contains(batch)) {
+        return false;
+      }
+    }
+    saved = List.copyOf(after);
+    return true;
+  }
+
+  private void answer(HttpExchange exchange, int status) throws IOException {
+    String body = "{\"detail\": \"the node is elsewhere\", \"epoch\": %d, \"offset\": %d}";
+    Position at = position(saved);
+    StubProcess.answer(exchange, status, body.formatted(at.epoch(), at.offset()));
+  }
+
+  private static Position position(List<Batch> batches) {
+    return batches.isEmpty() ? Position.START : batches.getLast().next();
+  }
+}

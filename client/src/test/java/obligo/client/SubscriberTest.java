@@ -1,0 +1,203 @@
+package obligo.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static obligo.client.StubProcess.endpoints;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import obligo.formats.Cursor;
+import obligo.formats.Editions;
+import obligo.formats.VerdictBlock;
+import obligo.formats.VerdictFilter;
+import obligo.formats.VerdictFrame;
+import obligo.formats.VerdictFrame.Edition;
+import obligo.formats.VerdictFrame.Verdicts;
+import obligo.formats.VerdictQuery;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * The stub log has two partitions, with a verdict for each epoch: even ones in 0, odd ones in 1.
+ */
+@Timeout(60)
+class SubscriberTest {
+  private static final int BLOCKS = 8;
+  private static final int BLOCK_VERDICTS = 5;
+  private static final List<Long> EVERY_EPOCH =
+      LongStream.range(0, 2 * BLOCKS * BLOCK_VERDICTS).boxed().toList();
+  private static final Edition EDITION = new Edition(1, 0, List.of("settled"));
+
+  @AutoClose private final StubProcess first = new StubProcess(SubscriberTest::serveAll);
+  @AutoClose private final StubProcess second = new StubProcess(SubscriberTest::serveAll);
+
+  @Test
+  void repeatsAndMissesNothingWhereverItsStreamsAreCut() {
+    for (int seed = 0; seed < 10; seed++) {
+      Random random = new Random(seed);
+      HttpHandler cut =
+          exchange -> {
+            byte[] whole = stream(exchange);
+            send(exchange, Arrays.copyOf(whole, Math.min(whole.length, 100 + random.nextInt(300))));
+          };
+      first.behave(cut);
+      second.behave(cut);
+
+      assertThat(epochs(VerdictQuery.ALL))
+          .as("seed %d", seed)
+          .containsExactlyInAnyOrderElementsOf(EVERY_EPOCH);
+    }
+  }
+
+  @Test
+  void leavesAProcessThatFallsSilent() {
+    first.behave(
+        exchange -> {
+          send(exchange, Arrays.copyOf(stream(exchange), 300));
+          StubProcess.hang();
+        });
+
+    assertThat(epochs(VerdictQuery.ALL)).containsExactlyInAnyOrderElementsOf(EVERY_EPOCH);
+  }
+
+  @Test
+  void resumesFromTheCursorOfAnyFilteredVerdict() {
+    VerdictQuery broken = VerdictQuery.ALL.withOnly(Verdict.BROKEN);
+    List<LoggedVerdict> all = new ArrayList<>();
+    subscriber(broken).forEach(all::add);
+
+    assertThat(all).hasSize(27).allMatch(verdict -> verdict.epoch() % 3 == 0);
+    assertThat(all.getFirst().rule()).isEqualTo("settled");
+    assertThat(all.getFirst().node()).contains("s0");
+    assertThat(all.getFirst().trigger()).isEqualTo(Map.of("type", "paid", "amount", 0L));
+    for (int i = 0; i < all.size(); i++) {
+      assertThat(epochs(broken.after(all.get(i).cursor())))
+          .isEqualTo(all.stream().skip(i + 1).map(LoggedVerdict::epoch).toList());
+    }
+  }
+
+  @Test
+  void leavesItsCursorBeforeAVerdictThatWasNotHandled() {
+    Subscriber subscriber = subscriber(VerdictQuery.ALL);
+
+    assertThatThrownBy(() -> subscriber.run((_, _, epoch, _, _, _) -> assertHandles(epoch != 5)))
+        .hasMessage("cannot handle it");
+    assertThat(subscriber.cursor()).contains(Cursor.of(BLOCK_VERDICTS, 2));
+  }
+
+  @Test
+  void saysSoIfTheLogNoLongerHoldsItsCursor() {
+    first.behave(exchange -> send(exchange, stream(VerdictQuery.ALL.after(Cursor.of(10, 0)))));
+
+    assertThatThrownBy(() -> epochs(VerdictQuery.ALL.after(Cursor.of(3, 0))))
+        .hasMessage("verdicts 3 to 9 of partition 0 are no longer in the log");
+  }
+
+  @Test
+  void printsLinesOfJson() {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    subscriber(VerdictQuery.ALL).printTo(lines);
+
+    assertThat(lines.toString(UTF_8)).hasLineCount(80).endsWith("\"cursor\":\"c14_14_\"}\n");
+  }
+
+  @Test
+  void followsUntilAnotherThreadClosesIt() throws InterruptedException {
+    first.behave(
+        exchange -> {
+          byte[] whole = stream(exchange);
+          send(
+              exchange,
+              Arrays.copyOf(whole, whole.length - new VerdictFrame.End().encode().length));
+          StubProcess.hang();
+        });
+    CountDownLatch received = new CountDownLatch(EVERY_EPOCH.size());
+    Subscriber subscriber = new Subscriber(endpoints(first), VerdictQuery.ALL.following());
+    Thread reader = Thread.ofPlatform().start(() -> subscriber.forEach(_ -> received.countDown()));
+
+    received.await();
+    subscriber.close();
+    reader.join();
+
+    assertThat(subscriber.cursor()).contains(Cursor.of(40, 40));
+  }
+
+  private static void assertHandles(boolean able) {
+    if (!able) {
+      throw new IllegalStateException("cannot handle it");
+    }
+  }
+
+  private Subscriber subscriber(VerdictQuery query) {
+    return new Subscriber(endpoints(first, second), query);
+  }
+
+  private List<Long> epochs(VerdictQuery query) {
+    List<Long> epochs = new ArrayList<>();
+    subscriber(query).run((_, _, epoch, _, _, _) -> epochs.add(epoch));
+    return epochs;
+  }
+
+  private static void serveAll(HttpExchange exchange) throws IOException {
+    send(exchange, stream(exchange));
+  }
+
+  private static void send(HttpExchange exchange, byte[] bytes) throws IOException {
+    exchange.getResponseHeaders().add("Connection", "close");
+    exchange.sendResponseHeaders(200, 0);
+    exchange.getResponseBody().write(bytes);
+    exchange.getResponseBody().flush();
+  }
+
+  private static byte[] stream(HttpExchange exchange) {
+    return stream(
+        VerdictQuery.parse(
+            Arrays.stream(exchange.getRequestURI().getQuery().split("&"))
+                .map(pair -> pair.split("="))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]))));
+  }
+
+  private static byte[] stream(VerdictQuery query) {
+    VerdictFilter filter = query.filter(StubJournal.VOCABULARY.topology(), Editions.of(EDITION));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.writeBytes(new VerdictFrame.Start(2, StubJournal.VOCABULARY).encode());
+    out.writeBytes(EDITION.encode());
+    for (int i = 0; i < 2 * BLOCKS; i++) {
+      Verdicts frame = frame(i % 2, (long) (i / 2) * BLOCK_VERDICTS);
+      long from = query.start(2).count(frame.partition());
+      if (frame.next() > from) {
+        out.writeBytes(frame.select(from, filter).encode());
+      }
+    }
+    out.writeBytes(new VerdictFrame.End().encode());
+    return out.toByteArray();
+  }
+
+  private static Verdicts frame(int partition, long first) {
+    VerdictBlock.Builder block = new VerdictBlock.Builder();
+    for (long number = first; number < first + BLOCK_VERDICTS; number++) {
+      long epoch = 2 * number + partition;
+      if (epoch % 3 == 0) {
+        Evidence evidence = new Evidence(StubJournal.paid(epoch), "late");
+        block.accept(0, partition, epoch, 0, Verdict.BROKEN, evidence);
+      } else {
+        block.accept(0, partition, epoch, 0, Verdict.MET, null);
+      }
+    }
+    return new Verdicts(partition, first, block.build());
+  }
+}

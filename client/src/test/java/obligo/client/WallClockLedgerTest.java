@@ -1,0 +1,112 @@
+package obligo.client;
+
+import static obligo.client.StubJournal.paid;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import obligo.client.WallClockLedger.Timetable;
+import obligo.model.Batch;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class WallClockLedgerTest {
+  private static final Timetable TIMETABLE = new Timetable(Instant.EPOCH, Duration.ofMillis(100));
+
+  private final StubJournal journal = new StubJournal();
+  @AutoClose private final StubProcess node = new StubProcess(journal);
+  private long nowMillis;
+
+  @Test
+  void sealsEachEpochOnceItIsOverAndQuietOnesTogether() {
+    try (WallClockLedger ledger = startAt(-1)) {
+      recordAt(ledger, 0);
+      recordAt(ledger, 99);
+      recordAt(ledger, 100);
+      nowMillis = 550;
+      ledger.tick();
+    }
+    assertThat(saved())
+        .containsExactly("0 SEAL [0, 99]", "1 SEAL [100]", "2-4 SEAL []", "5 GAP []");
+  }
+
+  @Test
+  void declaresItsDowntimeAGapWithBothEpochsThatItSawOnlyPartOf() {
+    try (WallClockLedger ledger = startAt(-1)) {
+      recordAt(ledger, 50);
+    }
+    try (WallClockLedger ledger = startAt(350)) {
+      recordAt(ledger, 360);
+      var _ = ledger.restate(List.of(paid(7)));
+      recordAt(ledger, 500);
+    }
+    assertThat(saved())
+        .containsExactly("0 GAP [50]", "1-3 GAP []", "4 MORE [360, 7]", "4 SEAL []", "5 GAP [500]");
+    assertThat(journal.saved().get(2).restate()).isTrue();
+  }
+
+  @Test
+  void splitsALongDowntime() {
+    startAt(15_000_000).close();
+    assertThat(saved()).containsExactly("0-100000 GAP []", "100001-150000 GAP []", "150001 GAP []");
+  }
+
+  @Test
+  void keepsSavingIntoTheOpenEpochWhileTheClockIsBehind() {
+    try (WallClockLedger ledger = startAt(250)) {
+      recordAt(ledger, 310);
+      recordAt(ledger, 20);
+      ledger.tick();
+      recordAt(ledger, 399);
+      recordAt(ledger, 400);
+    }
+    assertThat(saved())
+        .containsExactly("0-2 GAP []", "3 MORE [310, 20]", "3 SEAL [399]", "4 GAP [400]");
+  }
+
+  @Test
+  void neverReusesAnEpochAfterARestartWithTheClockBehind() {
+    startAt(450).close();
+    try (WallClockLedger ledger = startAt(10)) {
+      recordAt(ledger, 20);
+    }
+    assertThat(saved()).containsExactly("0-4 GAP []", "5 GAP []", "6 GAP []", "7 GAP [20]");
+  }
+
+  @Test
+  void savesAnEventWithNoFurtherCall() {
+    Timetable fromNow = new Timetable(Instant.now(), Duration.ofMillis(10));
+    try (var ledger = WallClockLedger.start(open(), fromNow, InstantSource.system())) {
+      ledger.record(paid(1)).join();
+      assertThat(journal.saved()).flatMap(Batch::events).containsExactly(paid(1));
+    }
+  }
+
+  private Ledger open() {
+    return Ledger.open(StubProcess.endpoints(node), "r0");
+  }
+
+  private WallClockLedger startAt(long millis) {
+    nowMillis = millis;
+    return new WallClockLedger(open(), TIMETABLE, () -> Instant.ofEpochMilli(nowMillis));
+  }
+
+  private void recordAt(WallClockLedger ledger, long millis) {
+    nowMillis = millis;
+    var _ = ledger.record(paid(millis));
+  }
+
+  private List<String> saved() {
+    return journal.saved().stream().map(WallClockLedgerTest::describe).toList();
+  }
+
+  private static String describe(Batch batch) {
+    String through = batch.through() > batch.epoch() ? "-" + batch.through() : "";
+    List<Long> amounts = batch.events().stream().map(event -> event.words()[0]).toList();
+    return batch.epoch() + through + " " + batch.end() + " " + amounts;
+  }
+}

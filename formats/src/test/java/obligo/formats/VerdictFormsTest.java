@@ -1,0 +1,151 @@
+package obligo.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static obligo.model.Verdict.BROKEN;
+import static obligo.model.Verdict.MET;
+import static obligo.model.Verdict.UNDECIDED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import obligo.formats.Samples.Given;
+import obligo.formats.VerdictFrame.Edition;
+import obligo.formats.VerdictFrame.Verdicts;
+import obligo.model.BadInput;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class VerdictFormsTest {
+  private static final Editions EDITIONS =
+      Editions.of(new Edition(1, 0, List.of("a", "b")), new Edition(2, 10, List.of("b", "c")));
+
+  private final VerdictBlock.Builder builder = new VerdictBlock.Builder();
+
+  @Test
+  void aBlockGivesBackItsVerdictsInAnyOrder() {
+    for (int seed = 0; seed < 500; seed++) {
+      List<Given> given = Samples.verdicts(new Random(seed));
+      VerdictBlock block = new VerdictBlock(Samples.blockOf(given, builder).bytes());
+
+      assertThat(Samples.verdictsOf(block)).as("seed %d", seed).isEqualTo(given);
+      assertThat(block.span()).isEqualTo(given.size());
+    }
+  }
+
+  @Test
+  void verdictsKeepTheirNumbersThroughFiltersAndCursors() {
+    for (int seed = 0; seed < 500; seed++) {
+      Random random = new Random(seed);
+      List<Given> given = Samples.verdicts(random);
+      int from = random.nextInt(given.size() + 1);
+      Verdicts frame =
+          new Verdicts(0, 100, Samples.blockOf(given, builder))
+              .select(100 + from / 2, (rule, _, _, _) -> rule % 2 == 0)
+              .select(100 + from, (_, _, _, verdict) -> verdict != UNDECIDED);
+      List<Integer> expected =
+          IntStream.range(from, given.size())
+              .filter(i -> given.get(i).rule() % 2 == 0 && given.get(i).verdict() != UNDECIDED)
+              .boxed()
+              .toList();
+
+      List<Integer> places = new ArrayList<>();
+      VerdictBlock.Reader reader = frame.block().reader();
+      reader.replay((_, _, _, _, _, _) -> places.add((int) frame.first() + reader.covered() - 101));
+
+      assertThat(places).as("seed %d", seed).isEqualTo(expected);
+      assertThat(Samples.verdictsOf(frame.block()))
+          .as("seed %d", seed)
+          .isEqualTo(expected.stream().map(given::get).toList());
+      assertThat(frame.next()).isEqualTo(100 + given.size());
+    }
+  }
+
+  @Test
+  void eachLineCarriesItsEditionAndTheCursorAfterIt() throws IOException {
+    Event note = new Event(2, new long[0], new String[] {"\u00e9\""});
+    builder.accept(1, 2, 9, 4, MET, null);
+    builder.accept(1, 0, 10, 0, BROKEN, new Evidence(note, "too late"));
+    builder.accept(0, -1, 11, -1, UNDECIDED, new Evidence(null, "a gap"));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    VerdictJson json = new VerdictJson(Samples.VOCABULARY, EDITIONS, out);
+
+    Cursor after = json.write(new Verdicts(1, 34, builder.build()), Cursor.of(5, 34, 0));
+    json.flush();
+
+    assertThat(after).isEqualTo(Cursor.of(5, 37, 0)).isEqualTo(Cursor.parse("c5_11_0_"));
+    assertThat(out.toString(UTF_8))
+        .isEqualTo(
+            """
+            {"rule":"b","node":"s0","epoch":9,"index":4,"verdict":"met","version":1,"cursor":"c5_z_0_"}
+            {"rule":"c","node":"r0","epoch":10,"index":0,"verdict":"broken","version":2,\
+            "cursor":"c5_10_0_","trigger":{"type":"note","text":"\\u00E9\\""},"reason":"too late"}
+            {"rule":"b","epoch":11,"verdict":"undecided","version":2,"cursor":"c5_11_0_","reason":"a gap"}
+            """);
+  }
+
+  @Test
+  void aQuerySurvivesItsUrl() {
+    VerdictQuery query =
+        VerdictQuery.ALL
+            .after(Cursor.of(1, 2))
+            .following()
+            .withOnly(BROKEN, UNDECIDED)
+            .withRules("a", "b")
+            .withNodes("r0")
+            .withPartition(1);
+    Map<String, String> parameters =
+        Arrays.stream(query.toQueryString().split("&"))
+            .map(pair -> pair.split("="))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+
+    assertThat(VerdictQuery.parse(parameters)).isEqualTo(query);
+  }
+
+  @Test
+  void aFilterFindsARuleUnderEachOfItsNumbers() {
+    VerdictFilter filter =
+        VerdictQuery.ALL
+            .withRules("b")
+            .withNodes("r1")
+            .filter(Samples.VOCABULARY.topology(), EDITIONS);
+
+    assertThat(filter.test(1, 1, 9, MET)).isTrue();
+    assertThat(filter.test(0, 1, 10, MET)).isTrue();
+    assertThat(filter.test(1, 1, 10, MET)).isFalse();
+    assertThat(filter.test(1, 0, 9, MET)).isFalse();
+    assertThat(filter.test(1, -1, 9, MET)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "after, garbage, is not a cursor",
+    "after, c1_2, is not a cursor",
+    "after, c1_, not from this log",
+    "follow, yes, must match",
+    "only, bad, only takes",
+    "partition, 2, numbered from 0 to 1",
+    "node, nobody, there is no node",
+    "rules, a, no parameter",
+  })
+  void aBadQuerySaysWhy(String name, String value, String complaint) {
+    assertThatThrownBy(
+            () -> {
+              VerdictQuery query = VerdictQuery.parse(Map.of(name, value));
+              query.start(2);
+              query.filter(Samples.VOCABULARY.topology(), EDITIONS);
+            })
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining(complaint);
+  }
+}
