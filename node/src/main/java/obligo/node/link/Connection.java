@@ -1,0 +1,123 @@
+package obligo.node.link;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import obligo.model.BadInput;
+import obligo.node.link.Frames.Frame;
+import obligo.node.security.Identity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TLS connection. Each end first sends a greeting, whose tag is the protocol's version and whose
+ * body is the cluster's digest. No other frame is sent or believed until the greeting has matched.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final int VERSION = 1;
+
+  private final Links links;
+  private final Channel channel;
+  private final @Nullable Link dialledFor;
+  private @Nullable Link link;
+  private boolean flushDue;
+
+  Connection(Links links, Channel channel, @Nullable Link dialledFor) {
+    this.links = links;
+    this.channel = channel;
+    this.dialledFor = dialledFor;
+  }
+
+  boolean dialled() {
+    return dialledFor != null;
+  }
+
+  /** Sends a frame, unless too much is waiting. Frames sent together share a record. */
+  boolean send(Frame frame) {
+    if (!channel.isActive() || !channel.isWritable()) {
+      links.meter().dropped(1);
+      return false;
+    }
+    links.meter().sent();
+    var _ = channel.write(Frames.encode(frame));
+    if (!flushDue) {
+      flushDue = true;
+      channel.eventLoop().execute(this::flush);
+    }
+    return true;
+  }
+
+  private void flush() {
+    flushDue = false;
+    channel.flush();
+    Sockets.delayAcknowledgements(channel);
+  }
+
+  void close() {
+    var _ = channel.close();
+  }
+
+  void closeAfter(Duration delay) {
+    var _ = channel.eventLoop().schedule(this::close, delay.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      send(new Frame(VERSION, links.credentials().clusterDigest()));
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message)
+      throws SSLPeerUnverifiedException {
+    if (link != null) {
+      links.protocol().receive(link.peer(), this, (Frame) message);
+    } else if (channel.isActive()) {
+      link = admit((Frame) message);
+      link.established(this);
+    }
+  }
+
+  private Link admit(Frame greeting) throws SSLPeerUnverifiedException {
+    String peer = Identity.peerOf(channel.pipeline().get(SslHandler.class).engine().getSession());
+    if (dialledFor != null && !dialledFor.peer().equals(peer)) {
+      throw new BadInput(peer + " answered at the address of " + dialledFor.peer());
+    }
+    if (greeting.tag() != VERSION) {
+      throw new BadInput(peer + " speaks version " + greeting.tag() + " of the protocol");
+    }
+    if (!Arrays.equals(greeting.body(), links.credentials().clusterDigest())) {
+      throw new BadInput(peer + " was started with other rules, nodes or seats than this process");
+    }
+    return links.to(peer);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    Sockets.delayAcknowledgements(channel);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (link != null) {
+      link.closed(this);
+    } else if (dialledFor != null) {
+      dialledFor.dialFailed();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    links.complain(link == null ? String.valueOf(channel.remoteAddress()) : link.peer(), cause);
+    close();
+  }
+}

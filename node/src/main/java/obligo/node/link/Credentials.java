@@ -1,0 +1,63 @@
+package obligo.node.link;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLException;
+import obligo.model.BadInput;
+import obligo.node.security.Identity;
+
+/**
+ * What a process shows when it connects, and demands of others: mutual TLS 1.3, then the digest of
+ * what all processes must agree on. Netty uses BoringSSL where it can, which matters because the
+ * JDK pads every record with 16 bytes.
+ */
+public final class Credentials {
+  private static final int HANDSHAKE_TIMEOUT_MS = 15_000;
+
+  private final String process;
+  private final byte[] clusterDigest;
+  private final SslContext accepting;
+  private final SslContext dialling;
+
+  public Credentials(Identity identity, byte[] clusterDigest) {
+    this.process = identity.process();
+    this.clusterDigest = clusterDigest.clone();
+    this.accepting =
+        build(
+            identity,
+            SslContextBuilder.forServer(identity.key(), identity.certificate())
+                .clientAuth(ClientAuth.REQUIRE));
+    // A peer is known by the name in its certificate, whatever host it has moved to.
+    this.dialling =
+        build(
+            identity,
+            SslContextBuilder.forClient()
+                .keyManager(identity.key(), identity.certificate())
+                .endpointIdentificationAlgorithm(null));
+  }
+
+  private static SslContext build(Identity identity, SslContextBuilder builder) {
+    try {
+      return builder.trustManager(identity.authority()).protocols("TLSv1.3").build();
+    } catch (SSLException e) {
+      throw new BadInput(identity + " cannot be used for TLS: " + e.getMessage(), e);
+    }
+  }
+
+  String process() {
+    return process;
+  }
+
+  byte[] clusterDigest() {
+    return clusterDigest;
+  }
+
+  SslHandler handler(boolean dialled, ByteBufAllocator allocator) {
+    SslHandler handler = (dialled ? dialling : accepting).newHandler(allocator);
+    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+    return handler;
+  }
+}

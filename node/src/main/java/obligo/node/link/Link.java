@@ -1,0 +1,115 @@
+package obligo.node.link;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import obligo.node.link.Frames.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way to one other process. It is dialled when there is something to send, and whichever end
+ * dialled, both use the one connection, so that acknowledgements can ride on data.
+ */
+final class Link {
+  /** Two connections that are made this close together are taken for both ends dialling at once. */
+  private static final Duration CROSSING = Duration.ofSeconds(3);
+
+  private static final long MIN_PAUSE_MS = 25;
+  private static final long MAX_PAUSE_MS = 400;
+  private static final int MAX_WAITING_FRAMES = 256;
+
+  private final Links links;
+  private final String peer;
+  private final Queue<Frame> waiting = new ArrayDeque<>();
+  private long waitingBytes;
+  private @Nullable Connection current;
+  private long establishedNanos;
+  private boolean dialling;
+  private long pauseMs;
+
+  Link(Links links, String peer) {
+    this.links = links;
+    this.peer = peer;
+  }
+
+  String peer() {
+    return peer;
+  }
+
+  /** Sends the frame now or once connected, or says that there is no room for it. */
+  boolean send(Frame frame) {
+    if (current != null) {
+      return current.send(frame);
+    }
+    if (waiting.size() >= MAX_WAITING_FRAMES || waitingBytes > links.protocol().maxBodyBytes()) {
+      links.meter().dropped(1);
+      return false;
+    }
+    waiting.add(frame);
+    waitingBytes += frame.body().length;
+    if (!dialling) {
+      dialling = true;
+      links.after(pauseMs, this::dial);
+    }
+    return true;
+  }
+
+  private void dial() {
+    if (current == null) {
+      links.dial(this);
+    } else {
+      dialling = false;
+    }
+  }
+
+  void dialFailed() {
+    dialling = false;
+    if (current == null) {
+      pauseMs = Math.clamp(2 * pauseMs, MIN_PAUSE_MS, MAX_PAUSE_MS);
+      links.meter().dropped(waiting.size());
+      waiting.clear();
+      waitingBytes = 0;
+      links.protocol().lost(peer);
+    }
+  }
+
+  void established(Connection fresh) {
+    dialling &= !fresh.dialled();
+    Connection old = current;
+    if (old != null && crossed(old, fresh) && old.dialled() == links.outranks(peer)) {
+      fresh.closeAfter(CROSSING);
+      return;
+    }
+    if (old != null) {
+      // It stays readable for a while, for whatever is on its way.
+      old.closeAfter(CROSSING);
+    }
+    current = fresh;
+    establishedNanos = System.nanoTime();
+    pauseMs = 0;
+    waiting.forEach(fresh::send);
+    waiting.clear();
+    waitingBytes = 0;
+  }
+
+  /** Otherwise the peer has dialled because it has lost the old connection. */
+  private boolean crossed(Connection old, Connection fresh) {
+    return old.dialled() != fresh.dialled()
+        && System.nanoTime() - establishedNanos < CROSSING.toNanos();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Connections have identity.
+  void closed(Connection connection) {
+    if (connection == current) {
+      current = null;
+      pauseMs = MIN_PAUSE_MS;
+      links.protocol().lost(peer);
+    }
+  }
+
+  void hangUp() {
+    if (current != null) {
+      current.close();
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package obligo.node.link;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One port, and its links to the same port of other processes. One thread owns all of it. */
+public final class Links implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Links.class);
+  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final String kind;
+  private final Credentials credentials;
+  private final Function<String, InetSocketAddress> addresses;
+  private final EventLoopGroup thread;
+  private final Map<String, Link> links = new HashMap<>();
+  private final Meter meter = new Meter();
+  private @Nullable Protocol protocol;
+  private long complainedNanos = System.nanoTime() - QUIET_NANOS;
+
+  /**
+   * Makes the thread, but does not yet listen.
+   *
+   * @param addresses where a process has this port now, unresolved; throws {@link BadInput} for a
+   *     process that does not belong
+   */
+  public Links(String kind, Credentials credentials, Function<String, InetSocketAddress> addresses) {
+    this.kind = kind;
+    this.credentials = credentials;
+    this.addresses = addresses;
+    this.thread = Sockets.oneThread(kind);
+    // A connection that fails while writing is gone before the meter can see it again.
+    var _ = thread.scheduleWithFixedDelay(meter::read, 5, 5, TimeUnit.SECONDS);
+  }
+
+  void listen(Protocol spoken) {
+    protocol = spoken;
+    InetSocketAddress own = resolve(addresses.apply(credentials.process()));
+    ChannelFuture bound =
+        Sockets.listener(thread).childHandler(pipeline(null)).bind(own).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw cannotListen(kind, own, bound.cause());
+    }
+  }
+
+  /** The complaint for a port that cannot be had. */
+  public static BadInput cannotListen(String kind, InetSocketAddress address, Throwable cause) {
+    String why =
+        String.valueOf(cause.getMessage()).contains("in use")
+            ? "it is in use; stop what holds it, or choose another in the deployment"
+            : "is that host this machine? (" + cause.getMessage() + ")";
+    return new BadInput(
+        "cannot listen on the %s port, %s:%d: %s"
+            .formatted(kind, address.getHostString(), address.getPort(), why),
+        cause);
+  }
+
+  public Traffic traffic() {
+    return CompletableFuture.supplyAsync(meter::read, thread).join();
+  }
+
+  /** Drops the connection to a process that has moved. */
+  public void hangUp(String peer) {
+    run(() -> to(peer).hangUp());
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** Runs a task on this port's thread, unless the port has closed. */
+  boolean run(Runnable task) {
+    try {
+      thread.execute(task);
+      return true;
+    } catch (RejectedExecutionException closed) {
+      return false;
+    }
+  }
+
+  void after(long delayMs, Runnable task) {
+    var _ = thread.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  Link to(String peer) {
+    Link link = links.get(peer);
+    if (link == null) {
+      var _ = addresses.apply(peer);
+      link = new Link(this, peer);
+      links.put(peer, link);
+    }
+    return link;
+  }
+
+  void dial(Link link) {
+    InetSocketAddress address = addresses.apply(link.peer());
+    // Looking up a name can take seconds, which the other links must not wait for.
+    Thread.startVirtualThread(
+        () -> {
+          InetSocketAddress resolved = resolve(address);
+          run(resolved.isUnresolved() ? link::dialFailed : () -> connect(link, resolved));
+        });
+  }
+
+  private void connect(Link link, InetSocketAddress address) {
+    var _ =
+        Sockets.dialler(thread)
+            .handler(pipeline(link))
+            .connect(address)
+            .addListener(
+                connected -> {
+                  if (!connected.isSuccess()) {
+                    run(link::dialFailed);
+                  }
+                });
+  }
+
+  private static InetSocketAddress resolve(InetSocketAddress address) {
+    return new InetSocketAddress(address.getHostString(), address.getPort());
+  }
+
+  private ChannelHandler pipeline(@Nullable Link dialledFor) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        int maxBodyBytes = protocol().maxBodyBytes();
+        Sockets.configure(channel);
+        channel
+            .config()
+            .setWriteBufferWaterMark(new WriteBufferWaterMark(maxBodyBytes, maxBodyBytes));
+        channel
+            .pipeline()
+            .addLast(
+                meter.new Tap(channel),
+                credentials.handler(dialledFor != null, channel.alloc()),
+                new Frames(maxBodyBytes),
+                new Connection(Links.this, channel, dialledFor));
+      }
+    };
+  }
+
+  /** Whether our connection is the one to keep, when both ends have dialled. */
+  boolean outranks(String peer) {
+    return credentials.process().compareTo(peer) < 0;
+  }
+
+  /** Peers come and go, which is no news; anything else is, but must not fill the log. */
+  void complain(String peer, Throwable problem) {
+    if (!(problem instanceof IOException) && System.nanoTime() - complainedNanos >= QUIET_NANOS) {
+      complainedNanos = System.nanoTime();
+      Throwable cause =
+          problem instanceof DecoderException && problem.getCause() != null
+              ? problem.getCause()
+              : problem;
+      LOG.warn("Closed the {} connection with {}: {}", kind, peer, cause.toString());
+    }
+  }
+
+  Protocol protocol() {
+    return java.util.Objects.requireNonNull(protocol, "not listening yet");
+  }
+
+  Credentials credentials() {
+    return credentials;
+  }
+
+  Meter meter() {
+    return meter;
+  }
+}

@@ -1,0 +1,69 @@
+package obligo.node.security;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManagerFactory;
+import obligo.model.BadInput;
+
+/** What one process proves its name with, and what it checks the names of others against. */
+public record Identity(
+    String process, PrivateKey key, X509Certificate certificate, X509Certificate authority) {
+
+  public static Identity load(Secrets secrets, String process) {
+    Path file = secrets.identity(process);
+    X509Certificate certificate = Pem.certificate(file);
+    X509Certificate authority = Pem.certificate(secrets.authorityCertificate());
+    if (!nameIn(certificate).equals(process)) {
+      throw new BadInput(file + " is the certificate of " + nameIn(certificate));
+    }
+    try {
+      certificate.verify(authority.getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new BadInput(file + " was not signed by " + secrets.authorityCertificate(), e);
+    }
+    return new Identity(process, Pem.privateKey(file), certificate, authority);
+  }
+
+  /** The process at the other end of a session. */
+  public static String peerOf(SSLSession session) throws SSLPeerUnverifiedException {
+    return nameIn((X509Certificate) session.getPeerCertificates()[0]);
+  }
+
+  private static String nameIn(X509Certificate certificate) {
+    return certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", "");
+  }
+
+  /** For serving HTTPS, and for calling the HTTPS of other processes. */
+  public SSLContext httpsContext() {
+    try {
+      KeyStore store = KeyStore.getInstance("JKS");
+      store.load(null, null);
+      store.setKeyEntry("self", key, new char[0], new Certificate[] {certificate});
+      store.setCertificateEntry("authority", authority);
+      var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      keys.init(store, new char[0]);
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("this Java cannot set up TLS", e);
+    }
+  }
+
+  /** Leaves the key out. */
+  @Override
+  public String toString() {
+    return "the identity of " + process;
+  }
+}
