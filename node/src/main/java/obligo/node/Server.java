@@ -1,11 +1,36 @@
 package obligo.node;
 
 import java.nio.file.Path;
-import obligo.node.deployment.DeploymentFile;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Directory;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.host.Host;
+import obligo.node.http.Api;
+import obligo.node.http.HttpPort;
+import obligo.node.security.Identity;
+import obligo.node.security.Secrets;
+import obligo.node.security.Tokens;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One process of a deployment, running. */
 public final class Server implements AutoCloseable {
-  private Server() {}
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+  private final Host host;
+  private final HttpPort http;
+  private final ScheduledExecutorService chores =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("chores").daemon().factory());
+
+  private Server(Host host, HttpPort http) {
+    this.host = host;
+    this.http = http;
+    var _ = chores.scheduleWithFixedDelay(this::tend, 1, 1, TimeUnit.SECONDS);
+  }
 
   /**
    * Starts the named process, and returns once it listens on all its ports.
@@ -14,10 +39,38 @@ public final class Server implements AutoCloseable {
    *     is in use
    */
   public static Server start(Path deploymentFile, String name) {
-    DeploymentFile.read(deploymentFile).process(name);
-    return new Server();
+    Directory directory = new Directory(deploymentFile);
+    Deployment deployment = directory.deployment();
+    ProcessSpec process = deployment.process(name);
+    Secrets secrets = Secrets.of(deployment);
+    Identity identity = Identity.load(secrets, name);
+    Tokens tokens = secrets.tokens();
+    Host host = new Host(identity, Cluster.of(deployment), directory);
+    try {
+      var address = HttpPort.addressOf(process, deployment.settings());
+      host.open();
+      Api api = new Api(host, directory, identity, tokens);
+      HttpPort http = new HttpPort(address, deployment.settings(), identity, api);
+      LOG.info("{} listens at {}", name, directory.url(name));
+      return new Server(host, http);
+    } catch (RuntimeException e) {
+      host.close();
+      throw e;
+    }
+  }
+
+  private void tend() {
+    try {
+      host.tend();
+    } catch (RuntimeException e) {
+      LOG.error("A chore failed", e);
+    }
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    chores.shutdown();
+    http.close();
+    host.close();
+  }
 }

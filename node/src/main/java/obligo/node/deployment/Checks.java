@@ -38,13 +38,13 @@ final class Checks {
     Tuning tuning = settings.tuning();
     require(
         tuning.patiencePercent() >= 0 && tuning.patiencePercent() <= 100,
-        "settings.tuning.patiencePercent must be from 0 to 100");
+        "settings.tuning.patience_percent must be from 0 to 100");
     require(
         tuning.epochMs() > 0
             && tuning.liveCases() > 0
             && tuning.segmentEpochs() > 0
             && tuning.checkpointEpochs() > 0,
-        "in settings.tuning, epochMs, liveCases, segmentEpochs and checkpointEpochs must be positive");
+        "in settings.tuning, every length and count must be positive");
   }
 
   private void processes() {

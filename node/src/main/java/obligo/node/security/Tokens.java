@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import obligo.model.BadInput;
+import obligo.node.deployment.WatchedFile;
 
 /**
  * The file of bearer tokens: one a line, as its SHA-256 and its role. A token is 256 random bits,
@@ -27,10 +28,12 @@ public final class Tokens {
   private record Entry(byte[] hash, Grant grant) {}
 
   private final Path file;
+  private final WatchedFile watched;
   private volatile List<Entry> entries = List.of();
 
   Tokens(Path file) {
     this.file = file;
+    this.watched = new WatchedFile(file);
     reload();
   }
 
@@ -38,8 +41,14 @@ public final class Tokens {
     return file;
   }
 
-  /** Reads the file again. If it is malformed, the tokens stay as they were. */
-  public void reload() {
+  /** Reads the file again if it has changed. If it is malformed, the tokens stay as they were. */
+  public synchronized void refresh() {
+    if (watched.changed()) {
+      reload();
+    }
+  }
+
+  private void reload() {
     List<Entry> read = new ArrayList<>();
     try {
       for (String line : Files.exists(file) ? Files.readAllLines(file) : List.<String>of()) {

@@ -1,0 +1,67 @@
+package obligo.node.deployment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.List;
+import obligo.formats.TopologyJson;
+import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+
+/**
+ * What is fixed when a cluster is born, and the same at all its processes.
+ *
+ * @param rulebook holds the first edition only; later ones are in the log
+ * @param digest of the rest. Nodes, seats and rules travel and are stored as numbers, so a process
+ *     with another digest would misread them
+ */
+public record Cluster(
+    Layout layout, Seats seats, Rulebook rulebook, Vocabulary vocabulary, byte[] digest) {
+
+  /** Compiles the rules of a deployment whose paths are absolute. */
+  public static Cluster of(Deployment deployment) {
+    WorkloadFolder folder = WorkloadFolder.load(Path.of(deployment.rules()));
+    RuleSet rules = folder.ruleSet();
+    List<String> nodes = deployment.nodes().stream().map(Deployment.Node::name).toList();
+    if (!nodes.equals(rules.topology().nodes())) {
+      throw new BadInput(
+          "the deployment must list the nodes of " + folder.path().resolve("topology.json") + ", in the same order");
+    }
+    return new Cluster(
+        deployment.layout(),
+        new Seats(deployment),
+        Rulebook.of(rules),
+        new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes()),
+        digest(deployment, folder));
+  }
+
+  /** What an operator calls a participant. */
+  public String nameOf(int participant) {
+    return layout.isHub(participant)
+        ? "partition " + layout.partitionOf(participant)
+        : vocabulary.nodeName(participant);
+  }
+
+  private static byte[] digest(Deployment deployment, WorkloadFolder folder) {
+    try {
+      MessageDigest sha = MessageDigest.getInstance("SHA-256");
+      Layout layout = deployment.layout();
+      for (int participant = 0; participant < layout.participants(); participant++) {
+        String seats = String.join(",", deployment.seats(participant));
+        sha.update((layout.partitionOf(participant) + ":" + seats + "\n").getBytes(UTF_8));
+      }
+      sha.update(TopologyJson.toText(folder.topology()).getBytes(UTF_8));
+      folder.sources().forEach(source -> sha.update((source.text() + "\n").getBytes(UTF_8)));
+      return Arrays.copyOf(sha.digest(), 8);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

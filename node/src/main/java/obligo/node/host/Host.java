@@ -1,0 +1,192 @@
+package obligo.node.host;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import obligo.model.BadInput;
+import obligo.monitor.Address;
+import obligo.monitor.Tuning;
+import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Directory;
+import obligo.node.deployment.ProcessSpec.Ports;
+import obligo.node.link.Calls;
+import obligo.node.link.Credentials;
+import obligo.node.link.Links;
+import obligo.node.link.Packets;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.Usage;
+import obligo.node.security.Identity;
+import obligo.storage.Settings;
+import obligo.storage.Store;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All the replicas of one process, with the links that they talk over. */
+public final class Host implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Host.class);
+
+  /** How long a first seat that follows is expected to get its lead back. */
+  private static final Duration HANDOVER = Duration.ofSeconds(5);
+
+  private final String name;
+  private final Cluster cluster;
+  private final Directory directory;
+  private final Links monitoring;
+  private final Links copy;
+  private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private volatile @Nullable Store store;
+  private boolean settledIn;
+  private long notServingNanos = System.nanoTime();
+
+  public Host(Identity identity, Cluster cluster, Directory directory) {
+    this.name = identity.process();
+    this.cluster = cluster;
+    this.directory = directory;
+    Credentials credentials = new Credentials(identity, cluster.digest());
+    monitoring = new Links("monitoring", credentials, peer -> directory.address(peer, Ports::monitoring));
+    copy = new Links("copy", credentials, peer -> directory.address(peer, Ports::copy));
+  }
+
+  /** Listens, and starts the replicas. It does not wait for other processes. */
+  public void open() {
+    Deployment deployment = directory.deployment();
+    // Holding a port first keeps a second process of this name away from the folder.
+    Packets packets = new Packets(monitoring, cluster.seats(), this::deliver);
+    Path folder = Path.of(deployment.process(name).data());
+    DataFolder.claim(folder, name, cluster.digest());
+    Calls calls = new Calls(copy);
+    Store opened = new Store(storeSettings(folder, deployment), calls);
+    store = opened;
+    calls.listen(opened::serve);
+    Tuning tuning = deployment.settings().tuning();
+    for (Address seat : cluster.seats().heldBy(name)) {
+      replicas.put(
+          seat.participant(),
+          cluster.layout().isHub(seat.participant())
+              ? new PartitionReplica(cluster, seat, tuning, opened, packets.wire(seat))
+              : new JournalReplica(cluster, seat, tuning, opened, packets.wire(seat)));
+    }
+  }
+
+  private Settings storeSettings(Path folder, Deployment deployment) {
+    long verdictMib = deployment.settings().verdictRetentionMib();
+    return Settings.defaults(name, folder)
+        .withRetention(
+            deployment.settings().journalRetentionEpochs(),
+            verdictMib == 0 ? Long.MAX_VALUE : verdictMib << 20);
+  }
+
+  private void deliver(Address from, Address to, byte[] packet) {
+    Replica replica = replicas.get(to.participant());
+    if (replica != null) {
+      replica.monitors.deliver(from, packet);
+    }
+  }
+
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public List<Replica> replicas() {
+    return List.copyOf(replicas.values());
+  }
+
+  public Optional<JournalReplica> journal(int node) {
+    return replicas.get(node) instanceof JournalReplica journal ? Optional.of(journal) : Optional.empty();
+  }
+
+  public Optional<PartitionReplica> partition(int number) {
+    return replicas.get(cluster.layout().hub(number)) instanceof PartitionReplica partition
+        ? Optional.of(partition)
+        : Optional.empty();
+  }
+
+  /**
+   * Whether what this process is meant to lead has a leader, and this process has caught up with it.
+   * Just after a start it also waits a little for that lead, so that its first client is not sent on.
+   */
+  public synchronized boolean serving() {
+    List<Replica> own = replicas().stream().filter(replica -> replica.address.seat() == 0).toList();
+    if (!(own.isEmpty() ? replicas() : own).stream().allMatch(Replica::serving)) {
+      notServingNanos = System.nanoTime();
+      return false;
+    }
+    settledIn |=
+        own.stream().allMatch(Replica::leading)
+            || System.nanoTime() - notServingNanos > HANDOVER.toNanos();
+    return settledIn;
+  }
+
+  /** See {@link Store#giveUpOn}. */
+  public void giveUpOn(String process) {
+    Store opened = store;
+    if (opened != null) {
+      LOG.warn("An operator says that {} is gone for good", process);
+      opened.giveUpOn(process);
+    }
+  }
+
+  /** Chores that are done about once a second. */
+  public void tend() {
+    try {
+      for (String moved : directory.refresh()) {
+        LOG.info("{} has moved to {}", moved, directory.url(moved));
+        monitoring.hangUp(moved);
+        copy.hangUp(moved);
+      }
+    } catch (BadInput unusable) {
+      LOG.warn("Keeping the deployment as it was. {}", unusable.getMessage());
+    }
+    replicas.values().forEach(Replica::tend);
+  }
+
+  /** Reports on this process. Asking its monitors costs them a walk over their open instances. */
+  public ProcessReport report(boolean askMonitors) {
+    List<CompletableFuture<ProcessReport.Replica>> seats =
+        replicas.values().stream()
+            .map(
+                replica ->
+                    askMonitors && replica.leading()
+                        ? replica.lead().thenApply(replica::report)
+                        : CompletableFuture.completedFuture(replica.report(Optional.empty())))
+            .toList();
+    Usage usage = Usage.now();
+    return new ProcessReport(
+        name,
+        ProcessHandle.current().pid(),
+        journals().mapToLong(JournalReplica::events).sum(),
+        journals().mapToLong(JournalReplica::batches).sum(),
+        usage.cpuS(),
+        usage.rssMib(),
+        usage.maxRssMib(),
+        monitoring.traffic(),
+        copy.traffic(),
+        seats.stream().map(CompletableFuture::join).toList());
+  }
+
+  private Stream<JournalReplica> journals() {
+    return replicas.keySet().stream().flatMap(participant -> journal(participant).stream());
+  }
+
+  @Override
+  public void close() {
+    replicas.values().forEach(replica -> replica.monitors.close());
+    Store opened = store;
+    if (opened != null) {
+      opened.close();
+    }
+    monitoring.close();
+    copy.close();
+  }
+}

@@ -1,0 +1,71 @@
+package obligo.node.host;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What waits for one monitor's thread. Packets may be lost, so they are dropped when too many wait.
+ * Tasks may not; each answers something that the monitor asked for, which is their bound.
+ */
+final class Inbox implements Executor {
+  private static final int ENTRY_BYTES = 128;
+
+  /** So that a flood of packets cannot keep a monitor from its own work. */
+  private static final int MAX_BURST = 1024;
+
+  private final long maxPacketBytes;
+  private final LinkedBlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
+  private final AtomicLong packetBytes = new AtomicLong();
+  private final AtomicBoolean wakeQueued = new AtomicBoolean();
+  private volatile boolean closed;
+
+  Inbox(long maxPacketBytes) {
+    this.maxPacketBytes = maxPacketBytes;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!closed) {
+      queue.add(task);
+    }
+  }
+
+  /** Queues the delivery of a packet of this length, if there is room. */
+  boolean offerPacket(int length, Runnable delivery) {
+    long cost = (long) length + ENTRY_BYTES;
+    if (packetBytes.get() >= maxPacketBytes) {
+      return false;
+    }
+    packetBytes.addAndGet(cost);
+    execute(
+        () -> {
+          packetBytes.addAndGet(-cost);
+          delivery.run();
+        });
+    return true;
+  }
+
+  /** Ends the thread's wait. */
+  void wake() {
+    if (!wakeQueued.getAndSet(true)) {
+      execute(() -> wakeQueued.set(false));
+    }
+  }
+
+  /** Waits this long at most for something to come, and runs what has. */
+  void runBurst(long waitMs) throws InterruptedException {
+    Runnable next = queue.poll(waitMs, TimeUnit.MILLISECONDS);
+    for (int done = 1; next != null; done++) {
+      next.run();
+      next = done < MAX_BURST ? queue.poll() : null;
+    }
+  }
+
+  void close() {
+    closed = true;
+    queue.clear();
+  }
+}

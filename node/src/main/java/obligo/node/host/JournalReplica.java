@@ -1,0 +1,159 @@
+package obligo.node.host;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import obligo.model.Batch;
+import obligo.model.Position;
+import obligo.model.SavedEpochs;
+import obligo.monitor.Address;
+import obligo.monitor.Monitor;
+import obligo.monitor.MonitorStatus;
+import obligo.monitor.NodeMonitor;
+import obligo.monitor.Tuning;
+import obligo.monitor.Wire;
+import obligo.node.deployment.Cluster;
+import obligo.node.report.ProcessReport.Lead;
+import obligo.storage.Journal;
+import obligo.storage.Outcome;
+import obligo.storage.ReplicaStatus;
+import obligo.storage.Store;
+import org.jspecify.annotations.Nullable;
+
+/** A replica of a node's journal. While it leads, it takes the node's batches. */
+public final class JournalReplica extends Replica {
+  /** How far a ledger may run ahead of a monitor that is working flat out. */
+  private static final long MAX_LAG_EPOCHS = 600;
+
+  private static final Comparator<Position> ORDER =
+      Comparator.comparingLong(Position::epoch).thenComparingInt(Position::offset);
+
+  /** A monitor's status, with what was saved just before it was taken. */
+  private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
+
+  private final Journal journal;
+  private @Nullable SavedEpochs epochs;
+  private volatile boolean lagging;
+  private Position counted = Position.START;
+  private long events;
+  private long batches;
+
+  JournalReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
+    super(cluster, address, tuning);
+    journal = store.openJournal(group(), cluster.vocabulary().schema(), monitors);
+    monitors.start(
+        (term, inbox) -> {
+          SavedEpochs saved = journal.epochs(inbox, inbox::wake);
+          epochs = saved;
+          return new NodeMonitor(seating(term, cluster.rulebook()), saved, wire);
+        });
+  }
+
+  /** Saves all of the batches or none, unless the monitor has too much to do already. */
+  public CompletableFuture<Outcome> append(List<Batch> more) {
+    if (monitors.monitor().orElse(null) instanceof NodeMonitor monitor) {
+      if (monitor.overloaded()) {
+        return busy("too many of its instances are open");
+      }
+      if (lagging && monitors.workingFor().isPositive()) {
+        return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
+      }
+    }
+    return journal
+        .append(more)
+        .thenApply(
+            outcome -> {
+              if (outcome instanceof Outcome.Saved(Position next)) {
+                count(more, next);
+              }
+              return outcome;
+            });
+  }
+
+  public CompletableFuture<Outcome> position() {
+    return journal.position();
+  }
+
+  private CompletableFuture<Outcome> busy(String why) {
+    return CompletableFuture.completedFuture(new Outcome.Busy(name() + " is overloaded: " + why));
+  }
+
+  /** Leaves out what is only acknowledged again. */
+  private synchronized void count(List<Batch> saved, Position next) {
+    for (Batch batch : saved) {
+      if (ORDER.compare(batch.next(), counted) > 0) {
+        batches++;
+        events += batch.events().size();
+        counted = batch.next();
+      }
+    }
+    if (ORDER.compare(next, counted) > 0) {
+      counted = next;
+    }
+  }
+
+  public synchronized long events() {
+    return events;
+  }
+
+  public synchronized long batches() {
+    return batches;
+  }
+
+  @Override
+  ReplicaStatus status() {
+    return journal.status();
+  }
+
+  /**
+   * Only a monitor that has no break counts as lagging. One that waits for other nodes must not hold
+   * up ingest, since their ledgers may be waiting for ours.
+   */
+  @Override
+  void tend() {
+    if (monitors.workingFor().compareTo(Duration.ofSeconds(1)) < 0) {
+      lagging = false;
+    } else {
+      var _ =
+          monitors
+              .ask(this::progress, PATIENCE)
+              .thenAccept(answer -> answer.ifPresent(this::noteLag));
+    }
+  }
+
+  private void noteLag(Progress progress) {
+    lagging = progress.savedThrough() - progress.monitor().progressedThrough() > MAX_LAG_EPOCHS;
+  }
+
+  @Override
+  CompletableFuture<Optional<Lead>> lead() {
+    // The position comes first: it proves the lead, and so that what the monitor sees is not stale.
+    return journal
+        .position()
+        .copy()
+        .completeOnTimeout(new Outcome.Unavailable("slow"), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .thenCompose(
+            outcome ->
+                monitors
+                    .ask(this::progress, PATIENCE)
+                    .thenApply(answer -> answer.map(progress -> describe(progress, outcome))));
+  }
+
+  private Lead describe(Progress progress, Outcome position) {
+    return describe(
+        progress.monitor(),
+        position instanceof Outcome.Saved(Position next) ? next : null,
+        progress.savedThrough(),
+        progress.closed());
+  }
+
+  private Progress progress(Monitor monitor) {
+    SavedEpochs saved = Objects.requireNonNull(epochs);
+    boolean closed = saved.closed();
+    return new Progress(saved.next() - 1, closed, monitor.status());
+  }
+}

@@ -1,0 +1,231 @@
+package obligo.node.host;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import obligo.model.BadInput;
+import obligo.monitor.Address;
+import obligo.monitor.Deposed;
+import obligo.monitor.Monitor;
+import obligo.storage.Leadership;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one replica's monitor while the replica leads. One thread runs all its monitors, one after
+ * another, so two never overlap; and each has its own inbox, so none hears the replies to another.
+ * The thread is never interrupted, since that would close the files that it is reading.
+ */
+final class MonitorThread implements Leadership, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MonitorThread.class);
+  private static final long NO_TERM = -1;
+  private static final long INBOX_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20);
+  private static final long MIN_PAUSE_MS = 100;
+  private static final long MAX_PAUSE_MS = 5000;
+  private static final long ORIGIN_NANOS = System.nanoTime();
+
+  /** Makes a monitor, on its thread. */
+  @FunctionalInterface
+  interface Factory {
+    Monitor create(long term, Inbox inbox);
+  }
+
+  private record Running(Monitor monitor, Inbox inbox) {}
+
+  private final String name;
+  private final LongAdder failures = new LongAdder();
+  private final LongAdder droppedPackets = new LongAdder();
+  private @Nullable Thread thread;
+  private volatile long term = NO_TERM;
+
+  /** Counts the changes of leadership, since a journal with one replica always has term 0. */
+  private volatile long changes;
+
+  private volatile boolean closed;
+  private volatile @Nullable Running running;
+  private volatile long restedMs = nowMs();
+  private volatile boolean working;
+  private long complainedMs = -MAX_PAUSE_MS;
+
+  MonitorThread(String name) {
+    this.name = name;
+  }
+
+  synchronized void start(Factory factory) {
+    thread = Thread.ofPlatform().name("monitor " + name).daemon().start(() -> work(factory));
+  }
+
+  @Override
+  public void gained(long newTerm) {
+    LOG.info("Leading {} in term {}", name, newTerm);
+    change(newTerm);
+  }
+
+  @Override
+  public void lost() {
+    LOG.info("No longer leading {}", name);
+    change(NO_TERM);
+  }
+
+  private synchronized void change(long newTerm) {
+    term = newTerm;
+    changes = changes + 1;
+    notifyAll();
+    current().ifPresent(now -> now.inbox().wake());
+  }
+
+  boolean leading() {
+    return term != NO_TERM;
+  }
+
+  void deliver(Address from, byte[] packet) {
+    Running now = running;
+    if (now != null
+        && !now.inbox().offerPacket(packet.length, () -> receive(now.monitor(), from, packet))) {
+      droppedPackets.increment();
+    }
+  }
+
+  /** Puts a question to the monitor on its own thread. Empty if none runs, or it takes too long. */
+  <T> CompletableFuture<Optional<T>> ask(Function<Monitor, T> question, Duration patience) {
+    CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
+    current()
+        .ifPresentOrElse(
+            now ->
+                now.inbox()
+                    .execute(
+                        () -> {
+                          if (!answer.isDone()) {
+                            answer.complete(Optional.of(question.apply(now.monitor())));
+                          }
+                        }),
+            () -> answer.complete(Optional.empty()));
+    return answer.completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** The monitor that runs now, for those of its methods that any thread may call. */
+  Optional<Monitor> monitor() {
+    return current().map(Running::monitor);
+  }
+
+  /** How long the monitor has had work left without a break. */
+  Duration workingFor() {
+    return Duration.ofMillis(working ? nowMs() - restedMs : 0);
+  }
+
+  long failures() {
+    return failures.sum();
+  }
+
+  long droppedPackets() {
+    return droppedPackets.sum();
+  }
+
+  @Override
+  public void close() {
+    Thread last;
+    synchronized (this) {
+      closed = true;
+      change(NO_TERM);
+      last = thread;
+    }
+    try {
+      if (last != null) {
+        last.join(MAX_PAUSE_MS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Optional<Running> current() {
+    return Optional.ofNullable(running);
+  }
+
+  private void work(Factory factory) {
+    long pauseMs = MIN_PAUSE_MS;
+    try {
+      while (awaitLead()) {
+        long change = changes;
+        long startedMs = nowMs();
+        runMonitor(factory, change);
+        boolean again = changes == change && nowMs() - startedMs < 2 * MAX_PAUSE_MS;
+        pauseMs = again ? Math.min(2 * pauseMs, MAX_PAUSE_MS) : MIN_PAUSE_MS;
+        pause(pauseMs, change);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized boolean awaitLead() throws InterruptedException {
+    while (!closed && !leading()) {
+      wait();
+    }
+    return !closed;
+  }
+
+  private synchronized void pause(long pauseMs, long change) throws InterruptedException {
+    long untilMs = nowMs() + pauseMs;
+    for (long left = pauseMs; left > 0 && changes == change; left = untilMs - nowMs()) {
+      wait(left);
+    }
+  }
+
+  /** Returns when the lead has changed or the monitor has thrown. */
+  private void runMonitor(Factory factory, long change) throws InterruptedException {
+    Inbox inbox = new Inbox(INBOX_BYTES);
+    try {
+      long ownTerm = term;
+      if (ownTerm != NO_TERM) {
+        Monitor monitor = factory.create(ownTerm, inbox);
+        running = new Running(monitor, inbox);
+        while (changes == change) {
+          step(monitor, inbox);
+        }
+      }
+    } catch (Deposed deposed) {
+      LOG.info("Another monitor has taken over {}", name);
+    } catch (RuntimeException | Error failure) {
+      // Once the lead has gone, the journal may well refuse to be read.
+      if (changes == change) {
+        failures.increment();
+        LOG.error("The monitor of {} failed, and will start again from what is saved", name, failure);
+      }
+    } finally {
+      running = null;
+      working = false;
+      inbox.close();
+    }
+  }
+
+  private void step(Monitor monitor, Inbox inbox) throws InterruptedException {
+    long startMs = nowMs();
+    long dueMs = monitor.step(startMs);
+    working = dueMs <= startMs;
+    if (!working) {
+      restedMs = startMs;
+    }
+    inbox.runBurst(dueMs - nowMs());
+  }
+
+  private void receive(Monitor monitor, Address from, byte[] packet) {
+    try {
+      monitor.receive(from, packet);
+    } catch (BadInput malformed) {
+      droppedPackets.increment();
+      if (nowMs() - complainedMs >= MAX_PAUSE_MS) {
+        complainedMs = nowMs();
+        LOG.warn("{} dropped a packet from {}: {}", name, from, malformed.getMessage());
+      }
+    }
+  }
+
+  private static long nowMs() {
+    return (System.nanoTime() - ORIGIN_NANOS) / 1_000_000;
+  }
+}

@@ -1,0 +1,72 @@
+package obligo.node.host;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import obligo.monitor.Address;
+import obligo.monitor.HubMonitor;
+import obligo.monitor.Tuning;
+import obligo.monitor.Wire;
+import obligo.node.deployment.Cluster;
+import obligo.node.report.ProcessReport.Lead;
+import obligo.storage.LogPartition;
+import obligo.storage.ReplicaStatus;
+import obligo.storage.Store;
+import obligo.verdicts.Partition;
+import obligo.verdicts.Register;
+
+/** A replica of a partition of the verdict log. While it leads, it is the partition's hub. */
+public final class PartitionReplica extends Replica {
+  private final LogPartition log;
+  private final Tally tally;
+
+  PartitionReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
+    super(cluster, address, tuning);
+    log =
+        store.openPartition(
+            group(), () -> new Register(cluster.layout(), number(), cluster.rulebook()), monitors);
+    tally = new Tally(log);
+    monitors.start(
+        (term, inbox) -> {
+          tally.resume();
+          Partition proposer = log.proposer(term);
+          Partition onOwnThread =
+              (command, onReply) ->
+                  proposer.propose(command, reply -> inbox.execute(() -> onReply.accept(reply)));
+          return new HubMonitor(seating(term, log.rulebook()), onOwnThread, wire);
+        });
+  }
+
+  public int number() {
+    return cluster.layout().partitionOf(address.participant());
+  }
+
+  public LogPartition log() {
+    return log;
+  }
+
+  /** The verdicts logged while this replica led: for each rule, a count for each verdict. */
+  public Map<String, long[]> verdictsByRule() {
+    tend();
+    return tally.byRule();
+  }
+
+  @Override
+  ReplicaStatus status() {
+    return log.status();
+  }
+
+  @Override
+  void tend() {
+    if (monitors.monitor().isPresent()) {
+      tally.catchUp();
+    } else if (!leading()) {
+      tally.suspend();
+    }
+  }
+
+  @Override
+  CompletableFuture<Optional<Lead>> lead() {
+    return monitors.ask(monitor -> describe(monitor.status(), null, -1, false), PATIENCE);
+  }
+}

@@ -1,0 +1,101 @@
+package obligo.node.host;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import obligo.language.Rulebook;
+import obligo.model.Position;
+import obligo.monitor.Address;
+import obligo.monitor.MonitorStatus;
+import obligo.monitor.Seating;
+import obligo.monitor.Tuning;
+import obligo.node.deployment.Cluster;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.ProcessReport.Lead;
+import obligo.storage.Group;
+import obligo.storage.ReplicaStatus;
+import org.jspecify.annotations.Nullable;
+
+/** One of this process's seats: what is stored there, and its monitor while it leads. */
+public abstract sealed class Replica permits JournalReplica, PartitionReplica {
+  /** How long a report waits for a monitor that is busy. */
+  static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  final Cluster cluster;
+  final Address address;
+  final MonitorThread monitors;
+  private final Tuning tuning;
+
+  Replica(Cluster cluster, Address address, Tuning tuning) {
+    this.cluster = cluster;
+    this.address = address;
+    this.tuning = tuning;
+    this.monitors = new MonitorThread(cluster.nameOf(address.participant()));
+  }
+
+  abstract ReplicaStatus status();
+
+  /** Asks the monitor how far it has come. */
+  abstract CompletableFuture<Optional<Lead>> lead();
+
+  /** Chores that are done about once a second. */
+  abstract void tend();
+
+  public String name() {
+    return cluster.nameOf(address.participant());
+  }
+
+  /** Whether it leads, and holds everything that earlier leaders committed. */
+  public boolean leading() {
+    return monitors.leading();
+  }
+
+  public long monitorFailures() {
+    return monitors.failures();
+  }
+
+  public long droppedPackets() {
+    return monitors.droppedPackets();
+  }
+
+  boolean serving() {
+    ReplicaStatus status = status();
+    return leading() || (status.serving() && status.leaderSeat().isPresent());
+  }
+
+  final Group group() {
+    return new Group(address.participant(), cluster.seats().of(address.participant()));
+  }
+
+  Seating seating(long term, Rulebook rulebook) {
+    return new Seating(cluster.layout(), address, term, RANDOM.nextLong(), rulebook, tuning);
+  }
+
+  ProcessReport.Replica report(Optional<Lead> lead) {
+    ReplicaStatus status = status();
+    String phase = status.phase().name().toLowerCase(Locale.ROOT);
+    return new ProcessReport.Replica(
+        name(), address.participant(), address.seat(), phase, status.term(), lead.orElse(null));
+  }
+
+  Lead describe(MonitorStatus monitor, @Nullable Position position, long savedThrough, boolean closed) {
+    return new Lead(
+        position,
+        savedThrough,
+        closed,
+        monitor.recovered(),
+        monitor.progressedThrough(),
+        monitor.openInstances(),
+        monitor.logged(),
+        monitor.waits().stream()
+            .map(
+                wait ->
+                    new ProcessReport.Wait(
+                        cluster.nameOf(wait.node()), wait.answeredThrough(), wait.instances()))
+            .toList());
+  }
+}

@@ -1,0 +1,88 @@
+package obligo.node.host;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import obligo.formats.VerdictBlock;
+import obligo.formats.VerdictFilter;
+import obligo.language.Rule;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.storage.LogPartition;
+import obligo.storage.StoredBlock;
+
+/** Counts a partition's verdicts by reading behind it, so that logging them waits for nothing. */
+final class Tally {
+  private static final int KINDS = Verdict.values().length;
+  private static final int READ_BYTES = 1 << 20;
+  private static final long SUSPENDED = -1;
+
+  private final LogPartition log;
+  private final AtomicLong next = new AtomicLong(SUSPENDED);
+
+  /** By edition, then at {@code rule * KINDS + verdict}. */
+  private final Map<Integer, long[]> counts = new HashMap<>();
+
+  Tally(LogPartition log) {
+    this.log = log;
+  }
+
+  /** Goes on from the log's end: what came before, another leader has counted. */
+  void resume() {
+    next.compareAndSet(SUSPENDED, log.end());
+  }
+
+  synchronized void suspend() {
+    next.set(SUSPENDED);
+  }
+
+  synchronized void catchUp() {
+    long end = log.end();
+    try {
+      while (next.get() != SUSPENDED && next.get() < end) {
+        List<StoredBlock> blocks = log.read(next.get(), READ_BYTES);
+        if (blocks.isEmpty()) {
+          return;
+        }
+        VerdictSink counter = counter(log.rulebook());
+        for (StoredBlock block : blocks) {
+          int skip = (int) (next.getAndSet(block.end()) - block.first());
+          new VerdictBlock(block.bytes()).select(skip, VerdictFilter.ALL).replay(counter);
+        }
+      }
+    } catch (IOException | BadInput unreadable) {
+      next.set(end);
+    }
+  }
+
+  private VerdictSink counter(Rulebook rulebook) {
+    long[][] byEdition = rulebook.editions().stream().map(this::countsOf).toArray(long[][]::new);
+    return (rule, _, epoch, _, verdict, _) ->
+        byEdition[rulebook.inForceAt(epoch).version() - 1][rule * KINDS + verdict.ordinal()]++;
+  }
+
+  private long[] countsOf(Rulebook.Edition edition) {
+    return counts.computeIfAbsent(
+        edition.version(), _ -> new long[edition.ruleSet().rules().size() * KINDS]);
+  }
+
+  synchronized Map<String, long[]> byRule() {
+    Map<String, long[]> byRule = new TreeMap<>();
+    for (Rulebook.Edition edition : log.rulebook().editions()) {
+      List<Rule> rules = edition.ruleSet().rules();
+      long[] counted = countsOf(edition);
+      for (int at = 0; at < counted.length; at++) {
+        if (counted[at] > 0) {
+          byRule.computeIfAbsent(rules.get(at / KINDS).name(), _ -> new long[KINDS])[at % KINDS] +=
+              counted[at];
+        }
+      }
+    }
+    return byRule;
+  }
+}

@@ -1,0 +1,108 @@
+package obligo.node.http;
+
+import static obligo.node.http.Route.Access.ANYONE;
+import static obligo.node.http.Route.Access.ANY_TOKEN;
+import static obligo.node.http.Route.Access.OPERATOR;
+import static obligo.node.http.Route.Access.READER;
+import static obligo.node.http.Route.get;
+import static obligo.node.http.Route.post;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.regex.Matcher;
+import obligo.formats.SchemaJson;
+import obligo.model.BadInput;
+import obligo.node.deployment.Directory;
+import obligo.node.host.Host;
+import obligo.node.security.Identity;
+import obligo.node.security.Tokens;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Every request that a process answers, and who may make it. */
+public final class Api implements HttpHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
+
+  private final Tokens tokens;
+  private final List<Route> routes;
+
+  public Api(Host host, Directory directory, Identity identity, Tokens tokens) {
+    this.tokens = tokens;
+    Peers peers = new Peers(directory, identity);
+    Metrics metrics = new Metrics(host);
+    Ingest ingest = new Ingest(host, directory, metrics);
+    Verdicts verdicts = new Verdicts(host, peers);
+    Status status = new Status(host, directory, peers);
+    String schema = SchemaJson.toText(host.cluster().vocabulary());
+    routes =
+        List.of(
+            post("/v1/batches", ANY_TOKEN, (request, _) -> ingest.append(request)),
+            get("/v1/nodes/([^/]+)/position", ANY_TOKEN, (request, path) -> ingest.position(request, path.group(1))),
+            get("/v1/schema", ANY_TOKEN, (request, _) -> request.json(schema)),
+            get("/v1/verdicts", READER, (request, _) -> verdicts.read(request)),
+            get("/v1/process", READER, (request, _) -> status.process(request)),
+            get("/v1/status", READER, (request, _) -> status.cluster(request)),
+            post("/v1/processes/([^/]+)/lost", OPERATOR, (request, path) -> status.lost(request, path.group(1))),
+            get("/metrics", READER, (request, _) -> metrics.scrape(request)),
+            get("/healthz", ANYONE, (request, _) -> status.health(request)));
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    Request request = new Request(exchange, tokens);
+    try {
+      refreshTokens();
+      route(request);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (InterruptedException e) {
+      throw new IOException(e);
+    } catch (RuntimeException e) {
+      Problem problem = problemOf(e, request);
+      if (request.answered()) {
+        throw e;
+      }
+      request.problem(problem);
+    }
+    // Not in a finally block: closing would make a stream that has failed look complete.
+    exchange.close();
+  }
+
+  private void refreshTokens() {
+    try {
+      tokens.refresh();
+    } catch (BadInput malformed) {
+      LOG.warn("Keeping the tokens as they were. {}", malformed.getMessage());
+    }
+  }
+
+  private void route(Request request) throws IOException, InterruptedException {
+    String method = request.method();
+    Problem problem = Problem.notFound("nothing is served at this path");
+    for (Route route : routes) {
+      Matcher path = route.path().matcher(request.path());
+      if (path.matches() && route.method().equals(method)) {
+        route.access().check(request);
+        route.handler().handle(request, path);
+        return;
+      } else if (path.matches()) {
+        problem = Problem.wrongMethod(route.method());
+      }
+    }
+    throw problem;
+  }
+
+  private static Problem problemOf(RuntimeException failure, Request request) {
+    return switch (failure) {
+      case Problem problem -> problem;
+      case BadInput bad -> Problem.badRequest(String.valueOf(bad.getMessage()));
+      default -> {
+        LOG.error("{} {} failed", request.method(), request.path(), failure);
+        yield Problem.internal();
+      }
+    };
+  }
+}

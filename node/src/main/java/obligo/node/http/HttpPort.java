@@ -1,0 +1,75 @@
+package obligo.node.http;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import obligo.model.BadInput;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Settings;
+import obligo.node.link.Links;
+import obligo.node.security.Identity;
+
+/** The listening socket of the HTTP API, with or without TLS. */
+public final class HttpPort implements AutoCloseable {
+  private static final int BACKLOG = 1024;
+
+  static {
+    // The JDK's server takes its limits from properties only. An operator's own -D wins.
+    Map.of(
+            "sun.net.httpserver.nodelay", "true",
+            "jdk.httpserver.maxConnections", "2048",
+            "sun.net.httpserver.maxIdleConnections", "1024",
+            "sun.net.httpserver.idleInterval", "300",
+            "sun.net.httpserver.maxReqTime", "60",
+            "sun.net.httpserver.maxReqHeaderSize", "32768",
+            // A client that is still sending sees a refusal only if we read on to the end.
+            "sun.net.httpserver.drainAmount", String.valueOf(256 << 20))
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+
+  private final HttpServer server;
+
+  /** Starts serving. */
+  public HttpPort(InetSocketAddress address, Settings settings, Identity identity, HttpHandler api) {
+    try {
+      server = settings.clientTls() ? https(address, identity) : HttpServer.create(address, BACKLOG);
+    } catch (IOException e) {
+      throw Links.cannotListen("HTTP", address, e);
+    }
+    server.createContext("/", api);
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+  }
+
+  /** Where a process is to listen, if it is safe to listen there. */
+  public static InetSocketAddress addressOf(ProcessSpec process, Settings settings) {
+    InetSocketAddress address = new InetSocketAddress(process.host(), process.ports().http());
+    if (address.isUnresolved()) {
+      throw new BadInput("the host of " + process.name() + ", " + process.host() + ", is not known");
+    }
+    if (!address.getAddress().isLoopbackAddress() && !settings.clientTls() && !settings.insecure()) {
+      throw new BadInput(
+          process.name()
+              + " would take tokens in the clear on "
+              + process.host()
+              + ". In the deployment's settings, set \"client_tls\": true, or \"insecure\": true if"
+              + " you mean it");
+    }
+    return address;
+  }
+
+  private static HttpServer https(InetSocketAddress address, Identity identity) throws IOException {
+    HttpsServer https = HttpsServer.create(address, BACKLOG);
+    https.setHttpsConfigurator(new HttpsConfigurator(identity.httpsContext()));
+    return https;
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

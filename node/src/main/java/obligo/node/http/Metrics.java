@@ -1,0 +1,202 @@
+package obligo.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import obligo.formats.VerdictJson;
+import obligo.model.Verdict;
+import obligo.node.host.Host;
+import obligo.node.host.JournalReplica;
+import obligo.node.host.PartitionReplica;
+import obligo.node.host.Replica;
+import obligo.node.link.Traffic;
+import obligo.node.report.ProcessReport;
+
+/** Answers {@code GET /metrics}. Nearly all is read when it is asked for, and costs nothing before. */
+final class Metrics {
+  private static final double MIB = 1 << 20;
+
+  private enum Counted {
+    EVENTS("obligo_events", "Events acknowledged."),
+    BATCHES("obligo_batches", "Batches acknowledged."),
+    MESSAGES("obligo_sent_messages", "Messages sent to other processes."),
+    SEGMENTS("obligo_sent_segments", "TCP segments sent to other processes."),
+    BYTES("obligo_sent_bytes", "Bytes sent to other processes, as IP packets."),
+    UNSENT("obligo_unsent_messages", "Messages dropped for want of a connection or of room."),
+    UNDELIVERED("obligo_dropped_packets", "Packets that were malformed, or found the inbox full."),
+    FAILURES("obligo_monitor_failures", "Monitors that failed and were replaced."),
+    VERDICTS("obligo_verdicts", "Verdicts logged while this process led the partition."),
+    RULE_VERDICTS("obligo_rule_verdicts", "The same verdicts, by rule."),
+    CPU("process_cpu_seconds", "CPU time used.");
+
+    final String metric;
+    final String help;
+
+    Counted(String metric, String help) {
+      this.metric = metric;
+      this.help = help;
+    }
+  }
+
+  private enum Gauged {
+    CONNECTIONS("obligo_connections", "Open connections with other processes."),
+    LEADING("obligo_leading", "1 if this replica leads."),
+    SERVING("obligo_serving", "1 if this replica leads or follows."),
+    TERM("obligo_term", "This replica's term."),
+    SAVED("obligo_saved_epoch", "The node's last whole epoch."),
+    LAG("obligo_lag_epochs", "Saved epochs that the node's monitor has not come to."),
+    OPEN("obligo_open_instances", "Instances without a verdict."),
+    WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
+    RSS("process_resident_memory_bytes", "Resident memory."),
+    MAX_RSS("obligo_peak_resident_memory_bytes", "The most resident memory so far."),
+    HEAP("obligo_heap_used_bytes", "The heap in use, garbage included.");
+
+    final String metric;
+    final String help;
+
+    Gauged(String metric, String help) {
+      this.metric = metric;
+      this.help = help;
+    }
+  }
+
+  private final Host host;
+  private final Histogram acknowledgements =
+      Histogram.builder()
+          .name("obligo_acknowledgement_seconds")
+          .help("From the start of a request of batches to its acknowledgement.")
+          .classicOnly()
+          .classicUpperBounds(.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5)
+          .withoutExemplars()
+          .build();
+  private final Counter refusals =
+      Counter.builder()
+          .name("obligo_refused_requests")
+          .help("Requests of batches that were not acknowledged, by HTTP status.")
+          .labelNames("status")
+          .withoutExemplars()
+          .build();
+
+  Metrics(Host host) {
+    this.host = host;
+  }
+
+  void acknowledged(long nanos) {
+    acknowledgements.observe(nanos / 1e9);
+  }
+
+  void refused(int status) {
+    refusals.labelValues(String.valueOf(status)).inc();
+  }
+
+  void scrape(Request request) throws IOException {
+    Reading reading = new Reading();
+    reading.process(host.report(true));
+    host.replicas().forEach(reading::replica);
+    List<MetricSnapshot> all = new ArrayList<>(List.of(acknowledgements.collect(), refusals.collect()));
+    reading.counters.values().forEach(counter -> all.add(counter.build()));
+    reading.gauges.values().forEach(gauge -> all.add(gauge.build()));
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+    request.send(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toString(UTF_8));
+  }
+
+  /** The samples of one scrape. */
+  private static final class Reading {
+    final Map<Counted, CounterSnapshot.Builder> counters = new EnumMap<>(Counted.class);
+    final Map<Gauged, GaugeSnapshot.Builder> gauges = new EnumMap<>(Gauged.class);
+
+    void process(ProcessReport report) {
+      add(Counted.CPU, report.cpuS());
+      add(Gauged.RSS, report.rssMib() * MIB);
+      add(Gauged.MAX_RSS, report.maxRssMib() * MIB);
+      add(Gauged.HEAP, (double) (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
+      traffic("monitoring", report.monitoring());
+      traffic("copy", report.copy());
+      report.replicas().forEach(this::standing);
+    }
+
+    private void traffic(String kind, Traffic traffic) {
+      add(Counted.MESSAGES, traffic.messages(), "kind", kind);
+      add(Counted.SEGMENTS, traffic.segments(), "kind", kind);
+      add(Counted.BYTES, traffic.bytes(), "kind", kind);
+      add(Counted.UNSENT, traffic.dropped(), "kind", kind);
+      add(Gauged.CONNECTIONS, traffic.connections(), "kind", kind);
+    }
+
+    private void standing(ProcessReport.Replica replica) {
+      String name = replica.name();
+      boolean serving = replica.leading() || replica.phase().equals("following");
+      add(Gauged.LEADING, replica.leading() ? 1 : 0, "replica", name);
+      add(Gauged.SERVING, serving ? 1 : 0, "replica", name);
+      add(Gauged.TERM, replica.term(), "replica", name);
+      ProcessReport.Lead lead = replica.lead();
+      if (lead == null) {
+        return;
+      }
+      add(Gauged.OPEN, lead.openInstances(), "owner", name);
+      if (lead.position() != null) {
+        add(Gauged.SAVED, lead.savedThrough(), "node", name);
+        add(Gauged.LAG, Math.max(0, lead.savedThrough() - lead.progressedThrough()), "node", name);
+      }
+      for (ProcessReport.Wait wait : lead.waits()) {
+        long instances = wait.instances().values().stream().mapToLong(Long::longValue).sum();
+        add(Gauged.WAITING, instances, "owner", name, "node", wait.node());
+      }
+    }
+
+    void replica(Replica replica) {
+      add(Counted.FAILURES, replica.monitorFailures(), "replica", replica.name());
+      add(Counted.UNDELIVERED, replica.droppedPackets(), "replica", replica.name());
+      switch (replica) {
+        case JournalReplica journal -> {
+          add(Counted.EVENTS, journal.events(), "node", journal.name());
+          add(Counted.BATCHES, journal.batches(), "node", journal.name());
+        }
+        case PartitionReplica partition -> verdicts(String.valueOf(partition.number()), partition.verdictsByRule());
+      }
+    }
+
+    private void verdicts(String partition, Map<String, long[]> byRule) {
+      for (Verdict verdict : Verdict.values()) {
+        String word = VerdictJson.word(verdict);
+        long total = 0;
+        for (var rule : byRule.entrySet()) {
+          long count = rule.getValue()[verdict.ordinal()];
+          total += count;
+          if (count > 0) {
+            add(Counted.RULE_VERDICTS, count, "partition", partition, "rule", rule.getKey(), "verdict", word);
+          }
+        }
+        add(Counted.VERDICTS, total, "partition", partition, "verdict", word);
+      }
+    }
+
+    private void add(Counted kind, Number value, String... labels) {
+      counters
+          .computeIfAbsent(kind, _ -> CounterSnapshot.builder().name(kind.metric).help(kind.help))
+          .dataPoint(CounterDataPointSnapshot.builder().value(value.doubleValue()).labels(Labels.of(labels)).build());
+    }
+
+    private void add(Gauged kind, Number value, String... labels) {
+      gauges
+          .computeIfAbsent(kind, _ -> GaugeSnapshot.builder().name(kind.metric).help(kind.help))
+          .dataPoint(GaugeDataPointSnapshot.builder().value(value.doubleValue()).labels(Labels.of(labels)).build());
+    }
+  }
+}

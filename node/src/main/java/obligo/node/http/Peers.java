@@ -1,0 +1,106 @@
+package obligo.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import obligo.formats.Json;
+import obligo.formats.VerdictFrame;
+import obligo.model.BadInput;
+import obligo.node.deployment.Directory;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.ReportJson;
+import obligo.node.security.Identity;
+import obligo.node.subscription.Source;
+
+/**
+ * Asks the HTTP API of other processes, with the token of the client that is being served: a process
+ * has no rights of its own there. This is the JDK's older client, because only that one can time out
+ * in the middle of a body.
+ */
+final class Peers {
+  /** Asks a process for what it leads itself, so that a request is never passed on twice. */
+  static final String RELAYED = "Obligo-Relayed";
+
+  private static final int CONNECT_MS = 1000;
+  private static final int SILENCE_MS = 6 * VerdictFrame.KEEP_ALIVE_MILLIS;
+  private static final int REPORT_MS = 2500;
+
+  private final Directory directory;
+  private final Optional<SSLSocketFactory> tls;
+
+  Peers(Directory directory, Identity identity) {
+    this.directory = directory;
+    this.tls =
+        directory.deployment().settings().clientTls()
+            ? Optional.of(identity.httpsContext().getSocketFactory())
+            : Optional.empty();
+  }
+
+  /** A process's report, or nothing if it does not answer in time. */
+  Optional<ProcessReport> report(String process, String token) {
+    try (InputStream body = connect(process, "/v1/process", token, REPORT_MS).getInputStream()) {
+      return Optional.of(ReportJson.read(new String(body.readAllBytes(), UTF_8), ProcessReport.class))
+          .filter(report -> report.name().equals(process));
+    } catch (IOException | tools.jackson.core.JacksonException down) {
+      return Optional.empty();
+    }
+  }
+
+  /** A process's replicas, as a source of verdicts. */
+  Source source(String process, String token) {
+    return query -> {
+      HttpURLConnection connection =
+          connect(process, "/v1/verdicts?" + query.toQueryString(), token, SILENCE_MS);
+      connection.setRequestProperty("Accept", VerdictFrame.CONTENT_TYPE);
+      connection.setRequestProperty(RELAYED, "true");
+      int status = connection.getResponseCode();
+      if (status != 200) {
+        String problem = problemIn(connection);
+        if (status == 400) {
+          throw new BadInput(Json.parse(problem).get("detail").text());
+        }
+        throw new IOException(process + " answered " + status);
+      }
+      return new RemoteFrames(connection, new BufferedInputStream(connection.getInputStream()));
+    };
+  }
+
+  private static String problemIn(HttpURLConnection connection) throws IOException {
+    try (InputStream body = connection.getErrorStream()) {
+      return body == null ? "{}" : new String(body.readAllBytes(), UTF_8);
+    }
+  }
+
+  private record RemoteFrames(HttpURLConnection connection, InputStream body) implements Source.Frames {
+    @Override
+    public VerdictFrame next() throws IOException {
+      return VerdictFrame.read(body);
+    }
+
+    @Override
+    public void close() {
+      connection.disconnect();
+    }
+  }
+
+  private HttpURLConnection connect(String process, String path, String token, int silenceMs)
+      throws IOException {
+    var connection =
+        (HttpURLConnection) directory.url(process).resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection https) {
+      tls.ifPresent(https::setSSLSocketFactory);
+    }
+    connection.setConnectTimeout(CONNECT_MS);
+    connection.setReadTimeout(silenceMs);
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    return connection;
+  }
+}

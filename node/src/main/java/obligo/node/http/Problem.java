@@ -1,0 +1,93 @@
+package obligo.node.http;
+
+import java.net.URI;
+import java.util.Map;
+import obligo.formats.Json;
+import obligo.model.Position;
+import org.jspecify.annotations.Nullable;
+
+/** An answer other than success, thrown to be sent as {@code application/problem+json}. */
+final class Problem extends RuntimeException {
+  private static final Map<String, String> RETRY = Map.of("Retry-After", "1");
+
+  private final int status;
+  private final String title;
+  private final Map<String, String> headers;
+  private final @Nullable Position position;
+
+  private Problem(
+      int status, String title, String detail, Map<String, String> headers, @Nullable Position position) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.title = title;
+    this.headers = headers;
+    this.position = position;
+  }
+
+  static Problem moved(String detail, URI location) {
+    return new Problem(307, "Temporary Redirect", detail, Map.of("Location", location.toString()), null);
+  }
+
+  static Problem badRequest(String detail) {
+    return new Problem(400, "Bad Request", detail, Map.of(), null);
+  }
+
+  static Problem unauthorized(String detail) {
+    return new Problem(401, "Unauthorized", detail, Map.of("WWW-Authenticate", "Bearer"), null);
+  }
+
+  static Problem forbidden(String detail) {
+    return new Problem(403, "Forbidden", detail, Map.of(), null);
+  }
+
+  static Problem notFound(String detail) {
+    return new Problem(404, "Not Found", detail, Map.of(), null);
+  }
+
+  static Problem wrongMethod(String allowed) {
+    return new Problem(405, "Method Not Allowed", "use " + allowed, Map.of("Allow", allowed), null);
+  }
+
+  static Problem conflict(String detail, Position next) {
+    return new Problem(409, "Conflict", detail, Map.of(), next);
+  }
+
+  static Problem tooLarge(String detail) {
+    return new Problem(413, "Content Too Large", detail, Map.of(), null);
+  }
+
+  static Problem busy(String detail) {
+    return new Problem(429, "Too Many Requests", detail, RETRY, null);
+  }
+
+  static Problem internal() {
+    return new Problem(500, "Internal Server Error", "the process's log says more", Map.of(), null);
+  }
+
+  static Problem unavailable(String detail) {
+    return new Problem(503, "Service Unavailable", detail, RETRY, null);
+  }
+
+  int status() {
+    return status;
+  }
+
+  Map<String, String> headers() {
+    return headers;
+  }
+
+  String json() {
+    return Json.write(
+        out -> {
+          out.writeStartObject()
+              .writeStringProperty("title", title)
+              .writeNumberProperty("status", status)
+              .writeStringProperty("detail", getMessage());
+          if (position != null) {
+            out.writeNumberProperty("epoch", position.epoch())
+                .writeNumberProperty("offset", position.offset());
+          }
+          out.writeEndObject();
+        });
+  }
+}

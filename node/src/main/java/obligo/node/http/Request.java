@@ -1,0 +1,101 @@
+package obligo.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URLDecoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import obligo.node.security.Grant;
+import obligo.node.security.Tokens;
+
+/** One request, and the means to answer it. */
+final class Request {
+  private static final String BEARER = "Bearer ";
+
+  private final HttpExchange exchange;
+  private final Tokens tokens;
+
+  Request(HttpExchange exchange, Tokens tokens) {
+    this.exchange = exchange;
+    this.tokens = tokens;
+  }
+
+  String method() {
+    return exchange.getRequestMethod();
+  }
+
+  String path() {
+    return Objects.requireNonNullElse(exchange.getRequestURI().getPath(), "");
+  }
+
+  Optional<String> header(String name) {
+    return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+  }
+
+  /** The query's parameters. The values of one that is repeated are joined with commas. */
+  Map<String, String> parameters() {
+    Map<String, String> parameters = new LinkedHashMap<>();
+    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+    for (String pair : query.split("&", -1)) {
+      if (!pair.isEmpty()) {
+        String[] parts = pair.split("=", 2);
+        parameters.merge(
+            URLDecoder.decode(parts[0], UTF_8),
+            parts.length == 1 ? "" : URLDecoder.decode(parts[1], UTF_8),
+            (one, other) -> one + "," + other);
+      }
+    }
+    return parameters;
+  }
+
+  InputStream body() {
+    return exchange.getRequestBody();
+  }
+
+  String token() {
+    return header("Authorization")
+        .filter(value -> value.regionMatches(true, 0, BEARER, 0, BEARER.length()))
+        .map(value -> value.substring(BEARER.length()).strip())
+        .orElseThrow(() -> Problem.unauthorized("send the header Authorization: Bearer TOKEN"));
+  }
+
+  Grant grant() {
+    return tokens.check(token()).orElseThrow(() -> Problem.unauthorized("this token is not known"));
+  }
+
+  void json(String text) throws IOException {
+    send(200, "application/json", text + "\n");
+  }
+
+  void problem(Problem problem) throws IOException {
+    problem.headers().forEach(exchange.getResponseHeaders()::set);
+    send(problem.status(), "application/problem+json", problem.json() + "\n");
+  }
+
+  void send(int status, String contentType, String text) throws IOException {
+    byte[] body = text.getBytes(UTF_8);
+    boolean head = method().equals("HEAD");
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(status, head ? -1 : body.length);
+    if (!head) {
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  /** Begins an answer of unknown length. If its handler throws, the client sees it cut short. */
+  OutputStream stream(String contentType) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(200, 0);
+    return exchange.getResponseBody();
+  }
+
+  boolean answered() {
+    return exchange.getResponseCode() > 0;
+  }
+}

@@ -1,0 +1,41 @@
+package obligo.node.http;
+
+import java.io.IOException;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import obligo.node.security.Grant;
+
+/** One request of the API. */
+record Route(String method, Pattern path, Access access, Handler handler) {
+  /** Who gets as far as the handler. */
+  enum Access {
+    ANYONE,
+    ANY_TOKEN,
+    READER,
+    OPERATOR;
+
+    void check(Request request) {
+      if (this != ANYONE) {
+        Grant grant = request.grant();
+        if ((this == READER && !grant.mayRead())
+            || (this == OPERATOR && !(grant instanceof Grant.Operator))) {
+          throw Problem.forbidden("the role " + grant.text() + " may not do this");
+        }
+      }
+    }
+  }
+
+  /** Answers, or throws a {@link Problem} or a {@link obligo.model.BadInput}. */
+  @FunctionalInterface
+  interface Handler {
+    void handle(Request request, MatchResult path) throws IOException, InterruptedException;
+  }
+
+  static Route get(String path, Access access, Handler handler) {
+    return new Route("GET", Pattern.compile(path), access, handler);
+  }
+
+  static Route post(String path, Access access, Handler handler) {
+    return new Route("POST", Pattern.compile(path), access, handler);
+  }
+}

@@ -1,0 +1,83 @@
+package obligo.node.http;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Directory;
+import obligo.node.host.Host;
+import obligo.node.report.Census;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.ReportJson;
+
+/** What an operator asks about this process and its cluster. */
+final class Status {
+  private static final int PEERS_AT_ONCE = 64;
+
+  private final Host host;
+  private final Directory directory;
+  private final Peers peers;
+  private final Semaphore asking = new Semaphore(PEERS_AT_ONCE, true);
+  private final Semaphore censuses = new Semaphore(8);
+
+  Status(Host host, Directory directory, Peers peers) {
+    this.host = host;
+    this.directory = directory;
+    this.peers = peers;
+  }
+
+  void health(Request request) throws IOException {
+    if (!host.serving()) {
+      throw Problem.unavailable(host.name() + " is waiting for its replicas, or catching up");
+    }
+    request.send(200, "text/plain", "ok\n");
+  }
+
+  void process(Request request) throws IOException {
+    boolean countersOnly = "true".equals(request.parameters().get("counters"));
+    request.json(ReportJson.write(host.report(!countersOnly)));
+  }
+
+  void cluster(Request request) throws IOException {
+    if (!censuses.tryAcquire()) {
+      throw Problem.busy("too many requests for the status are under way");
+    }
+    try {
+      Deployment deployment = directory.deployment();
+      Census census = new Census(deployment, reports(deployment, request.token()));
+      request.json(ReportJson.write(census.status(host.cluster().rulebook().editions().getLast().ruleSet())));
+    } finally {
+      censuses.release();
+    }
+  }
+
+  void lost(Request request, String process) throws IOException {
+    host.giveUpOn(directory.deployment().process(process).name());
+    request.json("{}");
+  }
+
+  private List<ProcessReport> reports(Deployment deployment, String token) {
+    List<CompletableFuture<Optional<ProcessReport>>> answers =
+        deployment.processes().stream()
+            .map(
+                process ->
+                    CompletableFuture.supplyAsync(
+                        () -> report(process.name(), token), Thread::startVirtualThread))
+            .toList();
+    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+  }
+
+  private Optional<ProcessReport> report(String process, String token) {
+    if (process.equals(host.name())) {
+      return Optional.of(host.report(true));
+    }
+    asking.acquireUninterruptibly();
+    try {
+      return peers.report(process, token);
+    } finally {
+      asking.release();
+    }
+  }
+}

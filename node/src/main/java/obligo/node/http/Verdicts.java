@@ -1,0 +1,147 @@
+package obligo.node.http;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import obligo.formats.Cursor;
+import obligo.formats.Editions;
+import obligo.formats.VerdictFrame;
+import obligo.formats.VerdictJson;
+import obligo.formats.VerdictQuery;
+import obligo.node.deployment.Cluster;
+import obligo.node.host.Host;
+import obligo.node.subscription.LocalSource;
+import obligo.node.subscription.Source;
+import obligo.node.subscription.Subscription;
+
+/** Answers {@code GET /v1/verdicts}. */
+final class Verdicts {
+  /** How long a read that does not follow waits for a partition to get a leader. */
+  private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+  /** A read that follows starts without the partitions that are away, and they join it later. */
+  private static final Duration HEAD_START = Duration.ofMillis(VerdictFrame.KEEP_ALIVE_MILLIS);
+
+  private static final int MAX_READS = Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 32, 1024);
+
+  private final Host host;
+  private final Cluster cluster;
+  private final Peers peers;
+  private final Semaphore reads = new Semaphore(MAX_READS);
+
+  /** For each partition, the seat that last served it. */
+  private final AtomicIntegerArray leaders;
+
+  Verdicts(Host host, Peers peers) {
+    this.host = host;
+    this.cluster = host.cluster();
+    this.peers = peers;
+    this.leaders = new AtomicIntegerArray(cluster.layout().partitions());
+  }
+
+  void read(Request request) throws IOException, InterruptedException {
+    VerdictQuery query = VerdictQuery.parse(request.parameters());
+    Cursor start = query.start(cluster.layout().partitions());
+    var _ = query.filter(cluster.vocabulary().topology(), new Editions());
+    if (!reads.tryAcquire()) {
+      throw Problem.busy("this process has " + MAX_READS + " subscribers; any other will do as well");
+    }
+    try (Subscription subscription = new Subscription()) {
+      open(subscription, request, query.after(start));
+      if (request.header("Accept").orElse("").contains(VerdictFrame.CONTENT_TYPE)) {
+        sendFrames(subscription, request.stream(VerdictFrame.CONTENT_TYPE));
+      } else {
+        sendLines(subscription, start, request.stream(VerdictJson.CONTENT_TYPE));
+      }
+    } finally {
+      reads.release();
+    }
+  }
+
+  private void open(Subscription subscription, Request request, VerdictQuery query)
+      throws InterruptedException {
+    boolean relayed = request.header(Peers.RELAYED).isPresent();
+    Duration forever = ChronoUnit.CENTURIES.getDuration();
+    for (int partition = 0; partition < cluster.layout().partitions(); partition++) {
+      if (query.partition().orElse(partition) == partition) {
+        subscription.add(
+            query.withPartition(partition),
+            relayed ? List.of(local(partition)) : replicas(partition, request.token()),
+            relayed ? Duration.ZERO : query.follow() ? forever : PATIENCE);
+      }
+    }
+    try {
+      subscription.awaitOpen(query.follow() && !relayed ? HEAD_START : forever);
+    } catch (IOException e) {
+      throw Problem.unavailable(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Source local(int partition) {
+    return new LocalSource(
+        cluster,
+        host.partition(partition)
+            .orElseThrow(() -> Problem.unavailable("this process has no replica of that partition")));
+  }
+
+  /** A partition's replicas, the likely leader first. */
+  private List<Source> replicas(int partition, String token) {
+    List<Source> replicas = new ArrayList<>();
+    for (String process : cluster.seats().of(cluster.layout().hub(partition))) {
+      int seat = replicas.size();
+      Source source = process.equals(host.name()) ? local(partition) : peers.source(process, token);
+      replicas.add(
+          query -> {
+            Source.Frames frames = source.open(query);
+            leaders.set(partition, seat);
+            return frames;
+          });
+    }
+    Collections.rotate(replicas, -leaders.get(partition));
+    return replicas;
+  }
+
+  private void sendFrames(Subscription subscription, OutputStream out)
+      throws IOException, InterruptedException {
+    VerdictFrame frame = new VerdictFrame.Start(cluster.layout().partitions(), cluster.vocabulary());
+    for (; !(frame instanceof VerdictFrame.End); frame = subscription.next()) {
+      out.write(frame.encode());
+      if (!subscription.hasVerdictsReady()) {
+        out.flush();
+      }
+    }
+    out.write(frame.encode());
+  }
+
+  private void sendLines(Subscription subscription, Cursor start, OutputStream out)
+      throws IOException, InterruptedException {
+    Editions editions = new Editions();
+    VerdictJson lines = new VerdictJson(cluster.vocabulary(), editions, out);
+    Cursor cursor = start;
+    out.flush();
+    for (var frame = subscription.next(); !(frame instanceof VerdictFrame.End); frame = subscription.next()) {
+      if (frame instanceof VerdictFrame.Edition edition) {
+        editions.add(edition);
+      } else if (frame instanceof VerdictFrame.Verdicts verdicts) {
+        cursor = lines.write(verdicts, cursor);
+      }
+      if (!subscription.hasVerdictsReady()) {
+        lines.flush();
+      }
+      if (reads.availablePermits() < MAX_READS / 4 && frame instanceof VerdictFrame.KeepAlive) {
+        // Only a write shows that a subscriber has gone, and JSON allows a space before a line.
+        out.write(' ');
+        out.flush();
+      }
+      // Virtual threads are not preempted, and ledgers share their carriers.
+      Thread.yield();
+    }
+    lines.flush();
+  }
+}

@@ -1,0 +1,133 @@
+package obligo.node.report;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import obligo.language.RuleSet;
+import obligo.language.Trigger;
+import obligo.model.Layout;
+import obligo.model.Position;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.report.ProcessReport.Lead;
+import obligo.node.report.ProcessReport.Replica;
+
+/** Puts the reports of the processes that answered together into the status of the cluster. */
+public final class Census {
+  private record Leader(String process, Replica replica) {}
+
+  private final Deployment deployment;
+  private final Layout layout;
+  private final Map<String, ProcessReport> reports = new HashMap<>();
+  private final Map<Integer, Leader> leaders = new HashMap<>();
+  private final Map<String, Map<String, Long>> waiting = new HashMap<>();
+  private long newestSaved = -1;
+  private long newestEnded = -1;
+
+  public Census(Deployment deployment, List<ProcessReport> answers) {
+    this.deployment = deployment;
+    this.layout = deployment.layout();
+    for (ProcessReport report : answers) {
+      reports.put(report.name(), report);
+      for (Replica replica : report.replicas()) {
+        if (replica.leading()) {
+          // A leader that has been deposed may not know yet.
+          leaders.merge(
+              replica.participant(),
+              new Leader(report.name(), replica),
+              (one, other) -> one.replica().term() > other.replica().term() ? one : other);
+        }
+      }
+    }
+    leaders.keySet().forEach(participant -> lead(participant).ifPresent(this::count));
+  }
+
+  private void count(Lead lead) {
+    newestSaved = Math.max(newestSaved, lead.savedThrough());
+    Position position = lead.position();
+    if (position != null) {
+      newestEnded = Math.max(newestEnded, position.epoch() - 1);
+    }
+    for (ProcessReport.Wait wait : lead.waits()) {
+      Map<String, Long> byRule = waiting.computeIfAbsent(wait.node(), _ -> new TreeMap<>());
+      wait.instances().forEach((rule, count) -> byRule.merge(rule, count, Long::sum));
+    }
+  }
+
+  /** The status under these rules, which say what the hubs have to judge. */
+  public ClusterStatus status(RuleSet rules) {
+    return new ClusterStatus(
+        settled(rules),
+        deployment.processes().stream().map(this::member).toList(),
+        IntStream.range(0, layout.nodes()).mapToObj(this::node).toList(),
+        IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList());
+  }
+
+  private boolean settled(RuleSet rules) {
+    Set<Integer> owningHubs =
+        rules.rules().stream()
+            .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
+            .map(rule -> layout.ownerOfGlobalRule(rule.name()))
+            .collect(Collectors.toSet());
+    return IntStream.range(0, layout.participants())
+        .allMatch(
+            participant ->
+                lead(participant)
+                    .filter(lead -> layout.isHub(participant) || lead.position() != null)
+                    .filter(
+                        lead ->
+                            lead.settledThrough(
+                                owningHubs.contains(participant) ? newestEnded : lead.savedThrough()))
+                    .isPresent());
+  }
+
+  private ClusterStatus.Member member(ProcessSpec process) {
+    ProcessReport report = reports.get(process.name());
+    Map<String, String> phases = new TreeMap<>();
+    if (report != null) {
+      report.replicas().forEach(replica -> phases.put(replica.name(), replica.phase()));
+    }
+    String url = process.url(deployment.settings()).toString();
+    return new ClusterStatus.Member(process.name(), process.machine(), url, report != null, phases);
+  }
+
+  private ClusterStatus.Node node(int node) {
+    String name = deployment.nodes().get(node).name();
+    Optional<Lead> lead = lead(node);
+    return new ClusterStatus.Node(
+        name,
+        leader(node).map(Leader::process).orElse(null),
+        lead.map(Lead::position).orElse(null),
+        lead.map(Lead::closed).orElse(false),
+        lead.map(Lead::progressedThrough).orElse(null),
+        lead.map(Lead::openInstances).orElse(null),
+        lead.map(this::behindEpochs).orElse(null),
+        waiting.getOrDefault(name, Map.of()));
+  }
+
+  private long behindEpochs(Lead lead) {
+    return Math.max(0, (lead.closed() ? lead.savedThrough() : newestSaved) - lead.progressedThrough());
+  }
+
+  private ClusterStatus.Partition partition(int partition) {
+    int hub = layout.hub(partition);
+    return new ClusterStatus.Partition(
+        partition,
+        leader(hub).map(Leader::process).orElse(null),
+        lead(hub).map(Lead::progressedThrough).orElse(null),
+        lead(hub).map(Lead::openInstances).orElse(null));
+  }
+
+  private Optional<Leader> leader(int participant) {
+    return Optional.ofNullable(leaders.get(participant));
+  }
+
+  private Optional<Lead> lead(int participant) {
+    return leader(participant).map(leader -> leader.replica().lead());
+  }
+}

@@ -1,0 +1,53 @@
+package obligo.node.report;
+
+import java.util.List;
+import java.util.Map;
+import obligo.model.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code GET /v1/status}. What could not be found out is null.
+ *
+ * @param settled whether every instance of every saved epoch has its verdict in the log
+ */
+public record ClusterStatus(
+    boolean settled, List<Member> processes, List<Node> nodes, List<Partition> partitions) {
+
+  /**
+   * A process.
+   *
+   * @param up whether it answered in time
+   * @param replicas the phase of each of its replicas, by the name of the node or partition
+   */
+  public record Member(
+      String name, String machine, String url, boolean up, Map<String, String> replicas) {}
+
+  /**
+   * A ledger node.
+   *
+   * @param servedBy the process that leads its journal
+   * @param openInstances those that it owns
+   * @param behindEpochs how far its monitor is behind the newest epoch that any node has saved
+   * @param waiting how many instances of each rule, of any owner, wait for this node
+   */
+  public record Node(
+      String name,
+      @Nullable String servedBy,
+      @Nullable Position position,
+      boolean closed,
+      @Nullable Long progressedThrough,
+      @Nullable Long openInstances,
+      @Nullable Long behindEpochs,
+      Map<String, Long> waiting) {}
+
+  /**
+   * A partition of the verdict log.
+   *
+   * @param openInstances of the rules that its hub owns
+   */
+  public record Partition(
+      int partition,
+      @Nullable String ledBy,
+      @Nullable Long progressedThrough,
+      @Nullable Long openInstances) {}
+}

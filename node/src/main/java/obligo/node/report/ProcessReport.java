@@ -1,0 +1,66 @@
+package obligo.node.report;
+
+import java.util.List;
+import java.util.Map;
+import obligo.model.Position;
+import obligo.node.link.Traffic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code GET /v1/process}. Counters start from zero when the process does.
+ *
+ * @param events those that it has acknowledged
+ * @param monitoring what it has sent from its monitoring port
+ * @param copy what it has sent from its copy port
+ */
+public record ProcessReport(
+    String name,
+    long pid,
+    long events,
+    long batches,
+    double cpuS,
+    double rssMib,
+    double maxRssMib,
+    Traffic monitoring,
+    Traffic copy,
+    List<Replica> replicas) {
+
+  /**
+   * One of its seats.
+   *
+   * @param name of the node, or {@code partition N}
+   * @param phase down, at_gate, catching_up, following or leading
+   * @param lead present if it leads, was asked, and its monitor answered in time
+   */
+  public record Replica(
+      String name, int participant, int seat, String phase, long term, @Nullable Lead lead) {
+    public boolean leading() {
+      return phase.equals("leading");
+    }
+  }
+
+  /**
+   * What a leader knows; see {@link obligo.monitor.MonitorStatus}.
+   *
+   * @param position of a node's next batch
+   * @param savedThrough a node's last whole epoch, or -1
+   */
+  public record Lead(
+      @Nullable Position position,
+      long savedThrough,
+      boolean closed,
+      boolean recovered,
+      long progressedThrough,
+      long openInstances,
+      boolean logged,
+      List<Wait> waits) {
+
+    /** Whether every instance through that epoch has its verdict in the log, and none is open. */
+    public boolean settledThrough(long epoch) {
+      return recovered && progressedThrough >= epoch && openInstances == 0 && logged;
+    }
+  }
+
+  /** Instances that wait for a node, by rule. */
+  public record Wait(String node, long answeredThrough, Map<String, Long> instances) {}
+}

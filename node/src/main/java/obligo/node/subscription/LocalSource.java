@@ -1,0 +1,120 @@
+package obligo.node.subscription;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import obligo.formats.Editions;
+import obligo.formats.VerdictBlock;
+import obligo.formats.VerdictFilter;
+import obligo.formats.VerdictFrame;
+import obligo.formats.VerdictQuery;
+import obligo.language.Rule;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
+import obligo.node.deployment.Cluster;
+import obligo.node.host.PartitionReplica;
+import obligo.storage.LogPartition;
+import obligo.storage.StoredBlock;
+
+/**
+ * A replica in this process. It serves only while it leads: a follower hears of a commit a message
+ * later, and one that is cut off would look just like a log with nothing new.
+ */
+public record LocalSource(Cluster cluster, PartitionReplica replica) implements Source {
+  private static final int READ_BYTES = 128 << 10;
+
+  @Override
+  public Frames open(VerdictQuery query) throws IOException {
+    requireLead();
+    long from = query.start(cluster.layout().partitions()).count(replica.number());
+    LogPartition log = replica.log();
+    if (from < log.first()) {
+      throw new BadInput(
+          "the cursor is older than the verdicts that " + replica.name() + " still keeps");
+    }
+    long end = query.follow() && from <= log.end() ? from : committedEnd();
+    if (from > end) {
+      throw new BadInput("the cursor is past the end of " + replica.name() + ": is it from this log?");
+    }
+    return new Reader(query, from, query.follow() ? Long.MAX_VALUE : end);
+  }
+
+  private long committedEnd() throws IOException {
+    try {
+      return replica.log().committedEnd().join();
+    } catch (CompletionException e) {
+      throw new IOException("no majority of " + replica.name() + " answers", e);
+    }
+  }
+
+  private void requireLead() throws IOException {
+    if (!replica.leading()) {
+      throw new IOException("this process does not lead " + replica.name());
+    }
+  }
+
+  private final class Reader implements Frames {
+    private final LogPartition log = replica.log();
+    private final Editions editions = new Editions();
+    private final Queue<VerdictFrame> ready = new ArrayDeque<>();
+    private final VerdictFilter filter;
+    private final long end;
+    private long next;
+    private int editionsSent;
+
+    Reader(VerdictQuery query, long from, long end) {
+      this.filter = query.filter(cluster.vocabulary().topology(), editions);
+      this.next = from;
+      this.end = end;
+    }
+
+    @Override
+    public VerdictFrame next() throws IOException {
+      if (ready.isEmpty()) {
+        if (next >= end) {
+          return new VerdictFrame.End();
+        }
+        requireLead();
+        awaitMore();
+        read();
+      }
+      return ready.isEmpty() ? new VerdictFrame.KeepAlive() : ready.remove();
+    }
+
+    private void awaitMore() throws IOException {
+      try {
+        log.await(next).get(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException nothingNew) {
+        // The caller sends a keep-alive.
+      } catch (ExecutionException | InterruptedException e) {
+        throw new IOException(e);
+      }
+    }
+
+    private void read() throws IOException {
+      List<StoredBlock> blocks = log.read(next, READ_BYTES);
+      // Taken after the blocks, the rulebook has the edition of every verdict in them.
+      List<Rulebook.Edition> known = log.rulebook().editions();
+      for (; editionsSent < known.size(); editionsSent++) {
+        VerdictFrame.Edition edition = frameOf(known.get(editionsSent));
+        editions.add(edition);
+        ready.add(edition);
+      }
+      for (StoredBlock block : blocks) {
+        var all = new VerdictFrame.Verdicts(replica.number(), block.first(), new VerdictBlock(block.bytes()));
+        ready.add(all.select(next, filter));
+        next = block.end();
+      }
+    }
+  }
+
+  private static VerdictFrame.Edition frameOf(Rulebook.Edition edition) {
+    List<String> names = edition.ruleSet().rules().stream().map(Rule::name).toList();
+    return new VerdictFrame.Edition(edition.version(), edition.start(), names);
+  }
+}

@@ -1,0 +1,26 @@
+package obligo.node.subscription;
+
+import java.io.IOException;
+import obligo.formats.VerdictFrame;
+import obligo.formats.VerdictQuery;
+
+/** One replica, as a place to read a partition from. */
+@FunctionalInterface
+public interface Source {
+  /**
+   * Starts reading the query's partition.
+   *
+   * @throws IOException if this replica does not lead, or cannot be reached
+   * @throws obligo.model.BadInput if no replica could answer this query
+   */
+  Frames open(VerdictQuery query) throws IOException;
+
+  /** A partition's frames, in order. */
+  interface Frames extends AutoCloseable {
+    /** Returns or throws within a few seconds. The last frame is an {@link VerdictFrame.End}. */
+    VerdictFrame next() throws IOException;
+
+    @Override
+    default void close() {}
+  }
+}

@@ -1,0 +1,113 @@
+package obligo.node.subscription;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import obligo.formats.VerdictFrame;
+import obligo.formats.VerdictQuery;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read of the log: the frames of its partitions in the order in which they come. Its threads are
+ * never interrupted, since that would close the files that they are reading.
+ */
+public final class Subscription implements AutoCloseable {
+  private static final int QUEUED_FRAMES = 8;
+
+  private final BlockingQueue<VerdictFrame> queue = new ArrayBlockingQueue<>(QUEUED_FRAMES);
+  private final List<Tail> tails = new ArrayList<>();
+  private final Set<VerdictFrame.Edition> editions = new HashSet<>();
+  private volatile @Nullable Exception failure;
+  private volatile boolean closed;
+  private int ended;
+
+  /**
+   * Starts reading one more partition.
+   *
+   * @param query has a partition and a cursor
+   * @param replicas tried in turn, for as long as {@code patience} after the last sign of life
+   */
+  public void add(VerdictQuery query, List<Source> replicas, Duration patience) {
+    Tail tail = new Tail(this, query, replicas, patience);
+    tails.add(tail);
+    Thread.startVirtualThread(tail);
+  }
+
+  /** Waits until every partition has been opened, or that long; throws if one has failed. */
+  public void awaitOpen(Duration atMost) throws IOException, InterruptedException {
+    try {
+      CompletableFuture.allOf(tails.stream().map(Tail::opened).toArray(CompletableFuture[]::new))
+          .get(atMost.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw rethrown(e.getCause());
+    } catch (TimeoutException stillTrying) {
+      requireNoFailure();
+    }
+  }
+
+  /** The next frame: a keep-alive if none comes in time, and an end after the last. */
+  public VerdictFrame next() throws IOException, InterruptedException {
+    while (ended < tails.size()) {
+      requireNoFailure();
+      VerdictFrame frame =
+          Optional.ofNullable(queue.poll(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS))
+              .orElseGet(VerdictFrame.KeepAlive::new);
+      if (frame instanceof VerdictFrame.End) {
+        ended++;
+      } else if (!(frame instanceof VerdictFrame.Edition edition) || editions.add(edition)) {
+        return frame;
+      }
+    }
+    return new VerdictFrame.End();
+  }
+
+  /** Whether more verdicts follow at once, so that a flush can wait. */
+  public boolean hasVerdictsReady() {
+    return queue.peek() instanceof VerdictFrame.Verdicts;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    queue.clear();
+  }
+
+  boolean closed() {
+    return closed;
+  }
+
+  void put(VerdictFrame frame) throws InterruptedException {
+    while (!closed && !queue.offer(frame, 1, TimeUnit.SECONDS)) {
+      // The subscriber is slow, and this is its backpressure.
+    }
+  }
+
+  void fail(Exception cause) {
+    failure = cause;
+  }
+
+  private void requireNoFailure() throws IOException {
+    Exception cause = failure;
+    if (cause != null) {
+      throw rethrown(cause);
+    }
+  }
+
+  private static IOException rethrown(@Nullable Throwable cause) {
+    if (cause instanceof BadInput bad) {
+      throw bad;
+    }
+    return cause instanceof IOException io ? io : new IOException(cause);
+  }
+}
