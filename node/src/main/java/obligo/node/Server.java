@@ -24,7 +24,8 @@ public final class Server implements AutoCloseable {
   private final Host host;
   private final HttpPort http;
   private final ScheduledExecutorService chores =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("chores").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("chores").daemon().factory());
 
   private Server(Host host, HttpPort http) {
     this.host = host;

@@ -32,7 +32,9 @@ public record Cluster(
     List<String> nodes = deployment.nodes().stream().map(Deployment.Node::name).toList();
     if (!nodes.equals(rules.topology().nodes())) {
       throw new BadInput(
-          "the deployment must list the nodes of " + folder.path().resolve("topology.json") + ", in the same order");
+          "the deployment must list the nodes of "
+              + folder.path().resolve("topology.json")
+              + ", in the same order");
     }
     return new Cluster(
         deployment.layout(),

@@ -50,7 +50,8 @@ public final class Directory {
     if (!read.nodes().equals(old.nodes())
         || !read.partitions().equals(old.partitions())
         || !names(read).equals(names(old))) {
-      throw new BadInput(file.path() + ": only the machines, hosts and ports of processes can change");
+      throw new BadInput(
+          file.path() + ": only the machines, hosts and ports of processes can change");
     }
     deployment = old.withProcesses(process -> read.process(process.name()));
     return read.processes().stream()

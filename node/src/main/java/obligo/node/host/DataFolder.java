@@ -15,7 +15,10 @@ final class DataFolder {
     Path file = folder.resolve("owner");
     String owner = "obligo " + HexFormat.of().formatHex(clusterDigest) + " " + process + "\n";
     try {
-      String found = Files.exists(file) ? new String(Files.readAllBytes(file), java.nio.charset.StandardCharsets.ISO_8859_1) : "";
+      String found =
+          Files.exists(file)
+              ? new String(Files.readAllBytes(file), java.nio.charset.StandardCharsets.ISO_8859_1)
+              : "";
       if (!found.matches("obligo \\p{XDigit}{16} [\\w-]+\n")) {
         // A damaged label is no reason to stay down: the other processes check the digest too.
         PrivateFiles.write(file, owner);

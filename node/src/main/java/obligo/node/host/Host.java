@@ -50,7 +50,8 @@ public final class Host implements AutoCloseable {
     this.cluster = cluster;
     this.directory = directory;
     Credentials credentials = new Credentials(identity, cluster.digest());
-    monitoring = new Links("monitoring", credentials, peer -> directory.address(peer, Ports::monitoring));
+    monitoring =
+        new Links("monitoring", credentials, peer -> directory.address(peer, Ports::monitoring));
     copy = new Links("copy", credentials, peer -> directory.address(peer, Ports::copy));
   }
 
@@ -103,7 +104,9 @@ public final class Host implements AutoCloseable {
   }
 
   public Optional<JournalReplica> journal(int node) {
-    return replicas.get(node) instanceof JournalReplica journal ? Optional.of(journal) : Optional.empty();
+    return replicas.get(node) instanceof JournalReplica journal
+        ? Optional.of(journal)
+        : Optional.empty();
   }
 
   public Optional<PartitionReplica> partition(int number) {
@@ -113,8 +116,9 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * Whether what this process is meant to lead has a leader, and this process has caught up with it.
-   * Just after a start it also waits a little for that lead, so that its first client is not sent on.
+   * Whether what this process is meant to lead has a leader, and this process has caught up with
+   * it. Just after a start it also waits a little for that lead, so that its first client is not
+   * sent on.
    */
   public synchronized boolean serving() {
     List<Replica> own = replicas().stream().filter(replica -> replica.address.seat() == 0).toList();

@@ -110,8 +110,8 @@ public final class JournalReplica extends Replica {
   }
 
   /**
-   * Only a monitor that has no break counts as lagging. One that waits for other nodes must not hold
-   * up ingest, since their ledgers may be waiting for ours.
+   * Only a monitor that has no break counts as lagging. One that waits for other nodes must not
+   * hold up ingest, since their ledgers may be waiting for ours.
    */
   @Override
   void tend() {
@@ -135,7 +135,8 @@ public final class JournalReplica extends Replica {
     return journal
         .position()
         .copy()
-        .completeOnTimeout(new Outcome.Unavailable("slow"), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .completeOnTimeout(
+            new Outcome.Unavailable("slow"), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .thenCompose(
             outcome ->
                 monitors

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 final class MonitorThread implements Leadership, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MonitorThread.class);
   private static final long NO_TERM = -1;
-  private static final long INBOX_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20);
+  private static final long INBOX_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20);
   private static final long MIN_PAUSE_MS = 100;
   private static final long MAX_PAUSE_MS = 5000;
   private static final long ORIGIN_NANOS = System.nanoTime();
@@ -194,7 +195,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
       // Once the lead has gone, the journal may well refuse to be read.
       if (changes == change) {
         failures.increment();
-        LOG.error("The monitor of {} failed, and will start again from what is saved", name, failure);
+        LOG.error(
+            "The monitor of {} failed, and will start again from what is saved", name, failure);
       }
     } finally {
       running = null;

@@ -82,7 +82,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         name(), address.participant(), address.seat(), phase, status.term(), lead.orElse(null));
   }
 
-  Lead describe(MonitorStatus monitor, @Nullable Position position, long savedThrough, boolean closed) {
+  Lead describe(
+      MonitorStatus monitor, @Nullable Position position, long savedThrough, boolean closed) {
     return new Lead(
         position,
         savedThrough,

@@ -40,12 +40,18 @@ public final class Api implements HttpHandler {
     routes =
         List.of(
             post("/v1/batches", ANY_TOKEN, (request, _) -> ingest.append(request)),
-            get("/v1/nodes/([^/]+)/position", ANY_TOKEN, (request, path) -> ingest.position(request, path.group(1))),
+            get(
+                "/v1/nodes/([^/]+)/position",
+                ANY_TOKEN,
+                (request, path) -> ingest.position(request, path.group(1))),
             get("/v1/schema", ANY_TOKEN, (request, _) -> request.json(schema)),
             get("/v1/verdicts", READER, (request, _) -> verdicts.read(request)),
             get("/v1/process", READER, (request, _) -> status.process(request)),
             get("/v1/status", READER, (request, _) -> status.cluster(request)),
-            post("/v1/processes/([^/]+)/lost", OPERATOR, (request, path) -> status.lost(request, path.group(1))),
+            post(
+                "/v1/processes/([^/]+)/lost",
+                OPERATOR,
+                (request, path) -> status.lost(request, path.group(1))),
             get("/metrics", READER, (request, _) -> metrics.scrape(request)),
             get("/healthz", ANYONE, (request, _) -> status.health(request)));
   }

@@ -34,9 +34,11 @@ public final class HttpPort implements AutoCloseable {
   private final HttpServer server;
 
   /** Starts serving. */
-  public HttpPort(InetSocketAddress address, Settings settings, Identity identity, HttpHandler api) {
+  public HttpPort(
+      InetSocketAddress address, Settings settings, Identity identity, HttpHandler api) {
     try {
-      server = settings.clientTls() ? https(address, identity) : HttpServer.create(address, BACKLOG);
+      server =
+          settings.clientTls() ? https(address, identity) : HttpServer.create(address, BACKLOG);
     } catch (IOException e) {
       throw Links.cannotListen("HTTP", address, e);
     }
@@ -49,9 +51,12 @@ public final class HttpPort implements AutoCloseable {
   public static InetSocketAddress addressOf(ProcessSpec process, Settings settings) {
     InetSocketAddress address = new InetSocketAddress(process.host(), process.ports().http());
     if (address.isUnresolved()) {
-      throw new BadInput("the host of " + process.name() + ", " + process.host() + ", is not known");
+      throw new BadInput(
+          "the host of " + process.name() + ", " + process.host() + ", is not known");
     }
-    if (!address.getAddress().isLoopbackAddress() && !settings.clientTls() && !settings.insecure()) {
+    if (!address.getAddress().isLoopbackAddress()
+        && !settings.clientTls()
+        && !settings.insecure()) {
       throw new BadInput(
           process.name()
               + " would take tokens in the clear on "

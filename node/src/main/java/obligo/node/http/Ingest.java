@@ -28,7 +28,8 @@ final class Ingest {
 
   /** Bytes of bodies in hand. They grow several times over as they become events. */
   private final Semaphore room =
-      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * MAX_BODY_BYTES, 256 << 20));
+      new Semaphore(
+          Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * MAX_BODY_BYTES, 256 << 20));
 
   Ingest(Host host, Directory directory, Metrics metrics) {
     this.host = host;
@@ -62,13 +63,17 @@ final class Ingest {
       throw Problem.forbidden("the role " + grant.text() + " may ask only about its own node");
     }
     int node =
-        vocabulary.topology().number(name).orElseThrow(() -> Problem.notFound("there is no node " + name));
+        vocabulary
+            .topology()
+            .number(name)
+            .orElseThrow(() -> Problem.notFound("there is no node " + name));
     answer(request, journal(request, node).position().join());
   }
 
   private List<NodeBatch> parse(Request request, byte[] body) {
     if (!request.header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
-      throw Problem.badRequest("compressed bodies are not taken; the binary form is the compact one");
+      throw Problem.badRequest(
+          "compressed bodies are not taken; the binary form is the compact one");
     }
     try {
       return request.header("Content-Type").orElse("").startsWith(BatchRequest.CONTENT_TYPE)
@@ -88,7 +93,10 @@ final class Ingest {
       }
       if (batch.node() != node) {
         throw Problem.badRequest(
-            "a request holds one node's batches, but this has " + vocabulary.nodeName(node) + " and " + name);
+            "a request holds one node's batches, but this has "
+                + vocabulary.nodeName(node)
+                + " and "
+                + name);
       }
     }
     return node;
@@ -103,7 +111,8 @@ final class Ingest {
     Position next =
         switch (outcome) {
           case Outcome.Saved(Position position) -> position;
-          case Outcome.Refused(String reason, Position position) -> throw Problem.conflict(reason, position);
+          case Outcome.Refused(String reason, Position position) ->
+              throw Problem.conflict(reason, position);
           case Outcome.TooLarge(String reason) -> throw Problem.tooLarge(reason);
           case Outcome.Busy(String reason) -> throw Problem.busy(reason);
           case Outcome.Unavailable(String reason) -> throw Problem.unavailable(reason);
@@ -113,7 +122,8 @@ final class Ingest {
   }
 
   private Problem moved(Request request, String process) {
-    return Problem.moved(process + " serves this node", directory.url(process).resolve(request.path()));
+    return Problem.moved(
+        process + " serves this node", directory.url(process).resolve(request.path()));
   }
 
   /** Reads a body a piece at a time, and holds the room for it until it is closed. */
@@ -141,7 +151,9 @@ final class Ingest {
     private void requireSmall(long bytes) {
       if (bytes > MAX_BODY_BYTES) {
         throw Problem.tooLarge(
-            "a request holds at most " + (MAX_BODY_BYTES >> 20) + " MiB; split the epoch with \"end\": \"more\"");
+            "a request holds at most "
+                + (MAX_BODY_BYTES >> 20)
+                + " MiB; split the epoch with \"end\": \"more\"");
       }
     }
 

@@ -27,7 +27,9 @@ import obligo.node.host.Replica;
 import obligo.node.link.Traffic;
 import obligo.node.report.ProcessReport;
 
-/** Answers {@code GET /metrics}. Nearly all is read when it is asked for, and costs nothing before. */
+/**
+ * Answers {@code GET /metrics}. Nearly all is read when it is asked for, and costs nothing before.
+ */
 final class Metrics {
   private static final double MIB = 1 << 20;
 
@@ -108,7 +110,8 @@ final class Metrics {
     Reading reading = new Reading();
     reading.process(host.report(true));
     host.replicas().forEach(reading::replica);
-    List<MetricSnapshot> all = new ArrayList<>(List.of(acknowledgements.collect(), refusals.collect()));
+    List<MetricSnapshot> all =
+        new ArrayList<>(List.of(acknowledgements.collect(), refusals.collect()));
     reading.counters.values().forEach(counter -> all.add(counter.build()));
     reading.gauges.values().forEach(gauge -> all.add(gauge.build()));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
@@ -125,7 +128,9 @@ final class Metrics {
       add(Counted.CPU, report.cpuS());
       add(Gauged.RSS, report.rssMib() * MIB);
       add(Gauged.MAX_RSS, report.maxRssMib() * MIB);
-      add(Gauged.HEAP, (double) (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
+      add(
+          Gauged.HEAP,
+          (double) (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
       traffic("monitoring", report.monitoring());
       traffic("copy", report.copy());
       report.replicas().forEach(this::standing);
@@ -168,7 +173,8 @@ final class Metrics {
           add(Counted.EVENTS, journal.events(), "node", journal.name());
           add(Counted.BATCHES, journal.batches(), "node", journal.name());
         }
-        case PartitionReplica partition -> verdicts(String.valueOf(partition.number()), partition.verdictsByRule());
+        case PartitionReplica partition ->
+            verdicts(String.valueOf(partition.number()), partition.verdictsByRule());
       }
     }
 
@@ -180,7 +186,15 @@ final class Metrics {
           long count = rule.getValue()[verdict.ordinal()];
           total += count;
           if (count > 0) {
-            add(Counted.RULE_VERDICTS, count, "partition", partition, "rule", rule.getKey(), "verdict", word);
+            add(
+                Counted.RULE_VERDICTS,
+                count,
+                "partition",
+                partition,
+                "rule",
+                rule.getKey(),
+                "verdict",
+                word);
           }
         }
         add(Counted.VERDICTS, total, "partition", partition, "verdict", word);
@@ -190,13 +204,21 @@ final class Metrics {
     private void add(Counted kind, Number value, String... labels) {
       counters
           .computeIfAbsent(kind, _ -> CounterSnapshot.builder().name(kind.metric).help(kind.help))
-          .dataPoint(CounterDataPointSnapshot.builder().value(value.doubleValue()).labels(Labels.of(labels)).build());
+          .dataPoint(
+              CounterDataPointSnapshot.builder()
+                  .value(value.doubleValue())
+                  .labels(Labels.of(labels))
+                  .build());
     }
 
     private void add(Gauged kind, Number value, String... labels) {
       gauges
           .computeIfAbsent(kind, _ -> GaugeSnapshot.builder().name(kind.metric).help(kind.help))
-          .dataPoint(GaugeDataPointSnapshot.builder().value(value.doubleValue()).labels(Labels.of(labels)).build());
+          .dataPoint(
+              GaugeDataPointSnapshot.builder()
+                  .value(value.doubleValue())
+                  .labels(Labels.of(labels))
+                  .build());
     }
   }
 }

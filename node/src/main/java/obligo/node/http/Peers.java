@@ -20,9 +20,9 @@ import obligo.node.security.Identity;
 import obligo.node.subscription.Source;
 
 /**
- * Asks the HTTP API of other processes, with the token of the client that is being served: a process
- * has no rights of its own there. This is the JDK's older client, because only that one can time out
- * in the middle of a body.
+ * Asks the HTTP API of other processes, with the token of the client that is being served: a
+ * process has no rights of its own there. This is the JDK's older client, because only that one can
+ * time out in the middle of a body.
  */
 final class Peers {
   /** Asks a process for what it leads itself, so that a request is never passed on twice. */
@@ -46,7 +46,8 @@ final class Peers {
   /** A process's report, or nothing if it does not answer in time. */
   Optional<ProcessReport> report(String process, String token) {
     try (InputStream body = connect(process, "/v1/process", token, REPORT_MS).getInputStream()) {
-      return Optional.of(ReportJson.read(new String(body.readAllBytes(), UTF_8), ProcessReport.class))
+      return Optional.of(
+              ReportJson.read(new String(body.readAllBytes(), UTF_8), ProcessReport.class))
           .filter(report -> report.name().equals(process));
     } catch (IOException | tools.jackson.core.JacksonException down) {
       return Optional.empty();
@@ -78,7 +79,8 @@ final class Peers {
     }
   }
 
-  private record RemoteFrames(HttpURLConnection connection, InputStream body) implements Source.Frames {
+  private record RemoteFrames(HttpURLConnection connection, InputStream body)
+      implements Source.Frames {
     @Override
     public VerdictFrame next() throws IOException {
       return VerdictFrame.read(body);
@@ -93,7 +95,8 @@ final class Peers {
   private HttpURLConnection connect(String process, String path, String token, int silenceMs)
       throws IOException {
     var connection =
-        (HttpURLConnection) directory.url(process).resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+        (HttpURLConnection)
+            directory.url(process).resolve(path).toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection https) {
       tls.ifPresent(https::setSSLSocketFactory);
     }

@@ -16,7 +16,11 @@ final class Problem extends RuntimeException {
   private final @Nullable Position position;
 
   private Problem(
-      int status, String title, String detail, Map<String, String> headers, @Nullable Position position) {
+      int status,
+      String title,
+      String detail,
+      Map<String, String> headers,
+      @Nullable Position position) {
     super(detail, null, false, false);
     this.status = status;
     this.title = title;
@@ -25,7 +29,8 @@ final class Problem extends RuntimeException {
   }
 
   static Problem moved(String detail, URI location) {
-    return new Problem(307, "Temporary Redirect", detail, Map.of("Location", location.toString()), null);
+    return new Problem(
+        307, "Temporary Redirect", detail, Map.of("Location", location.toString()), null);
   }
 
   static Problem badRequest(String detail) {

@@ -47,7 +47,9 @@ final class Status {
     try {
       Deployment deployment = directory.deployment();
       Census census = new Census(deployment, reports(deployment, request.token()));
-      request.json(ReportJson.write(census.status(host.cluster().rulebook().editions().getLast().ruleSet())));
+      request.json(
+          ReportJson.write(
+              census.status(host.cluster().rulebook().editions().getLast().ruleSet())));
     } finally {
       censuses.release();
     }

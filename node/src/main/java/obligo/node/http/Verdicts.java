@@ -50,7 +50,8 @@ final class Verdicts {
     Cursor start = query.start(cluster.layout().partitions());
     var _ = query.filter(cluster.vocabulary().topology(), new Editions());
     if (!reads.tryAcquire()) {
-      throw Problem.busy("this process has " + MAX_READS + " subscribers; any other will do as well");
+      throw Problem.busy(
+          "this process has " + MAX_READS + " subscribers; any other will do as well");
     }
     try (Subscription subscription = new Subscription()) {
       open(subscription, request, query.after(start));
@@ -87,7 +88,8 @@ final class Verdicts {
     return new LocalSource(
         cluster,
         host.partition(partition)
-            .orElseThrow(() -> Problem.unavailable("this process has no replica of that partition")));
+            .orElseThrow(
+                () -> Problem.unavailable("this process has no replica of that partition")));
   }
 
   /** A partition's replicas, the likely leader first. */
@@ -109,7 +111,8 @@ final class Verdicts {
 
   private void sendFrames(Subscription subscription, OutputStream out)
       throws IOException, InterruptedException {
-    VerdictFrame frame = new VerdictFrame.Start(cluster.layout().partitions(), cluster.vocabulary());
+    VerdictFrame frame =
+        new VerdictFrame.Start(cluster.layout().partitions(), cluster.vocabulary());
     for (; !(frame instanceof VerdictFrame.End); frame = subscription.next()) {
       out.write(frame.encode());
       if (!subscription.hasVerdictsReady()) {
@@ -125,7 +128,9 @@ final class Verdicts {
     VerdictJson lines = new VerdictJson(cluster.vocabulary(), editions, out);
     Cursor cursor = start;
     out.flush();
-    for (var frame = subscription.next(); !(frame instanceof VerdictFrame.End); frame = subscription.next()) {
+    for (var frame = subscription.next();
+        !(frame instanceof VerdictFrame.End);
+        frame = subscription.next()) {
       if (frame instanceof VerdictFrame.Edition edition) {
         editions.add(edition);
       } else if (frame instanceof VerdictFrame.Verdicts verdicts) {

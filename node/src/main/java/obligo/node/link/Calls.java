@@ -94,7 +94,8 @@ public final class Calls implements Transport {
         case REPLY -> take(peer, number).complete(frame.body());
         case FAILURE ->
             take(peer, number)
-                .completeExceptionally(new IOException(peer + ": " + new String(frame.body(), UTF_8)));
+                .completeExceptionally(
+                    new IOException(peer + ": " + new String(frame.body(), UTF_8)));
         default -> throw new BadInput("a frame is neither a call nor a reply");
       }
     }

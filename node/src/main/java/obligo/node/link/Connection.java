@@ -16,8 +16,9 @@ import obligo.node.security.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TLS connection. Each end first sends a greeting, whose tag is the protocol's version and whose
- * body is the cluster's digest. No other frame is sent or believed until the greeting has matched.
+ * One TLS connection. Each end first sends a greeting, whose tag is the protocol's version and
+ * whose body is the cluster's digest. No other frame is sent or believed until the greeting has
+ * matched.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final int VERSION = 1;

@@ -40,7 +40,8 @@ public final class Links implements AutoCloseable {
    * @param addresses where a process has this port now, unresolved; throws {@link BadInput} for a
    *     process that does not belong
    */
-  public Links(String kind, Credentials credentials, Function<String, InetSocketAddress> addresses) {
+  public Links(
+      String kind, Credentials credentials, Function<String, InetSocketAddress> addresses) {
     this.kind = kind;
     this.credentials = credentials;
     this.addresses = addresses;

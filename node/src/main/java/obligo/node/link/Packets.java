@@ -9,9 +9,9 @@ import obligo.node.deployment.Seats;
 import obligo.node.link.Frames.Frame;
 
 /**
- * Carries packets between monitors. A frame's tag is its route: which of the sender's seats it comes
- * from, and which of the receiver's it is for. That takes one byte, and leaves a process no way to
- * name a seat that is not its own.
+ * Carries packets between monitors. A frame's tag is its route: which of the sender's seats it
+ * comes from, and which of the receiver's it is for. That takes one byte, and leaves a process no
+ * way to name a seat that is not its own.
  */
 public final class Packets {
   private static final long MAX_QUEUED_BYTES = 16L * Wire.MAX_PACKET_BYTES;
@@ -86,7 +86,8 @@ public final class Packets {
         throw new BadInput(peer + " sent a packet from a seat that it does not hold");
       }
       int route = (int) frame.tag();
-      receiver.receive(theirs.get(route / ours.size()), ours.get(route % ours.size()), frame.body());
+      receiver.receive(
+          theirs.get(route / ours.size()), ours.get(route % ours.size()), frame.body());
     }
   }
 }

@@ -4,10 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Trigger;
 import obligo.model.Layout;
@@ -69,11 +68,13 @@ public final class Census {
   }
 
   private boolean settled(RuleSet rules) {
-    Set<Integer> owningHubs =
-        rules.rules().stream()
-            .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
-            .map(rule -> layout.ownerOfGlobalRule(rule.name()))
-            .collect(Collectors.toSet());
+    Map<Integer, Long> due = new HashMap<>();
+    for (Rule rule : rules.rules()) {
+      if (!(rule.trigger() instanceof Trigger.OnEvent)) {
+        long epoch = rule.trigger() instanceof Trigger.OnEpoch ? newestEnded : 0;
+        due.merge(layout.ownerOfGlobalRule(rule.name()), epoch, Math::max);
+      }
+    }
     return IntStream.range(0, layout.participants())
         .allMatch(
             participant ->
@@ -81,8 +82,7 @@ public final class Census {
                     .filter(lead -> layout.isHub(participant) || lead.position() != null)
                     .filter(
                         lead ->
-                            lead.settledThrough(
-                                owningHubs.contains(participant) ? newestEnded : lead.savedThrough()))
+                            lead.settledThrough(due.getOrDefault(participant, lead.savedThrough())))
                     .isPresent());
   }
 
@@ -111,7 +111,8 @@ public final class Census {
   }
 
   private long behindEpochs(Lead lead) {
-    return Math.max(0, (lead.closed() ? lead.savedThrough() : newestSaved) - lead.progressedThrough());
+    return Math.max(
+        0, (lead.closed() ? lead.savedThrough() : newestSaved) - lead.progressedThrough());
   }
 
   private ClusterStatus.Partition partition(int partition) {

@@ -39,7 +39,8 @@ public record LocalSource(Cluster cluster, PartitionReplica replica) implements 
     }
     long end = query.follow() && from <= log.end() ? from : committedEnd();
     if (from > end) {
-      throw new BadInput("the cursor is past the end of " + replica.name() + ": is it from this log?");
+      throw new BadInput(
+          "the cursor is past the end of " + replica.name() + ": is it from this log?");
     }
     return new Reader(query, from, query.follow() ? Long.MAX_VALUE : end);
   }
@@ -106,7 +107,9 @@ public record LocalSource(Cluster cluster, PartitionReplica replica) implements 
         ready.add(edition);
       }
       for (StoredBlock block : blocks) {
-        var all = new VerdictFrame.Verdicts(replica.number(), block.first(), new VerdictBlock(block.bytes()));
+        var all =
+            new VerdictFrame.Verdicts(
+                replica.number(), block.first(), new VerdictBlock(block.bytes()));
         ready.add(all.select(next, filter));
         next = block.end();
       }

@@ -19,8 +19,8 @@ import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One read of the log: the frames of its partitions in the order in which they come. Its threads are
- * never interrupted, since that would close the files that they are reading.
+ * One read of the log: the frames of its partitions in the order in which they come. Its threads
+ * are never interrupted, since that would close the files that they are reading.
  */
 public final class Subscription implements AutoCloseable {
   private static final int QUEUED_FRAMES = 8;

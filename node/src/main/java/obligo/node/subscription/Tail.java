@@ -82,7 +82,8 @@ final class Tail implements Runnable {
 
   private void advance(VerdictFrame.Verdicts verdicts) {
     if (verdicts.partition() != partition || verdicts.first() != cursor.count(partition)) {
-      throw new IllegalStateException("a replica of partition " + partition + " skipped or repeated verdicts");
+      throw new IllegalStateException(
+          "a replica of partition " + partition + " skipped or repeated verdicts");
     }
     cursor = cursor.with(partition, verdicts.next());
   }
