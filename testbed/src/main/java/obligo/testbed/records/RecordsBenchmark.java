@@ -1,0 +1,144 @@
+package obligo.testbed.records;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.language.Rulebook;
+import obligo.model.Layout;
+import obligo.testbed.workload.Meridian;
+import obligo.testbed.workload.Sizing;
+import obligo.testbed.workload.Variant;
+import obligo.verdicts.Register;
+import obligo.verdicts.Registrar;
+import obligo.verdicts.Reporter;
+
+/**
+ * The bytes and the time that a payment's verdicts take, on one thread, for every n-th node of a
+ * full-size Meridian. Bytes are those of messages, both ways, without the packets around them.
+ *
+ * <p>Arguments: the variant, the number of rules, the number of epochs, and n.
+ */
+public final class RecordsBenchmark implements Registrar.Listener {
+  private static final int NODES = 400;
+  private static final int WARM_UP_EPOCHS = 40;
+  private static final int ROUNDS = 4;
+
+  private final Layout layout = new Layout(Collections.nCopies(NODES, 0), 1);
+  private final Rulebook rulebook;
+  private final Registrar registrar;
+  private final List<Reporter> reporters = new ArrayList<>();
+  private Cost cost = new Cost();
+
+  private static final class Cost {
+    long payments;
+    long verdicts;
+    long bytes;
+    long declareNs;
+    long decideNs;
+    long encodeNs;
+    long applyNs;
+
+    @Override
+    public String toString() {
+      double per = payments;
+      return ("a payment: %.2f verdicts, %.3f bytes; owner %.0f ns to declare, %.0f to decide,"
+              + " %.0f to encode; register %.0f ns")
+          .formatted(
+              verdicts / per,
+              bytes / per,
+              declareNs / per,
+              decideNs / per,
+              encodeNs / per,
+              applyNs / per);
+    }
+  }
+
+  private RecordsBenchmark(Rulebook rulebook) {
+    this.rulebook = rulebook;
+    var register = new Register(layout, 0, rulebook);
+    registrar =
+        new Registrar(
+            layout,
+            0,
+            (command, onReply) -> {
+              long start = System.nanoTime();
+              byte[] reply = register.apply(command, (_, _, _, _, _, _) -> cost.verdicts++);
+              cost.applyNs += System.nanoTime() - start;
+              onReply.accept(reply);
+            },
+            this);
+    for (int node = 0; node < NODES; node++) {
+      reporters.add(new Reporter(layout, node, 0, 0, node, rulebook));
+      report(node);
+    }
+  }
+
+  public static void main(String[] args) {
+    int epochs = Integer.parseInt(args[2]);
+    int stride = Integer.parseInt(args[3]);
+    var variant = Variant.valueOf(args[0]);
+    var workload =
+        new Meridian(new Sizing(variant, NODES, 2_000_000, Integer.parseInt(args[1]), 3600, 1));
+    Rulebook rulebook = Rulebook.of(workload.rules());
+    int[] nodes = IntStream.range(0, NODES).filter(node -> node % stride == stride / 2).toArray();
+    var scratch = new RecordsBenchmark(rulebook);
+    List<Script> scripts =
+        IntStream.of(nodes)
+            .mapToObj(n -> new Script(workload, scratch.reporters.get(n).docket(), n, epochs))
+            .toList();
+    for (int round = 0; round < ROUNDS; round++) {
+      System.out.println(new RecordsBenchmark(rulebook).play(nodes, scripts, epochs));
+    }
+  }
+
+  @Override
+  public void send(int owner, int seat, byte[] message, boolean urgent) {
+    cost.bytes += message.length;
+    reporters.get(owner).receive(message, 0);
+  }
+
+  @Override
+  public void leased(int owner, int seat, int incarnation) {}
+
+  private Cost play(int[] nodes, List<Script> scripts, int epochs) {
+    int hold = rulebook.schema().type("hold").orElseThrow().id();
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      if (epoch == WARM_UP_EPOCHS) {
+        cost = new Cost();
+      }
+      for (int i = 0; i < nodes.length; i++) {
+        cost.payments += scripts.get(i).count(epoch, hold);
+        play(nodes[i], scripts.get(i), epoch);
+      }
+    }
+    return cost;
+  }
+
+  private void play(int node, Script script, int epoch) {
+    long start = System.nanoTime();
+    script.declare(reporters.get(node).docket(), epoch);
+    long declared = System.nanoTime();
+    script.decide(reporters.get(node).docket(), epoch);
+    cost.declareNs += declared - start;
+    cost.decideNs += System.nanoTime() - declared;
+    if (epoch % 2 == 1) {
+      report(node);
+    }
+  }
+
+  private void report(int node) {
+    List<byte[]> messages = new ArrayList<>();
+    long start = System.nanoTime();
+    reporters.get(node).drain(0, messages::add);
+    cost.encodeNs += System.nanoTime() - start;
+    for (byte[] message : messages) {
+      cost.bytes += message.length;
+      registrar.receive(node, 0, message, 0);
+    }
+    registrar.step(Long.MAX_VALUE);
+    if (reporters.get(node).deposedBecause().isPresent()) {
+      throw new IllegalStateException(reporters.get(node).deposedBecause().get());
+    }
+  }
+}
