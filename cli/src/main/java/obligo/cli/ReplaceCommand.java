@@ -2,8 +2,12 @@ package obligo.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import obligo.cli.cluster.Connection;
+import obligo.cli.cluster.DataFolder;
+import obligo.client.Operator;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.security.Secrets;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,12 +31,24 @@ public final class ReplaceCommand implements Subcommand {
   @Option(names = "--host", description = "The new machine's address, if that is not its name.")
   String host = "";
 
+  @Option(
+      names = "--give-up",
+      description = {
+        "Also tell running processes to stop waiting for the lost ones, with the token beside DEPLOYMENT.",
+        "This can lose saved events if one of them has itself come back with an old disk."
+      })
+  boolean giveUp;
+
   @Override
   public Integer call() throws IOException {
     Deployment replaced =
         DeploymentFile.readAsWritten(file)
             .replacing(lost, machine, host.isEmpty() ? machine : host);
-    Secrets.of(DeploymentFile.read(file)).certify(replaced.processesOn(machine));
+    Deployment before = DeploymentFile.read(file);
+    Secrets.of(before).certify(replaced.processesOn(machine));
+    if (giveUp) {
+      tellSurvivors(before);
+    }
     DeploymentFile.write(replaced, file);
     System.err.printf(
         """
@@ -41,5 +57,18 @@ public final class ReplaceCommand implements Subcommand {
         """,
         file, machine);
     return 0;
+  }
+
+  private void tellSurvivors(Deployment deployment) throws IOException {
+    String token = new DataFolder(file.toAbsolutePath().resolveSibling("")).token();
+    var connection = new Connection(deployment, token);
+    for (ProcessSpec survivor : deployment.processes()) {
+      if (!survivor.machine().equals(lost)) {
+        var operator = new Operator(connection.only(survivor));
+        for (ProcessSpec gone : deployment.processesOn(lost)) {
+          operator.post("/v1/processes/" + gone.name() + "/lost", "{}");
+        }
+      }
+    }
   }
 }

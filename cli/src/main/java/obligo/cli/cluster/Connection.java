@@ -1,16 +1,16 @@
 package obligo.cli.cluster;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import obligo.cli.report.Traffic;
 import obligo.client.Endpoints;
 import obligo.client.Operator;
-import obligo.formats.Json;
-import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.ReportJson;
 import obligo.node.security.Secrets;
 
 /** A deployment's processes, as an operator reaches them. */
@@ -33,12 +33,7 @@ public final class Connection {
   }
 
   public static Connection to(DataFolder folder) throws IOException {
-    Deployment deployment = folder.deployment();
-    if (!Files.exists(folder.tokenFile())) {
-      throw new BadInput(
-          folder.tokenFile() + " is not there; wait until ./obligo up has written it");
-    }
-    return new Connection(deployment, Files.readString(folder.tokenFile()));
+    return new Connection(folder.deployment(), folder.token());
   }
 
   /** Every process, for a request that any of them can answer. */
@@ -74,7 +69,7 @@ public final class Connection {
     while (true) {
       watchdog.run();
       String now = operator.get("/v1/status");
-      if (Json.parse(now).get("settled").bool()) {
+      if (ReportJson.read(now, ClusterStatus.class).settled()) {
         return;
       } else if (!now.equals(before)) {
         before = now;
@@ -87,13 +82,12 @@ public final class Connection {
   }
 
   private Traffic sentBy(ProcessSpec process) {
-    Json report = Json.parse(new Operator(only(process)).get("/v1/process?counters=true"));
-    Json monitoring = report.get("monitoring");
-    Json copy = report.get("copy");
+    String text = new Operator(only(process)).get("/v1/process?counters=true");
+    ProcessReport report = ReportJson.read(text, ProcessReport.class);
     return new Traffic(
-        monitoring.get("messages").integer() + copy.get("messages").integer(),
-        monitoring.get("bytes").integer(),
-        copy.get("bytes").integer());
+        report.monitoring().messages() + report.copy().messages(),
+        report.monitoring().bytes(),
+        report.copy().bytes());
   }
 
   private List<?> urls(List<ProcessSpec> processes) {

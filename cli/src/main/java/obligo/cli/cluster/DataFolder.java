@@ -57,6 +57,13 @@ public record DataFolder(Path path) {
     return DeploymentFile.read(deploymentFile());
   }
 
+  public String token() throws IOException {
+    if (!Files.exists(tokenFile())) {
+      throw new BadInput(tokenFile() + " is not there; wait until ./obligo up has written it");
+    }
+    return Files.readString(tokenFile());
+  }
+
   /** Makes the files of a new cluster, or checks that those here are for the same one. */
   Deployment prepare(WorkloadFolder workload, Settings settings, Set<String> busy)
       throws IOException {

@@ -20,15 +20,17 @@ public final class JavaCommand {
 
   private final Path deploymentFile;
   private final boolean crowded;
+  private final List<String> cacheOptions;
 
   /** For a machine that runs this many processes. */
-  public JavaCommand(Path deploymentFile, int processes) {
+  public JavaCommand(Path deploymentFile, int processes) throws InterruptedException {
+    this.cacheOptions = AotCache.options(processes);
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
     this.crowded = processes >= 2 * Runtime.getRuntime().availableProcessors();
   }
 
   public List<String> of(ProcessSpec process) {
-    List<String> options = new ArrayList<>();
+    List<String> options = new ArrayList<>(cacheOptions);
     if (process.busy()) {
       options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m"));
     } else {

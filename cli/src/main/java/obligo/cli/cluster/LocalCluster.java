@@ -31,7 +31,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private LocalCluster(
       DataFolder folder, FileChannel lock, Deployment deployment, boolean temporary)
-      throws IOException {
+      throws IOException, InterruptedException {
     this.folder = folder;
     this.lock = lock;
     this.deployment = deployment;

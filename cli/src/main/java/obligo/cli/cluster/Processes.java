@@ -37,13 +37,14 @@ public final class Processes implements AutoCloseable {
   }
 
   /** Starts these processes of a deployment. Their logs go in {@code logs/}, beside its file. */
-  public static Processes start(Path deploymentFile, List<ProcessSpec> specs) throws IOException {
+  public static Processes start(Path deploymentFile, List<ProcessSpec> specs)
+      throws IOException, InterruptedException {
     return start(deploymentFile, specs, () -> {});
   }
 
   /** {@code cleanUp} runs once they have stopped, unless an error has pointed to a log. */
   static Processes start(Path deploymentFile, List<ProcessSpec> specs, Runnable cleanUp)
-      throws IOException {
+      throws IOException, InterruptedException {
     Path logs = Files.createDirectories(deploymentFile.toAbsolutePath().resolveSibling("logs"));
     var java = new JavaCommand(deploymentFile, specs.size());
     var processes = new Processes(cleanUp);
