@@ -70,9 +70,12 @@ final class StubJournal implements HttpHandler {
   }
 
   private void answer(HttpExchange exchange, int status) throws IOException {
-    String body = "{\"detail\": \"the node is elsewhere\", \"epoch\": %d, \"offset\": %d}";
     Position at = position(saved);
-    StubProcess.answer(exchange, status, body.formatted(at.epoch(), at.offset()));
+    StubProcess.answer(
+        exchange,
+        status,
+        "{\"detail\": \"out of order\", \"epoch\": %d, \"offset\": %d}"
+            .formatted(at.epoch(), at.offset()));
   }
 
   private static Position position(List<Batch> batches) {
