@@ -115,6 +115,7 @@ final class Account {
     offset = in.readVarint();
     byte[] bytes = in.readBytes();
     partial.writeRaw(bytes, 0, bytes.length);
+    codec = new RecordCodec(docket);
     codec.load(in);
   }
 

@@ -25,6 +25,12 @@ final class Bits {
     return bits & -1L >>> (64 - Math.min(64, to - from));
   }
 
+  /** Sets the bits that are set in {@code bits}, of the 64 from {@code from} on. */
+  static void set(long[] row, int from, long bits) {
+    row[from >>> 6] |= bits << from;
+    row[(from >>> 6) + 1] |= bits >>> 1 >>> ~from;
+  }
+
   static boolean any(long[] row, int from, int to) {
     for (; from < to; from += 64) {
       if (read(row, from, to) != 0) {

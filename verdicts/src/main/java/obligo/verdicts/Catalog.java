@@ -18,6 +18,7 @@ final class Catalog {
 
   private final long fingerprint;
   private final List<TriggerIndex> indexes;
+  private final int[] habits;
 
   private Catalog(RuleSet ruleSet) {
     fingerprint = Fingerprint.of(ruleSet);
@@ -30,6 +31,7 @@ final class Catalog {
         byType.get(trigger.type().id()).put(rule, trigger);
       }
     }
+    habits = ruleSet.rules().stream().mapToInt(rule -> Habit.of(rule.formula()).packed()).toArray();
     indexes = byType.stream().map(TriggerIndex::new).toList();
   }
 
@@ -46,6 +48,11 @@ final class Catalog {
 
   long fingerprint() {
     return fingerprint;
+  }
+
+  /** The {@linkplain Habit#packed packed} habit of each rule. */
+  int[] habits() {
+    return habits;
   }
 
   /** The index of each type of event, at the place of its id. */

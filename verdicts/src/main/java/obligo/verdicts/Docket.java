@@ -144,6 +144,10 @@ public final class Docket {
     return layout.isHub(owner);
   }
 
+  int nodes() {
+    return layout.nodes();
+  }
+
   boolean started() {
     return started;
   }

@@ -28,6 +28,7 @@ public final class Page {
   /** A bit for each instance. */
   final long[] open;
 
+  private final int[] outlooks;
   private int openEntries;
 
   /** On the owner's side, what was decided since the last record. */
@@ -45,6 +46,7 @@ public final class Page {
     open = Bits.row(instances);
     Arrays.fill(open, 0, instances >>> 6, -1L);
     open[instances >>> 6] = (1L << instances) - 1;
+    outlooks = new int[indices.length];
     openEntries = indices.length;
   }
 
@@ -95,6 +97,11 @@ public final class Page {
   int instance(int entry, int slot) {
     int first = firstInstance[entry];
     return first + Objects.checkIndex(slot, firstInstance[entry + 1] - first);
+  }
+
+  /** What the {@link DecisionCodec} remembers of each entry. It can always be worked out anew. */
+  int[] outlooks() {
+    return outlooks;
   }
 
   int openEntries() {

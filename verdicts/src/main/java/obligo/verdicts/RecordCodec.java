@@ -1,178 +1,230 @@
 package obligo.verdicts;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
 import obligo.model.Epochs;
-import obligo.model.Event;
-import obligo.model.EventType;
-import obligo.model.Evidence;
-import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
-/** Reports as plain varints: each entry with its rules, and each verdict by its place. */
+/**
+ * Turns the reports of one lease into records, or back. All of a record goes through one {@link
+ * Coder}, whose odds carry on from record to record, so each must be read once and in order.
+ *
+ * <pre>
+ * record   = epochs-declared started edition count declared... count decided... checkpoint check
+ * declared = epoch {@link EntryCodec entries}                  a hub's entry is implied
+ * decided  = epoch {@link DecisionCodec decisions} {@link FailureCodec failures}
+ * </pre>
+ *
+ * The check is a hash of what the record means, not of its bytes: it shows if the two ends should
+ * ever disagree about the odds or the rules.
+ */
 final class RecordCodec {
+  private static final int CHECK_BITS = 16;
+  private static final int MAX_CHECKPOINT_BYTES = 1 << 28;
+  private static final int MAX_PAGES = 1 << 20;
+
+  private enum Count {
+    EPOCHS,
+    STARTED,
+    EDITION,
+    DECLARED,
+    DECLARED_STEP,
+    DECIDED,
+    OLDEST_DECIDED,
+    DECIDED_STEP,
+    CHECKPOINT
+  }
+
   private final Docket docket;
+  private final Odds counts = new Odds(Count.values().length * Coder.NUMBER_CONTEXTS);
+  private final Odds checkpointBytes = new Odds(Coder.symbolContexts(256));
+  private final DecisionCodec decisionCodec = new DecisionCodec();
+  private final FailureCodec failureCodec;
+  private EntryCodec entryCodec;
+
+  /** As of the last record. */
+  private long next;
 
   RecordCodec(Docket docket) {
     this.docket = docket;
+    next = docket.next();
+    entryCodec = new EntryCodec(docket.triggersAt(next));
+    failureCodec = new FailureCodec(docket.rulebook().schema(), docket.nodes());
   }
 
   byte[] encode(Report report) {
-    var out = new ByteWriter();
-    out.writeVarint(report.next());
-    out.writeVarint(docket.triggersAt(report.next() - 1).edition().version());
-    out.writeBool(report.started());
-    out.writeVarint(report.declared().size());
+    Coder coder = Coder.writer();
+    long from = next;
+    head(coder, report.next(), report.started());
+    count(coder, Count.DECLARED, MAX_PAGES, report.declared().size());
     for (Report.Declaration declaration : report.declared()) {
-      Page page = declaration.page();
-      out.writeVarint(report.next() - page.key());
-      out.writeVarint(page.size());
-      for (int entry = 0; entry < page.size(); entry++) {
-        out.writeVarint(page.index(entry) - (entry == 0 ? -1 : page.index(entry - 1)));
-        int[] rules = page.rules(entry);
-        out.writeVarint(rules.length);
-        for (int slot = 0; slot < rules.length; slot++) {
-          out.writeVarint(rules[slot] - (slot == 0 ? 0 : rules[slot - 1] + 1));
-        }
+      long key = declaredKey(coder, from, declaration.page().key());
+      from = Math.max(from, key + 1);
+      if (!docket.isHub()) {
+        entryCodecAt(key).write(coder, declaration);
       }
     }
-    out.writeVarint(report.decided().size());
+    count(coder, Count.DECIDED, MAX_PAGES, report.decided().size());
+    long key = next;
     for (Decisions decisions : report.decided()) {
-      out.writeVarint(report.next() - decisions.page.key());
-      write(decisions, out);
+      key = decidedKey(coder, key, decisions.page.key());
+      code(coder, decisions);
     }
-    byte[] checkpoint = report.checkpoint();
-    out.writeBool(checkpoint != null);
-    if (checkpoint != null) {
-      out.writeBytes(checkpoint);
-    }
-    return out.toByteArray();
+    checkpoint(coder, report.checkpoint());
+    coder.raw(CHECK_BITS, check(report));
+    return coder.finish();
   }
 
+  /**
+   * Reads a record without changing the docket.
+   *
+   * @throws BadInput if it is malformed, after which this codec is of no more use
+   */
   Report decode(byte[] record) {
-    var in = new ByteReader(record);
-    long next = in.readAtMost(Epochs.FOREVER);
-    if (in.readInt() != docket.triggersAt(next - 1).edition().version()) {
-      throw in.bad("it was declared under another edition of the rules");
-    }
-    boolean started = in.readBool();
+    Coder coder = Coder.reader(record);
+    long from = next;
+    boolean started = head(coder, next, false);
     List<Report.Declaration> declared = new ArrayList<>();
     Map<Long, Page> fresh = new HashMap<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      Page page = readPage(in, next - in.readAtMost(next + 1));
+    for (long left = count(coder, Count.DECLARED, MAX_PAGES, 0); left > 0; left--) {
+      long key = declaredKey(coder, from, 0);
+      from = Math.max(from, key + 1);
+      Page page = readPage(coder, key);
       declared.add(new Report.Declaration(page, IntList.of()));
-      fresh.put(page.key(), page);
+      fresh.put(key, page);
     }
     List<Decisions> decided = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      long key = next - in.readAtMost(next + 1);
-      Page page = fresh.containsKey(key) ? fresh.get(key) : docket.page(key);
+    long key = next;
+    for (long left = count(coder, Count.DECIDED, MAX_PAGES, 0); left > 0; left--) {
+      key = decidedKey(coder, key, 0);
+      Page page = fresh.getOrDefault(key, docket.page(key));
       if (page == null) {
-        throw in.bad("it decides a page that is not open");
+        throw new BadInput("it decides a page that is not open");
       }
-      decided.add(readDecisions(in, page));
+      decided.add(new Decisions(page));
+      code(coder, decided.getLast());
     }
-    byte[] checkpoint = in.readBool() ? in.readBytes() : null;
-    in.expectEnd();
-    return new Report(next, started, declared, decided, checkpoint);
+    var report = new Report(next, started, declared, decided, checkpoint(coder, null));
+    if (coder.raw(CHECK_BITS, 0) != check(report)) {
+      throw new BadInput("it fails its check");
+    }
+    coder.expectEnd();
+    return report;
   }
 
-  void save(ByteWriter out) {}
+  void save(ByteWriter out) {
+    out.writeVarint(entryCodec.triggers().edition().start());
+    entryCodec.save(out);
+    counts.save(out);
+    checkpointBytes.save(out);
+    decisionCodec.odds().forEach(odds -> odds.save(out));
+    failureCodec.save(out);
+  }
 
-  void load(ByteReader in) {}
+  /** Fills a codec that is new, and was made after its docket was loaded. */
+  void load(ByteReader in) {
+    entryCodecAt(in.readAtMost(Epochs.FOREVER)).load(in);
+    counts.load(in);
+    checkpointBytes.load(in);
+    decisionCodec.odds().forEach(odds -> odds.load(in));
+    failureCodec.load(in);
+  }
 
-  private Page readPage(ByteReader in, long key) {
-    int ruleCount = docket.triggersAt(key).edition().ruleSet().rules().size();
-    var builder = new Page.Builder();
-    int index = -1;
-    for (int left = in.readCount(); left > 0; left--) {
-      index += in.readInt();
-      int[] rules = new int[in.readCount()];
-      for (int slot = 0; slot < rules.length; slot++) {
-        int least = slot == 0 ? 0 : rules[slot - 1] + 1;
-        rules[slot] = least + in.readBelow(ruleCount - least);
-      }
-      builder.add(index, rules);
+  /** Moves {@link #next} on, and returns whether the rules of {@code on start} are declared. */
+  private boolean head(Coder coder, long newNext, boolean started) {
+    decisionCodec.beginRecord();
+    next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
+    int version = docket.triggersAt(next - 1).edition().version();
+    if (count(coder, Count.EDITION, Integer.MAX_VALUE, version) != version) {
+      throw new BadInput("it was declared under another edition of the rules");
+    }
+    return count(coder, Count.STARTED, 1, started ? 1 : 0) == 1;
+  }
+
+  /** Counted from 1 at the first epoch that is possible; 0 stands for {@link Page#START}. */
+  private long declaredKey(Coder coder, long from, long key) {
+    long step =
+        count(coder, Count.DECLARED_STEP, next - from, key == Page.START ? 0 : key - from + 1);
+    return step == 0 ? Page.START : from + step - 1;
+  }
+
+  /** The first, for which {@code before} is {@link #next}, by its age; the others as steps. */
+  private long decidedKey(Coder coder, long before, long key) {
+    return before == next
+        ? next - 1 - count(coder, Count.OLDEST_DECIDED, next, next - 1 - key)
+        : before + 1 + count(coder, Count.DECIDED_STEP, next - 2 - before, key - before - 1);
+  }
+
+  private Page readPage(Coder coder, long key) {
+    Page.Builder builder = docket.isHub() ? docket.global(key) : entryCodecAt(key).read(coder);
+    if (builder.isEmpty() || (key == Page.START && !docket.isHub())) {
+      throw new BadInput("it declares a page that no rule asks for");
     }
     return builder.build(key);
   }
 
-  private static void write(Decisions decisions, ByteWriter out) {
-    Page page = decisions.page;
-    out.writeVarint(decisions.touched.cardinality());
-    int last = 0;
-    for (int entry : decisions.touched.stream().toArray()) {
-      out.writeVarint(entry - last);
-      last = entry;
-      int end = page.firstInstance(entry + 1);
-      for (int from = page.firstInstance(entry); from < end; from += 64) {
-        out.writeVarint(Bits.read(decisions.decided, from, end));
-      }
+  private EntryCodec entryCodecAt(long epoch) {
+    Triggers triggers = docket.triggersAt(epoch);
+    if (!triggers.equals(entryCodec.triggers())) {
+      entryCodec = new EntryCodec(triggers);
     }
-    out.writeVarint(decisions.failures.size());
-    for (Decisions.Failure failure : decisions.failures) {
-      out.writeVarint(failure.instance());
-      out.writeBool(failure.verdict() == Verdict.BROKEN);
-      write(failure.evidence(), out);
-    }
+    return entryCodec;
   }
 
-  private Decisions readDecisions(ByteReader in, Page page) {
-    var decisions = new Decisions(page);
-    int entry = 0;
-    for (int left = in.readCount(); left > 0; left--) {
-      entry += in.readBelow(page.size() - entry);
-      int end = page.firstInstance(entry + 1);
-      for (int from = page.firstInstance(entry); from < end; from += 64) {
-        long bits = in.readVarint() & -1L >>> (64 - Math.min(64, end - from));
-        for (; bits != 0; bits &= bits - 1) {
-          decisions.add(entry, from + Long.numberOfTrailingZeros(bits));
-        }
-      }
-    }
-    for (int left = in.readCount(); left > 0; left--) {
-      int instance = in.readInt();
-      Verdict verdict = in.readBool() ? Verdict.BROKEN : Verdict.UNDECIDED;
-      decisions.failures.add(new Decisions.Failure(instance, verdict, readEvidence(in)));
-    }
-    return decisions;
+  private void code(Coder coder, Decisions decisions) {
+    long epoch = decisions.page.epoch();
+    int[] habits = docket.triggersAt(epoch).catalog().habits();
+    decisionCodec.code(coder, decisions, habits, next - 1 - epoch);
+    failureCodec.code(coder, decisions);
   }
 
-  private static void write(@Nullable Evidence evidence, ByteWriter out) {
-    out.writeBool(evidence != null);
-    if (evidence == null) {
-      return;
-    }
-    out.writeText(evidence.reason());
-    Event event = evidence.trigger() == null ? Event.UNDECLARED : evidence.trigger();
-    out.writeVarint(event.type() + 1);
-    for (long word : event.words()) {
-      out.writeZigzag(word);
-    }
-    for (String text : event.texts()) {
-      out.writeText(text);
-    }
-  }
-
-  private @Nullable Evidence readEvidence(ByteReader in) {
-    if (!in.readBool()) {
+  private byte @Nullable [] checkpoint(Coder coder, byte @Nullable [] given) {
+    int wanted = given == null ? 0 : given.length + 1;
+    long length = count(coder, Count.CHECKPOINT, MAX_CHECKPOINT_BYTES, wanted) - 1;
+    if (length < 0) {
       return null;
     }
-    String reason = in.readText();
-    List<EventType> types = docket.rulebook().schema().types();
-    int type = in.readBelow(types.size() + 1) - 1;
-    if (type < 0) {
-      return new Evidence(null, reason);
+    var blob = new ByteWriter();
+    for (int i = 0; i < length; i++) {
+      blob.writeByte(coder.symbol(checkpointBytes, 0, 256, given == null ? 0 : given[i] & 0xFF));
     }
-    long[] words = new long[types.get(type).wordCount()];
-    String[] texts = new String[types.get(type).textCount()];
-    java.util.Arrays.setAll(words, _ -> in.readZigzag());
-    java.util.Arrays.setAll(texts, _ -> in.readText());
-    return new Evidence(new Event(type, words, texts), reason);
+    return blob.toByteArray();
+  }
+
+  private long count(Coder coder, Count count, long max, long value) {
+    return coder.number(counts, count.ordinal(), max, value);
+  }
+
+  private static long check(Report report) {
+    long hash = mix(report.next(), Arrays.hashCode(report.checkpoint()));
+    for (Report.Declaration declaration : report.declared()) {
+      Page page = declaration.page();
+      hash = mix(hash, page.key());
+      for (int entry = 0; entry < page.size(); entry++) {
+        hash = mix(hash, (long) Arrays.hashCode(page.rules(entry)) << 32 ^ page.index(entry));
+      }
+    }
+    for (Decisions decisions : report.decided()) {
+      hash = mix(hash, decisions.page.key());
+      for (long word : decisions.decided) {
+        hash = mix(hash, word);
+      }
+      for (Decisions.Failure failure : decisions.failures) {
+        hash = mix(hash, 4L * failure.instance() + failure.verdict().ordinal());
+      }
+    }
+    return hash >>> (Long.SIZE - CHECK_BITS);
+  }
+
+  private static long mix(long hash, long value) {
+    return HashCommon.mix(hash + value + 1);
   }
 }

@@ -70,6 +70,10 @@ final class Triggers {
     return axes.length;
   }
 
+  int mostAxes() {
+    return cells.length;
+  }
+
   Axis[] axes(int type) {
     return axes[type];
   }

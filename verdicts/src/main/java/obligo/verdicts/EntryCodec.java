@@ -1,0 +1,110 @@
+package obligo.verdicts;
+
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import java.util.Arrays;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
+
+/**
+ * The entries of a node's new pages, under one edition. An entry travels as its event's cells, not
+ * as its rules: the reader has the same index, and looks them up.
+ */
+final class EntryCodec {
+  private static final int MAX_ENTRIES = 1 << 24;
+  private static final int SIZE = 0;
+  private static final int SKIPPED = 1;
+
+  private final Triggers triggers;
+  private final Odds numbers = new Odds(2 * Coder.NUMBER_CONTEXTS);
+  private final Odds sameType;
+  private final Odds types;
+
+  /** For each type and axis. */
+  private final Odds[][] cellOdds;
+
+  private final int[][] cellCounts;
+  private int lastType;
+
+  EntryCodec(Triggers triggers) {
+    this.triggers = triggers;
+    sameType = new Odds(triggers.types());
+    types = new Odds(Coder.symbolContexts(triggers.types()));
+    cellCounts = new int[triggers.types()][];
+    cellOdds = new Odds[triggers.types()][];
+    for (int type = 0; type < cellOdds.length; type++) {
+      cellCounts[type] = Arrays.stream(triggers.axes(type)).mapToInt(Axis::cells).toArray();
+      cellOdds[type] =
+          Arrays.stream(cellCounts[type])
+              .mapToObj(cells -> new Odds(Coder.symbolContexts(cells)))
+              .toArray(Odds[]::new);
+    }
+  }
+
+  Triggers triggers() {
+    return triggers;
+  }
+
+  void write(Coder coder, Report.Declaration declaration) {
+    Page page = declaration.page();
+    IntIterator cells = declaration.cells().iterator();
+    coder.number(numbers, SIZE, MAX_ENTRIES, page.size() - 1);
+    for (int entry = 0; entry < page.size(); entry++) {
+      coder.number(
+          numbers, SKIPPED, page.index(entry) - (entry == 0 ? 0 : page.index(entry - 1) + 1));
+      int type = type(coder, cells.nextInt());
+      for (int axis = 0; axis < cellOdds[type].length; axis++) {
+        cell(coder, type, axis, cells.nextInt());
+      }
+    }
+  }
+
+  Page.Builder read(Coder coder) {
+    if (triggers.types() == 0) {
+      throw new BadInput("it has an event, but none is declared");
+    }
+    var builder = new Page.Builder();
+    int[] cells = new int[triggers.mostAxes()];
+    int index = -1;
+    for (long left = coder.number(numbers, SIZE, MAX_ENTRIES, 0); left >= 0; left--) {
+      index += 1 + (int) coder.number(numbers, SKIPPED, Integer.MAX_VALUE - 2L - index, 0);
+      int type = type(coder, 0);
+      for (int axis = 0; axis < cellOdds[type].length; axis++) {
+        cells[axis] = cell(coder, type, axis, 0);
+      }
+      int[] rules = triggers.rulesIn(type, cells);
+      if (rules.length == 0) {
+        throw new BadInput("it has an event that triggers no rule");
+      }
+      builder.add(index, rules);
+    }
+    return builder;
+  }
+
+  void save(ByteWriter out) {
+    out.writeVarint(lastType);
+    numbers.save(out);
+    sameType.save(out);
+    types.save(out);
+    Arrays.stream(cellOdds).flatMap(Arrays::stream).forEach(odds -> odds.save(out));
+  }
+
+  void load(ByteReader in) {
+    lastType = (int) in.readAtMost(triggers.types());
+    numbers.load(in);
+    sameType.load(in);
+    types.load(in);
+    Arrays.stream(cellOdds).flatMap(Arrays::stream).forEach(odds -> odds.load(in));
+  }
+
+  private int type(Coder coder, int type) {
+    if (!coder.flag(sameType, lastType, type == lastType)) {
+      lastType = coder.symbol(types, 0, cellOdds.length, type);
+    }
+    return lastType;
+  }
+
+  private int cell(Coder coder, int type, int axis, int cell) {
+    return coder.symbol(cellOdds[type][axis], 0, cellCounts[type][axis], cell);
+  }
+}

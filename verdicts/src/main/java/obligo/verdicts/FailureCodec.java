@@ -1,0 +1,199 @@
+package obligo.verdicts;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import obligo.formats.BatchBytes;
+import obligo.formats.BatchLimits;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Evidence;
+import obligo.model.Field;
+import obligo.model.Schema;
+import obligo.model.Verdict;
+import obligo.verdicts.Decisions.Failure;
+
+/**
+ * The verdicts of a page that are not met, with their evidence. An event that fails several rules
+ * travels once. A reason is split into its wording, which comes again, and its numbers. The same
+ * code writes and reads; a reader passes blanks.
+ */
+final class FailureCodec {
+  private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,14}");
+  private static final int MAX_LENGTH = 1 << 24;
+  private static final Evidence BLANK = new Evidence(null, "");
+
+  /** The fields of events, and the numbers of reasons, share this many sets of odds each. */
+  private static final int PLACES = 16;
+
+  private enum Flag {
+    BROKEN,
+    HAS_EVIDENCE,
+    HAS_TRIGGER
+  }
+
+  private enum Count {
+    FAILURES,
+    FIRST_INSTANCE,
+    NEXT_INSTANCE,
+    TYPE,
+    PIECES,
+    LENGTH
+  }
+
+  private final Schema schema;
+  private final int nodes;
+  private final Odds flags = new Odds(Flag.values().length);
+  private final Odds counts = new Odds(Count.values().length * Coder.NUMBER_CONTEXTS);
+  private final Odds fields = new Odds(PLACES * Coder.NUMBER_CONTEXTS);
+  private final Odds isEpoch = new Odds(PLACES);
+  private final Odds numbers = new Odds(2 * PLACES * Coder.NUMBER_CONTEXTS);
+  private final Odds letters = new Odds(Coder.symbolContexts(128));
+  private final Recent<Event> events = new Recent<>();
+  private final Recent<String> texts = new Recent<>();
+  private final Recent<List<String>> wordings = new Recent<>();
+
+  FailureCodec(Schema schema, int nodes) {
+    this.schema = schema;
+    this.nodes = nodes;
+  }
+
+  void code(Coder coder, Decisions decisions) {
+    Page page = decisions.page;
+    List<Failure> failures = decisions.failures;
+    int count = count(coder, Count.FAILURES, page.instances(), failures.size());
+    int from = 0;
+    for (int i = 0; i < count; i++) {
+      Failure given = coder.reading() ? new Failure(from, Verdict.BROKEN, null) : failures.get(i);
+      Count kind = i == 0 ? Count.FIRST_INSTANCE : Count.NEXT_INSTANCE;
+      int instance =
+          from + count(coder, kind, page.instances() - from - 1, given.instance() - from);
+      boolean broken = flag(coder, Flag.BROKEN, given.verdict() == Verdict.BROKEN);
+      Evidence evidence =
+          flag(coder, Flag.HAS_EVIDENCE, given.evidence() != null)
+              ? evidence(coder, Objects.requireNonNullElse(given.evidence(), BLANK), page.epoch())
+              : null;
+      if (coder.reading()) {
+        failures.add(new Failure(instance, broken ? Verdict.BROKEN : Verdict.UNDECIDED, evidence));
+      }
+      from = instance + 1;
+    }
+  }
+
+  void save(ByteWriter out) {
+    var format = new BatchBytes(schema, nodes);
+    odds().forEach(odds -> odds.save(out));
+    events.save(out, event -> format.writeEvent(event, out));
+    texts.save(out, out::writeText);
+    wordings.save(
+        out,
+        pieces -> {
+          out.writeVarint(pieces.size());
+          pieces.forEach(out::writeText);
+        });
+  }
+
+  void load(ByteReader in) {
+    var format = new BatchBytes(schema, nodes);
+    odds().forEach(odds -> odds.load(in));
+    events.load(in, () -> format.readEvent(in));
+    texts.load(in, in::readText);
+    wordings.load(in, () -> Stream.generate(in::readText).limit(in.readCount()).toList());
+  }
+
+  private List<Odds> odds() {
+    return List.of(flags, counts, fields, isEpoch, numbers, letters);
+  }
+
+  private Evidence evidence(Coder coder, Evidence given, long epoch) {
+    Event trigger = Objects.requireNonNullElse(given.trigger(), Event.UNDECLARED);
+    return new Evidence(
+        flag(coder, Flag.HAS_TRIGGER, trigger.type() >= 0)
+            ? events.code(coder, trigger, event -> event(coder, event))
+            : null,
+        reason(coder, given.reason(), epoch));
+  }
+
+  private Event event(Coder coder, Event given) {
+    EventType type = schema.type(count(coder, Count.TYPE, schema.types().size() - 1, given.type()));
+    long[] words = coder.reading() ? new long[type.wordCount()] : given.words().clone();
+    String[] strings = new String[type.textCount()];
+    for (Field field : type.fields()) {
+      int slot = field.slot();
+      int place = (type.id() * 7 + slot) % PLACES;
+      switch (field.type()) {
+        case INT -> words[slot] = signed(coder, fields, place, words[slot]);
+        case BOOL -> words[slot] = coder.raw(1, words[slot]);
+        case NODE -> words[slot] = coder.number(fields, place, nodes - 1, words[slot]);
+        case UUID -> {
+          words[slot] = coder.raw(Long.SIZE, words[slot]);
+          words[slot + 1] = coder.raw(Long.SIZE, words[slot + 1]);
+        }
+        case TEXT -> {
+          String text = coder.reading() ? "" : given.texts()[slot];
+          strings[slot] = BatchLimits.checkText(texts.code(coder, text, t -> text(coder, t)));
+        }
+      }
+    }
+    return new Event(type.id(), words, strings);
+  }
+
+  private String reason(Coder coder, String given, long epoch) {
+    // Pieces of wording are at the even places, and numbers between them.
+    String[] parts = NUMBER.splitWithDelimiters(given, -1);
+    List<String> pieces = new ArrayList<>();
+    for (int i = 0; i < parts.length; i += 2) {
+      pieces.add(parts[i]);
+    }
+    List<String> wording = wordings.code(coder, pieces, each -> wording(coder, each));
+    var reason = new StringBuilder(wording.getFirst());
+    for (int i = 1; i < wording.size(); i++) {
+      long number = coder.reading() ? 0 : Long.parseLong(parts[2 * i - 1]);
+      int place = Math.floorMod(wording.get(i - 1).hashCode(), PLACES);
+      number =
+          coder.flag(isEpoch, place, Math.abs(number - epoch) < number)
+              ? epoch + signed(coder, numbers, PLACES + place, number - epoch)
+              : coder.number(numbers, place, number);
+      reason.append(number).append(wording.get(i));
+    }
+    return reason.toString();
+  }
+
+  private List<String> wording(Coder coder, List<String> given) {
+    int count = 1 + count(coder, Count.PIECES, MAX_LENGTH, given.size() - 1);
+    List<String> pieces = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      pieces.add(text(coder, coder.reading() ? "" : given.get(i)));
+    }
+    return pieces;
+  }
+
+  /** ASCII is learnt. Its last letter stands for any other, which then follows in full. */
+  private String text(Coder coder, String given) {
+    int length = count(coder, Count.LENGTH, MAX_LENGTH, given.length());
+    var text = new StringBuilder();
+    for (int i = 0; i < length; i++) {
+      char unit = coder.reading() ? 0 : given.charAt(i);
+      int letter = coder.symbol(letters, 0, 128, Math.min(unit, 127));
+      text.append((char) (letter < 127 ? letter : coder.raw(Character.SIZE, unit)));
+    }
+    return text.toString();
+  }
+
+  private boolean flag(Coder coder, Flag flag, boolean value) {
+    return coder.flag(flags, flag.ordinal(), value);
+  }
+
+  private int count(Coder coder, Count count, int max, int value) {
+    return (int) coder.number(counts, count.ordinal(), max, value);
+  }
+
+  private static long signed(Coder coder, Odds odds, int kind, long value) {
+    long zigzag = coder.number(odds, kind, value << 1 ^ value >> 63);
+    return zigzag >>> 1 ^ -(zigzag & 1);
+  }
+}
