@@ -53,7 +53,7 @@ public final class PlaceCommand implements Subcommand {
   @Override
   public Integer call() throws IOException {
     WorkloadFolder workload = WorkloadFolder.load(folder);
-    List<Machine> parsed = machines.stream().map(PlaceCommand::machine).toList();
+    List<Machine> parsed = machines.stream().map(Machine::parse).toList();
     var target = new DataFolder(Files.createDirectories(data));
     if (target.holdsCluster()) {
       throw new BadInput(data + " holds a cluster already; use another --data");
@@ -71,14 +71,5 @@ public final class PlaceCommand implements Subcommand {
     target.writeToken(target.operatorToken(deployment));
     System.out.println(target.deploymentFile());
     return 0;
-  }
-
-  private static Machine machine(String text) {
-    String[] parts = text.split(",", -1);
-    if (parts.length > 3 || List.of(parts).contains("")) {
-      throw new BadInput("--machine " + text + ": write NAME, NAME,SITE or NAME,SITE,HOST");
-    }
-    return new Machine(
-        parts[0], parts.length > 1 ? parts[1] : "main", parts[parts.length > 2 ? 2 : 0]);
   }
 }

@@ -36,6 +36,10 @@ public final class Connection {
     return new Connection(folder.deployment(), folder.token());
   }
 
+  public Deployment deployment() {
+    return deployment;
+  }
+
   /** Every process, for a request that any of them can answer. */
   public Endpoints any() {
     return any;
@@ -45,9 +49,9 @@ public final class Connection {
     return any.at(urls(List.of(process)));
   }
 
-  /** Where a node's ledger sends its batches. */
-  public Endpoints replicasOf(int node) {
-    return any.at(urls(deployment.seats(node).stream().map(deployment::process).toList()));
+  /** Where a node's ledger sends its batches, or where a hub's partition is read. */
+  public Endpoints replicasOf(int participant) {
+    return any.at(urls(deployment.seats(participant).stream().map(deployment::process).toList()));
   }
 
   /** All that the processes have sent each other since they started. */

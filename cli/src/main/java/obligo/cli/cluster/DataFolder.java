@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import obligo.formats.TopologyJson;
 import obligo.language.RuleSet;
 import obligo.language.Source;
 import obligo.language.WorkloadFolder;
@@ -139,9 +140,7 @@ public record DataFolder(Path path) {
 
   private void copy(WorkloadFolder workload) throws IOException {
     Path copy = Files.createDirectories(path.resolve(WORKLOAD));
-    Files.write(
-        copy.resolve("topology.json"),
-        Files.readAllBytes(workload.path().resolve("topology.json")));
+    Files.writeString(copy.resolve("topology.json"), TopologyJson.toText(workload.topology()));
     Files.write(copy.resolve("rules.obl"), workload.sources().stream().map(Source::text).toList());
   }
 

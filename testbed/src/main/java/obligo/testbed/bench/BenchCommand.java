@@ -1,0 +1,76 @@
+package obligo.testbed.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import obligo.cli.Subcommand;
+import obligo.cli.cluster.DataFolder;
+import obligo.cli.cluster.LocalCluster;
+import obligo.model.BadInput;
+import obligo.node.deployment.Settings;
+import obligo.testbed.workload.Meridian;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ./obligo bench}. */
+@Command(
+    name = "bench",
+    description = {
+      "Run a synthetic workload on real processes, and check every verdict.",
+      "Its own commands do the same on many machines."
+    },
+    subcommands = {PlanCommand.class, DriveCommand.class, MergeCommand.class},
+    footer = {
+      "",
+      "Example:",
+      "  ./obligo bench --nodes 40 --rate 200000 --rules 5000 --seconds 60 --report report.json"
+    })
+public final class BenchCommand implements Subcommand {
+  @Mixin RunOptions options = new RunOptions();
+
+  @Mixin DriveOptions driving = new DriveOptions();
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Write all the figures here.")
+  @Nullable Path report;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Keep the cluster's data and logs here. By default they are deleted.")
+  @Nullable Path data;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Plan plan = options.plan();
+    Settings settings = options.settings();
+    if (report != null) {
+      Documents.requireWritable(report);
+    }
+    Meridian workload = new Meridian(plan.sizing());
+    List<String> named = driving.named(workload.topology());
+    try (LocalCluster cluster = start(workload, settings)) {
+      Results results =
+          new LocalRun(plan, workload, cluster)
+              .drive(named, driving.patience(), progress -> System.err.println(progress.line()));
+      if (report != null) {
+        ResultsJson.save(results, report);
+      }
+      System.out.print(results.summary());
+      cluster.requireAlive();
+      return results.passed() ? 0 : 1;
+    }
+  }
+
+  private LocalCluster start(Meridian workload, Settings settings)
+      throws IOException, InterruptedException {
+    if (data == null) {
+      return LocalCluster.startTemporary(workload.asFolder(), settings, Homes.busy(workload));
+    }
+    if (new DataFolder(data).holdsCluster()) {
+      throw new BadInput(data + " holds a cluster already; use another --data");
+    }
+    return LocalCluster.start(workload.asFolder(), data, settings, Homes.busy(workload));
+  }
+}

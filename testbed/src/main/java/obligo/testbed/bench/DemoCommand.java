@@ -1,0 +1,97 @@
+package obligo.testbed.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import obligo.cli.Subcommand;
+import obligo.cli.cluster.LocalCluster;
+import obligo.client.LoggedVerdict;
+import obligo.client.Subscriber;
+import obligo.formats.VerdictQuery;
+import obligo.language.Rule;
+import obligo.model.Verdict;
+import obligo.node.deployment.Settings;
+import obligo.testbed.workload.Meridian;
+import obligo.testbed.workload.Sizing;
+import obligo.testbed.workload.Variant;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ./obligo demo}. */
+@Command(
+    name = "demo",
+    description = "Watch a small payment network being monitored, until Ctrl-C.",
+    footer = {"", "Example:", "  ./obligo demo"})
+public final class DemoCommand implements Subcommand {
+  private static final int NODES = 5;
+  private static final int RULES = 200;
+  private static final int BROKEN_SHOWN_A_SECOND = 2;
+
+  @Option(names = "--rate", paramLabel = "EVENTS_PER_S", description = "Default: ${DEFAULT-VALUE}.")
+  int rate = 10_000;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int seconds = 1800;
+
+  /** The payments, or the rules about shards, whose breaking has been shown this second. */
+  private final Set<String> shown = ConcurrentHashMap.newKeySet();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Plan plan =
+        Plan.of(
+            new Sizing(Variant.MERIDIAN, NODES, rate, RULES, seconds, 1),
+            Plan.DEFINED_WARMUP_EPOCHS);
+    Meridian workload = new Meridian(plan.sizing());
+    VerdictQuery onlyBroken = VerdictQuery.ALL.following().withOnly(Verdict.BROKEN);
+    try (var cluster =
+            LocalCluster.startTemporary(workload.asFolder(), Settings.DEFAULT, Set.of());
+        var broken = new Subscriber(cluster.connection().any(), onlyBroken);
+        var crew = new Crew()) {
+      introduce(cluster);
+      crew.start("broken", () -> broken.forEach(verdict -> show(verdict, workload)));
+      Results results =
+          new LocalRun(plan, workload, cluster)
+              .drive(List.of(), Duration.ofSeconds(30), this::show);
+      System.out.print("\n" + results.summary());
+      return results.passed() ? 0 : 1;
+    }
+  }
+
+  private void introduce(LocalCluster cluster) {
+    System.out.printf(
+        """
+
+        %d ledgers are sending %,d payment events a second, each to its own node, and %d rules
+        watch them. A few payments are faulty. Every verdict is checked against an oracle.
+        The percentages are the nodes' traffic as shares of forwarding every event to one place;
+        they fall as a cluster gets busier. Ctrl-C stops it all and cleans up.
+
+        Try, in another terminal:  ./obligo verdicts --data %s --follow
+
+        """,
+        NODES, rate, RULES, cluster.folder().path());
+  }
+
+  private void show(Progress progress) {
+    System.out.println(progress.line());
+    shown.clear();
+  }
+
+  private void show(LoggedVerdict verdict, Meridian workload) {
+    String subject = String.valueOf(verdict.trigger().getOrDefault("id", verdict.rule()));
+    if (shown.size() < BROKEN_SHOWN_A_SECOND && shown.add(subject)) {
+      System.out.printf(
+          "       broken in epoch %d%s: %s%n",
+          verdict.epoch(),
+          verdict.node().map(node -> " at " + node + ", payment " + subject).orElse(""),
+          workload.rules().rules().stream()
+              .filter(rule -> rule.name().equals(verdict.rule()))
+              .map(Rule::description)
+              .findFirst()
+              .orElseThrow());
+    }
+  }
+}

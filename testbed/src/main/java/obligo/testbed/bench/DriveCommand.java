@@ -1,0 +1,68 @@
+package obligo.testbed.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import obligo.cli.cluster.Connection;
+import obligo.cli.cluster.DataFolder;
+import obligo.testbed.workload.Meridian;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo bench drive}. */
+@Command(
+    name = "drive",
+    description = {
+      "Feed and check the nodes of some machines, and write a part for bench merge.",
+      "It may run on one of those machines or on any other. Clocks must agree."
+    },
+    footer = {"", "Example:", "  ./obligo bench drive run m1 --start 1800000000 --part m1.json"})
+final class DriveCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "DIR", description = "What bench plan wrote.")
+  Path data = Path.of("");
+
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "MACHINE", description = "Whose nodes.")
+  List<String> machines = new ArrayList<>();
+
+  @Option(
+      names = "--start",
+      required = true,
+      paramLabel = "UNIX_SECONDS",
+      description = "When epoch 0 begins. The same for every driver.")
+  long start;
+
+  @Option(names = "--part", required = true, paramLabel = "FILE", description = "Where to write.")
+  Path file = Path.of("");
+
+  @Mixin DriveOptions options = new DriveOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Documents.requireWritable(file);
+    Plan plan = Documents.read(data.resolve(PlanCommand.PLAN_FILE), Plan.class);
+    Meridian workload = new Meridian(plan.sizing());
+    List<String> named = options.named(workload.topology());
+    Connection connection = Connection.to(new DataFolder(data));
+    try (var assignment =
+            Assignment.open(workload, connection, machines.stream().distinct().toList());
+        var driver =
+            new Driver(
+                workload, assignment, assignment.run(plan, Instant.ofEpochSecond(start), named))) {
+      long spare = start - Instant.now().getEpochSecond();
+      System.err.println(
+          spare > 0
+              ? "ready, " + spare + " s before the start"
+              : "ready, but " + -spare + " s late");
+      Part part = driver.drive(options.patience(), it -> System.err.println(it.line()));
+      Documents.write(part, file);
+      part.findings().examples().forEach(System.err::println);
+      part.failures().forEach(System.err::println);
+      return part.findings().wrong() == 0 && part.failures().isEmpty() ? 0 : 1;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package obligo.testbed.bench;
+
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import obligo.cli.report.Baseline;
+import obligo.cli.report.Collector;
+import obligo.client.Ledger;
+import obligo.model.Batch;
+import obligo.testbed.bench.Delays.Measure;
+import obligo.testbed.workload.Meridian;
+import obligo.testbed.workload.NodeOracle;
+import obligo.testbed.workload.Sheet;
+
+/**
+ * Plays one node's ledger. One thread prepares each epoch a second ahead, so that another can send
+ * it the moment that it ends. The load is open: no batch waits for the answer to the one before.
+ */
+final class Feeder {
+  static final int EPOCHS_AHEAD = 10;
+
+  private record Prepared(Batch batch, Baseline baseline) {}
+
+  private final BlockingQueue<Prepared> prepared = new ArrayBlockingQueue<>(EPOCHS_AHEAD + 2);
+  private final int node;
+  private final Plan plan;
+  private final Schedule schedule;
+  private volatile Baseline whole = Baseline.ZERO;
+  private volatile Baseline steady = Baseline.ZERO;
+  private volatile boolean done;
+
+  Feeder(int node, Plan plan, Schedule schedule) {
+    this.node = node;
+    this.plan = plan;
+    this.schedule = schedule;
+  }
+
+  /** Generates, weighs and judges every epoch. */
+  void prepare(Meridian workload, Checker checker, IntPredicate isNamed)
+      throws InterruptedException {
+    var sheets = workload.ledger(node);
+    NodeOracle oracle = workload.oracle();
+    Collector collector = new Collector(workload.rules());
+    // Nodes take turns in the later part of an epoch, when the monitor has least to do.
+    double turn = 0.4 + 0.05 * (node % 9);
+    for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
+      schedule.await(epoch - EPOCHS_AHEAD, turn);
+      Sheet sheet = sheets.next();
+      Expectation expectation = new Expectation(epoch, isNamed);
+      oracle.judge(sheet, expectation);
+      checker.expect(expectation);
+      prepared.put(new Prepared(sheet.batch(), sheet.weigh(collector)));
+    }
+  }
+
+  /** Sends every epoch, and then closes the node so that all its instances end. */
+  void send(Ledger ledger, Delays delays) throws InterruptedException {
+    for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
+      Prepared next = prepared.take();
+      schedule.awaitEnd(epoch);
+      time(ledger.send(next.batch()), epoch, delays);
+      whole = whole.plus(next.baseline());
+      if (plan.periodOf(epoch) == Plan.Period.STEADY) {
+        steady = steady.plus(next.baseline());
+      }
+    }
+    ledger.closeNode().join();
+    done = true;
+  }
+
+  boolean isDone() {
+    return done;
+  }
+
+  Baseline whole() {
+    return whole;
+  }
+
+  Baseline steady() {
+    return steady;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // After a refusal, the next send throws it.
+  private void time(CompletableFuture<?> saved, long epoch, Delays delays) {
+    delays.batch(Measure.SENDING, epoch, schedule.millisSinceEnd(epoch));
+    saved.thenRun(
+        () -> delays.batch(Measure.ACKNOWLEDGEMENT, epoch, schedule.millisSinceEnd(epoch)));
+  }
+}

@@ -1,0 +1,77 @@
+package obligo.testbed.bench;
+
+import static obligo.testbed.workload.Sizing.EPOCHS_PER_SECOND;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import obligo.cli.report.Traffic;
+import obligo.node.deployment.Deployment;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the byte counts of the processes on this machine against the kernel's. */
+final class KernelGauge {
+  private static final int SECONDS_BETWEEN_LOOKS = 10;
+
+  /** What the same processes sent in the steady part, by their own count and by the kernel's. */
+  record Comparison(int processes, Traffic program, Traffic kernel) {
+    static final Comparison NONE = new Comparison(0, Traffic.ZERO, Traffic.ZERO);
+
+    Comparison plus(Comparison other) {
+      return new Comparison(
+          processes + other.processes, program.plus(other.program), kernel.plus(other.kernel));
+    }
+  }
+
+  private final Sockets sockets;
+  private final List<Gauge> local;
+  private final Plan plan;
+  private volatile @Nullable Traffic steady;
+
+  KernelGauge(Deployment deployment, List<Gauge> gauges, Plan plan) {
+    this.sockets = Sockets.of(deployment);
+    this.local =
+        gauges.stream().filter(it -> isHere(deployment.process(it.usage().name()).host())).toList();
+    this.plan = plan;
+  }
+
+  void watch(Schedule schedule) throws InterruptedException {
+    int last = plan.sizing().seconds();
+    Optional<Traffic> start = look(schedule, plan.warmupSeconds());
+    for (int second = plan.warmupSeconds() + SECONDS_BETWEEN_LOOKS;
+        second < last;
+        second += SECONDS_BETWEEN_LOOKS) {
+      var _ = look(schedule, second);
+    }
+    steady = look(schedule, last).flatMap(end -> start.map(end::minus)).orElse(null);
+  }
+
+  Comparison comparison() {
+    Traffic kernel = steady;
+    if (kernel == null) {
+      return Comparison.NONE;
+    }
+    Traffic program =
+        local.stream().map(it -> it.usage().steady()).reduce(Traffic.ZERO, Traffic::plus);
+    return new Comparison(local.size(), program, kernel);
+  }
+
+  private Optional<Traffic> look(Schedule schedule, int second) throws InterruptedException {
+    schedule.await((long) second * EPOCHS_PER_SECOND - 1, Gauge.MOMENT);
+    Set<Long> pids = local.stream().map(Gauge::pid).collect(Collectors.toSet());
+    return local.isEmpty() ? Optional.empty() : sockets.look(pids);
+  }
+
+  private static boolean isHere(String host) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package obligo.testbed.bench;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import obligo.cli.cluster.LocalCluster;
+import obligo.testbed.workload.Meridian;
+
+/** A run with one driver, against a cluster on this machine. */
+record LocalRun(Plan plan, Meridian workload, LocalCluster cluster) {
+  /** Long enough to prepare the first epochs, on a JVM that has not yet compiled anything. */
+  private static final Duration LEAD = Duration.ofSeconds(2);
+
+  Results drive(List<String> named, Duration patience, Consumer<Progress> progress)
+      throws InterruptedException {
+    List<String> machines = Assignment.allMachines(cluster.deployment());
+    try (var assignment = Assignment.open(workload, cluster.connection(), machines);
+        var driver =
+            new Driver(
+                workload, assignment, assignment.run(plan, Instant.now().plus(LEAD), named))) {
+      return new Results(List.of(driver.drive(patience, progress)));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package obligo.testbed.bench;
+
+import java.util.List;
+import java.util.Map;
+import obligo.cli.report.Baseline;
+import obligo.node.deployment.Settings;
+
+/**
+ * What one driver saw.
+ *
+ * @param machines those whose nodes it fed and checked, and whose processes it watched
+ * @param failures what kept it from doing all of that
+ */
+record Part(
+    Run run,
+    List<String> machines,
+    Baseline steady,
+    Baseline whole,
+    Findings findings,
+    Map<String, String> histograms,
+    List<Usage> processes,
+    KernelGauge.Comparison kernel,
+    double driverCpuS,
+    List<String> failures) {
+
+  /**
+   * What all parts of a run have in common.
+   *
+   * @param machines all of the deployment's
+   * @param named the nodes by which delays are split
+   */
+  record Run(
+      Plan plan, Settings settings, long startUnixMs, List<String> machines, List<String> named) {}
+}

@@ -1,0 +1,98 @@
+package obligo.testbed.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import obligo.cli.cluster.DataFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.PortPlan;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Settings;
+import obligo.testbed.workload.Meridian;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo bench plan}. */
+@Command(
+    name = "plan",
+    description = {
+      "Write the rules, deployment, certificates and token of a run on many machines.",
+      "Copy DIR to each, and run ./obligo machine and ./obligo bench drive there."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  ./obligo bench plan run --nodes 12 --rate 60000 --seconds 60 \\",
+      "    --machines m1,east,10.0.0.1 m2,east,10.0.0.2 m3,east,10.0.0.3"
+    })
+final class PlanCommand implements Callable<Integer> {
+  static final String PLAN_FILE = "bench.json";
+
+  private static final String MACHINE = "NAME[,SITE[,HOST]]";
+
+  @Parameters(index = "0", paramLabel = "DIR", description = "Where to write.")
+  Path data = Path.of("");
+
+  @Mixin RunOptions options = new RunOptions();
+
+  @Option(
+      names = "--machines",
+      required = true,
+      arity = "1..*",
+      paramLabel = MACHINE,
+      description = "For the regions, and for whatever has no machines of its own.")
+  List<String> general = new ArrayList<>();
+
+  @Option(
+      names = "--settlement-machines",
+      arity = "1..*",
+      paramLabel = MACHINE,
+      description = "For the settlement nodes alone.")
+  List<String> forSettlement = new ArrayList<>();
+
+  @Option(
+      names = "--log-machines",
+      arity = "1..*",
+      paramLabel = MACHINE,
+      description = "For the verdict log alone: three in each site.")
+  List<String> forLog = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    Plan plan = options.plan();
+    Settings settings = options.settings().withClientTls(true);
+    DataFolder folder = new DataFolder(data);
+    if (folder.holdsCluster()) {
+      throw new BadInput(data + " holds a cluster already; name another folder");
+    }
+    List<Machine> all =
+        parse(Stream.of(forLog, general, forSettlement).flatMap(List::stream).toList());
+    if (all.stream().map(Machine::name).distinct().count() < all.size()) {
+      throw new BadInput("two machines have the same name");
+    }
+    Meridian workload = new Meridian(plan.sizing());
+    var homes = Homes.spread(workload, parse(general), parse(forSettlement));
+    Deployment placed =
+        Placement.plan(DataFolder.WORKLOAD, homes, all, settings, PortPlan.counting());
+    Deployment deployment = folder.create(workload.asFolder(), placed);
+    folder.writeToken(folder.operatorToken(deployment));
+    Documents.write(plan, data.resolve(PLAN_FILE));
+    for (String machine : Assignment.allMachines(deployment)) {
+      var processes = deployment.processesOn(machine).stream().map(ProcessSpec::name).toList();
+      System.out.println(machine + " " + String.join(" ", processes));
+    }
+    return 0;
+  }
+
+  private static List<Machine> parse(List<String> machines) {
+    return machines.stream().map(Machine::parse).toList();
+  }
+}

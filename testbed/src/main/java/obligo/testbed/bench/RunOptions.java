@@ -1,0 +1,73 @@
+package obligo.testbed.bench;
+
+import obligo.model.BadInput;
+import obligo.monitor.Tuning;
+import obligo.node.deployment.Settings;
+import obligo.node.deployment.Settings.JournalMode;
+import obligo.testbed.workload.SizingOptions;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that say what a benchmark runs, and on what settings. */
+final class RunOptions {
+  @Mixin SizingOptions sizing = new SizingOptions();
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "EPOCHS",
+      description = "Run before the measured --seconds. Default: ${DEFAULT-VALUE}.")
+  int warmupEpochs = Plan.DEFINED_WARMUP_EPOCHS;
+
+  @Option(names = "--journal", paramLabel = "MODE", description = "replicated (default) or local.")
+  JournalMode journal = Settings.DEFAULT.journal();
+
+  @Option(
+      names = "--patience",
+      paramLabel = "PERCENT",
+      description = "How long news may wait for company, 0 to 100. Default: ${DEFAULT-VALUE}.")
+  int patience = Tuning.DEFAULT.patiencePercent();
+
+  @Option(
+      names = "--relay",
+      paramLabel = "BOOLEAN",
+      arity = "1",
+      description = "Whether thin flows go through hubs. Default: ${DEFAULT-VALUE}.")
+  boolean relay = Tuning.DEFAULT.relay();
+
+  @Option(
+      names = "--fingerprints",
+      paramLabel = "BITS",
+      description = "adaptive (default), whole for whole keys, or a fixed length.")
+  String fingerprints = "adaptive";
+
+  Plan plan() {
+    return Plan.of(sizing.sizing(), warmupEpochs);
+  }
+
+  Settings settings() {
+    if (patience < 0 || patience > 100) {
+      throw new BadInput("--patience must be from 0 to 100, not " + patience);
+    }
+    Tuning usual = Tuning.DEFAULT;
+    return Settings.DEFAULT
+        .withJournal(journal)
+        .withTuning(
+            new Tuning(
+                usual.epochMs(),
+                patience,
+                relay,
+                fingerprintBits(),
+                usual.liveCases(),
+                usual.segmentEpochs(),
+                usual.checkpointEpochs()));
+  }
+
+  private int fingerprintBits() {
+    return switch (fingerprints) {
+      case "adaptive" -> Tuning.ADAPTIVE;
+      case "whole" -> Tuning.WHOLE_KEYS;
+      case String bits when bits.matches("[1-9][0-9]?") -> Integer.parseInt(bits);
+      default -> throw new BadInput("--fingerprints takes adaptive, whole or a number of bits");
+    };
+  }
+}
