@@ -37,4 +37,15 @@ public record Settings(
         electionTimeout,
         segmentBytes);
   }
+
+  public Settings withReserveBytes(long reserveBytes) {
+    return new Settings(
+        process,
+        directory,
+        journalEpochs,
+        verdictBytes,
+        reserveBytes,
+        electionTimeout,
+        segmentBytes);
+  }
 }

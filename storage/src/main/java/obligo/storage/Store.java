@@ -1,18 +1,51 @@
 package obligo.storage;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import obligo.formats.ByteReader;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
 import obligo.model.Schema;
 import obligo.verdicts.Register;
 
 /** All the replicas of one process. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Store implements AutoCloseable {
-  public Store(Settings settings, Transport transport) {}
+  private final Settings settings;
+  private final Transport transport;
+  private final Function<List<Integer>, Gate> gates;
+  private final FileChannel lock;
+  private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+
+  /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
+  public Store(Settings settings, Transport transport) {
+    this(settings, transport, Gate::new);
+  }
+
+  /** With gates made from the other seats. Tests show with this what is lost without them. */
+  Store(Settings settings, Transport transport, Function<List<Integer>, Gate> gates) {
+    this.settings = settings;
+    this.transport = transport;
+    this.gates = gates;
+    this.lock = lock(settings.directory());
+  }
 
   /** Starts this process's replica of a node's journal. Does not wait for the others. */
   public Journal openJournal(Group group, Schema schema, Leadership leadership) {
-    throw new UnsupportedOperationException();
+    return open(
+        "journal", group, leadership, replica -> new ReplicatedJournal(settings, replica, schema));
   }
 
   /**
@@ -22,7 +55,41 @@ public final class Store implements AutoCloseable {
    */
   public LogPartition openPartition(
       Group group, Supplier<Register> emptyRegister, Leadership leadership) {
-    throw new UnsupportedOperationException();
+    AtomicReference<Rulebook> newest = new AtomicReference<>(emptyRegister.get().rulebook());
+    // A restart replays from the snapshot, and must not take back editions meanwhile.
+    Consumer<Rulebook> keepNewest =
+        book ->
+            newest.updateAndGet(
+                old -> book.editions().size() >= old.editions().size() ? book : old);
+    return openPartition(
+        group, () -> Clerk.of(emptyRegister.get(), keepNewest), newest::get, leadership);
+  }
+
+  LogPartition openPartition(
+      Group group, Supplier<Clerk> clerks, Supplier<Rulebook> rulebook, Leadership leadership) {
+    return open(
+        "partition",
+        group,
+        leadership,
+        replica -> new ReplicatedPartition(settings, replica, clerks, rulebook));
+  }
+
+  private <T extends Machine.Factory> T open(
+      String kind, Group group, Leadership leadership, Function<Replica, T> front) {
+    Peers peers = new Peers(group, settings, transport);
+    Path directory =
+        settings.directory().toAbsolutePath().resolve(kind + "-" + group.participant());
+    Replica replica = new Replica(settings, peers, directory);
+    if (replicas.putIfAbsent(group.participant(), replica) != null) {
+      throw new IllegalStateException(peers + " is open already");
+    }
+    T machines = front.apply(replica);
+    replica
+        .keeper()
+        .start(
+            gate -> new Member(settings, peers, replica.disk(), gate, machines, leadership),
+            () -> gates.apply(peers.others()));
+    return machines;
   }
 
   /**
@@ -32,7 +99,17 @@ public final class Store implements AutoCloseable {
    * @param process the caller, as the transport has authenticated it
    */
   public CompletableFuture<byte[]> serve(String process, byte[] request) {
-    throw new UnsupportedOperationException();
+    try {
+      ByteReader in = new ByteReader(request);
+      int participant = in.readInt();
+      Replica replica = replicas.get(participant);
+      if (replica == null) {
+        throw new IOException("no replica of participant " + participant + " is open here");
+      }
+      return replica.serve(process, in);
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /**
@@ -41,9 +118,47 @@ public final class Store implements AutoCloseable {
    * restarted; it can lose what was saved if that second one came back with an old disk.
    */
   public void giveUpOn(String process) {
-    throw new UnsupportedOperationException();
+    for (Replica replica : replicas.values()) {
+      int seat = replica.peers().group().seats().indexOf(process);
+      if (seat >= 0) {
+        replica.keeper().giveUpOn(seat);
+      }
+    }
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    replicas.values().forEach(replica -> replica.keeper().stop());
+    replicas.values().forEach(Replica::close);
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Recovery moves files, so it must never run beside a live process. */
+  private static FileChannel lock(Path directory) {
+    try {
+      Files.createDirectories(directory);
+      FileChannel file =
+          FileChannel.open(
+              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (!tryLock(file)) {
+        file.close();
+        throw new BadInput(directory + " is in use by another process");
+      }
+      return file;
+    } catch (IOException e) {
+      throw new BadInput("cannot write to " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
 }

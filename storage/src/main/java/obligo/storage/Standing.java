@@ -1,0 +1,44 @@
+package obligo.storage;
+
+import java.io.IOException;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.storage.ReplicaStatus.Phase;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * How far a replica is. It tells this to any other member, even from behind its gate.
+ *
+ * @param last its last entry
+ */
+record Standing(long term, TermIndex last, Phase phase, long applied) {
+  static final Standing NOTHING = new Standing(0, TermIndex.INITIAL_VALUE, Phase.DOWN, -1);
+
+  static Standing ask(Peers peers, int seat) throws IOException {
+    return peers.ask(seat, Peers.Call.STANDING, _ -> {}, Standing::read);
+  }
+
+  static Standing read(ByteReader in) {
+    return new Standing(
+        in.readVarint(),
+        readEntry(in),
+        Phase.values()[in.readBelow(Phase.values().length)],
+        in.readZigzag());
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(term);
+    writeEntry(last, out);
+    out.writeVarint(phase.ordinal());
+    out.writeZigzag(applied);
+  }
+
+  static TermIndex readEntry(ByteReader in) {
+    return TermIndex.valueOf(in.readAtMost(Long.MAX_VALUE), in.readAtMost(Long.MAX_VALUE) - 1);
+  }
+
+  static void writeEntry(TermIndex entry, ByteWriter out) {
+    out.writeVarint(entry.getTerm());
+    out.writeVarint(entry.getIndex() + 1);
+  }
+}

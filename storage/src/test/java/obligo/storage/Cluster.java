@@ -1,0 +1,228 @@
+package obligo.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** The stores of one group in one JVM, joined by a transport that can be cut. */
+final class Cluster<R> implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** Opens the replica under test. */
+  interface Opener<R> {
+    R open(Store store, Group group, Leadership leadership);
+  }
+
+  private record Process<R>(Store store, R replica, AtomicLong termLed) {}
+
+  final AtomicLong messages = new AtomicLong();
+  final AtomicLong bytes = new AtomicLong();
+  UnaryOperator<Settings> tuning = settings -> settings;
+  Function<List<Integer>, Gate> gates = Gate::new;
+
+  private final Path root;
+  private final Group group;
+  private final Opener<R> opener;
+  private final Map<Integer, Process<R>> running = new ConcurrentHashMap<>();
+  private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+
+  Cluster(Path root, int seats, Opener<R> opener) {
+    this.root = root;
+    this.group = new Group(7, IntStream.range(0, seats).mapToObj(seat -> "p" + seat).toList());
+    this.opener = opener;
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadline) {
+        throw new AssertionError("gave up waiting until " + what);
+      }
+      LockSupport.parkNanos(2_000_000);
+    }
+  }
+
+  List<Integer> seats() {
+    return IntStream.range(0, group.seats().size()).boxed().toList();
+  }
+
+  Cluster<R> startAll() {
+    seats().stream().filter(seat -> !running.containsKey(seat)).forEach(this::start);
+    return this;
+  }
+
+  void start(int seat) {
+    Settings settings =
+        new Settings("p" + seat, disk(seat), 40, Long.MAX_VALUE, 0, Duration.ofMillis(150), 4096);
+    Store store =
+        new Store(tuning.apply(settings), (to, _, request) -> call(seat, to, request), gates);
+    AtomicLong termLed = new AtomicLong();
+    Leadership leadership =
+        new Leadership() {
+          @Override
+          public void gained(long term) {
+            termLed.set(term);
+          }
+
+          @Override
+          public void lost() {
+            termLed.set(0);
+          }
+        };
+    running.put(seat, new Process<>(store, opener.open(store, group, leadership), termLed));
+    cutOff.remove(seat);
+  }
+
+  /** The others hear nothing more from the process, from before it begins to close. */
+  void kill(int seat) {
+    cutOff.add(seat);
+    Process<R> process = running.remove(seat);
+    if (process != null) {
+      process.store().close();
+    }
+  }
+
+  void killAll() {
+    cutOff.addAll(seats());
+    seats().forEach(this::kill);
+  }
+
+  void cutOff(int seat) {
+    cutOff.add(seat);
+  }
+
+  void reconnect(int seat) {
+    cutOff.remove(seat);
+  }
+
+  R at(int seat) {
+    return process(seat).replica();
+  }
+
+  Store store(int seat) {
+    return process(seat).store();
+  }
+
+  /** The term in which a seat believes that it leads, or 0. */
+  long termLed(int seat) {
+    Process<R> process = running.get(seat);
+    return process == null ? 0 : process.termLed().get();
+  }
+
+  /** Waits for a leader that is not cut off. */
+  int leader() {
+    int[] leader = {-1};
+    await(
+        "there is a leader",
+        () -> {
+          seats().stream()
+              .filter(seat -> termLed(seat) > 0 && !cutOff.contains(seat))
+              .forEach(seat -> leader[0] = seat);
+          return leader[0] >= 0;
+        });
+    return leader[0];
+  }
+
+  Path disk(int seat) {
+    return root.resolve("p" + seat);
+  }
+
+  void wipe(int seat) throws IOException {
+    FileUtils.deleteFully(disk(seat));
+  }
+
+  /** Copies the disk of a process that is not running. */
+  void backUp(int seat) throws IOException {
+    Path copy = root.resolve("copy" + seat);
+    FileUtils.deleteFully(copy);
+    copy(disk(seat), copy);
+  }
+
+  /** Puts back the disk of the last backup, or an empty one. */
+  void rollBack(int seat) throws IOException {
+    wipe(seat);
+    if (Files.exists(root.resolve("copy" + seat))) {
+      copy(root.resolve("copy" + seat), disk(seat));
+    }
+  }
+
+  /** The files in use on a seat's disk whose names match. */
+  List<Path> files(int seat, String pattern) {
+    try (Stream<Path> files = Files.walk(disk(seat))) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(pattern))
+          .filter(file -> !file.toString().contains("damaged") && file.toFile().length() > 0)
+          .sorted()
+          .toList();
+    } catch (UncheckedIOException e) {
+      return files(seat, pattern); // One was purged during the walk.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void flipByte(Path file, long place) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[(int) (place % content.length)] ^= 0x55;
+    Files.write(file, content);
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  private Process<R> process(int seat) {
+    Process<R> process = running.get(seat);
+    if (process == null) {
+      throw new IllegalStateException("seat " + seat + " is not running");
+    }
+    return process;
+  }
+
+  private CompletableFuture<byte[]> call(int from, String process, byte[] request) {
+    int to = group.seats().indexOf(process);
+    Process<R> callee = running.get(to);
+    if (callee == null || cutOff.contains(from) || cutOff.contains(to)) {
+      return CompletableFuture.failedFuture(new IOException("cannot reach " + process));
+    }
+    count(request);
+    return callee
+        .store()
+        .serve("p" + from, request)
+        .thenCompose(
+            reply ->
+                cutOff.contains(from) || cutOff.contains(to)
+                    ? CompletableFuture.failedFuture(new IOException("the reply was lost"))
+                    : CompletableFuture.completedFuture(count(reply)));
+  }
+
+  private byte[] count(byte[] message) {
+    messages.incrementAndGet();
+    bytes.addAndGet(message.length);
+    return message;
+  }
+
+  @Override
+  public void close() {
+    killAll();
+  }
+}

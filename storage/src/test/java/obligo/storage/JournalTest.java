@@ -1,0 +1,241 @@
+package obligo.storage;
+
+import static obligo.storage.Cluster.await;
+import static obligo.storage.Journals.assertHolds;
+import static obligo.storage.Journals.epoch;
+import static obligo.storage.Journals.events;
+import static obligo.storage.Journals.feed;
+import static obligo.storage.Journals.position;
+import static obligo.storage.Journals.savedUpTo;
+import static obligo.storage.Journals.send;
+import static obligo.storage.Journals.view;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import obligo.model.BadInput;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Position;
+import obligo.model.SavedEpochs;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JournalTest {
+  private static final List<Event> LARGE = events(0, 100_000);
+
+  @TempDir Path root;
+
+  @Test
+  void batchesSentWithoutWaitingAreSavedInOrder() {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      Journal journal = cluster.at(cluster.leader());
+      List<CompletableFuture<Outcome>> outcomes =
+          LongStream.range(0, 100).mapToObj(e -> journal.append(List.of(epoch(e)))).toList();
+      for (int i = 0; i < outcomes.size(); i++) {
+        assertThat(outcomes.get(i).join()).isEqualTo(savedUpTo(i + 1));
+      }
+      assertHolds(cluster, 0, 0, 100);
+    }
+  }
+
+  @Test
+  void aRequestWithOneBadBatchSavesNothing() {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      feed(cluster, 0, 2);
+      Batch different = Batch.sealed(1, events(0, 3));
+      assertThat(send(cluster, List.of(epoch(2), different)))
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class, no -> assertThat(no.next()).isEqualTo(new Position(2, 0)));
+      assertThat(send(cluster, List.of(epoch(0), epoch(1)))).isEqualTo(savedUpTo(2));
+    }
+  }
+
+  @Test
+  void followersPointToTheLeader() {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 3);
+      await(
+          "a follower names the leader",
+          () -> {
+            int leader = cluster.leader();
+            Outcome outcome = cluster.at((leader + 1) % 3).position().join();
+            return outcome.equals(new Outcome.Moved("p" + leader));
+          });
+    }
+  }
+
+  @Test
+  void aLeaderThatIsCutOffAcknowledgesNotEvenWhatItHas() {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 3);
+      int old = cluster.leader();
+      cluster.cutOff(old);
+      var answers = List.of(cluster.at(old).position(), cluster.at(old).append(List.of(epoch(1))));
+      feed(cluster, 3, 6);
+      answers.forEach(answer -> assertThat(answer.join()).isInstanceOf(Outcome.Unavailable.class));
+      await("the old leader is told", () -> cluster.termLed(old) == 0);
+    }
+  }
+
+  @Test
+  void seatZeroTakesTheLeadBackOnceItHasCaughtUp() {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 3);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
+      cluster.kill(0);
+      feed(cluster, 3, 6);
+      cluster.start(0);
+      await("seat 0 leads", () -> cluster.termLed(0) > 0);
+      assertThat(view(cluster, 0).next()).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void batchesAndCheckpointsOfMegabytesSurviveARestartOfAll() {
+    byte[] checkpoint = new byte[3 << 20];
+    new Random(1).nextBytes(checkpoint);
+    Batch large = Batch.sealed(0, LARGE);
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      send(cluster, List.of(large));
+      saveCheckpoint(cluster, checkpoint);
+      cluster.killAll();
+      cluster.startAll();
+      SavedEpochs saved = view(cluster, cluster.leader());
+      assertThat(saved.checkpoint().orElseThrow()).isEqualTo(checkpoint);
+      assertThat(saved.read(0).equals(large)).isTrue();
+    }
+  }
+
+  @Test
+  void onlyWhatIsBothReleasedAndOldIsPurgedAndAnEmptyReplicaGetsTheRest() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 5);
+      saveCheckpoint(cluster, new byte[] {1, 2, 3});
+      feed(cluster, 5, 150);
+      assertHolds(cluster, 1, 0, 150);
+      long next = 150;
+      while (view(cluster, 0).first() < 60) {
+        view(cluster, cluster.leader()).releaseBefore(60);
+        feed(cluster, next, ++next);
+      }
+      for (int seat : cluster.seats()) {
+        await("the log is purged", () -> cluster.files(seat, "log_0-.*").isEmpty());
+      }
+      cluster.kill(0);
+      cluster.wipe(0);
+      cluster.start(0);
+      assertHolds(cluster, 0, 60, next);
+      assertThat(view(cluster, 0).first()).isEqualTo(60);
+      assertThat(view(cluster, 0).checkpoint().orElseThrow()).containsExactly(1, 2, 3);
+      assertThat(send(cluster, List.of(epoch(59)))).isInstanceOf(Outcome.Refused.class);
+      assertThat(send(cluster, List.of(epoch(60)))).isEqualTo(savedUpTo(next));
+
+      while (view(cluster, 0).first() == 60) {
+        view(cluster, cluster.leader()).releaseBefore(next);
+        feed(cluster, next, ++next);
+      }
+      assertHolds(cluster, 0, next - 40, next);
+    }
+  }
+
+  @Test
+  void aNearlyFullDiskRefusesNewBatchesButStillAnswers() {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      feed(cluster, 0, 2);
+      cluster.kill(0);
+      cluster.tuning = settings -> settings.withReserveBytes(Long.MAX_VALUE);
+      cluster.start(0);
+      assertThat(send(cluster, List.of(epoch(1)))).isEqualTo(savedUpTo(2));
+      assertThat(cluster.at(0).append(List.of(epoch(2))).join())
+          .isEqualTo(new Outcome.Unavailable("the disk is nearly full"));
+    }
+  }
+
+  @Test
+  void aReplicaWhoseDiskFailsStartsAgainWhenItIsBack() throws IOException {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      feed(cluster, 0, 2);
+      Path journal = cluster.disk(0).resolve("journal-7");
+      Files.move(journal.resolve("raft"), root.resolve("away"));
+      Files.createFile(journal.resolve("raft"));
+      assertThat(cluster.at(0).append(List.of(epoch(2))).join())
+          .isInstanceOf(Outcome.Unavailable.class);
+      await("it is down", () -> cluster.at(0).status().phase() == ReplicaStatus.Phase.DOWN);
+      Files.createSymbolicLink(root.resolve("back"), root.resolve("away"));
+      Files.move(root.resolve("back"), journal.resolve("raft"), StandardCopyOption.ATOMIC_MOVE);
+      feed(cluster, 2, 4);
+      assertHolds(cluster, 0, 0, 4);
+    }
+  }
+
+  @Test
+  void aLoneReplicaKeepsWhatComesBeforeADamagedEntry() throws IOException {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      feed(cluster, 0, 60);
+      cluster.kill(0);
+      Cluster.flipByte(cluster.files(0, "log_[1-9].*-.*").getFirst(), 2000);
+      cluster.start(0);
+      long kept = ((Outcome.Saved) position(cluster)).next().epoch();
+      assertThat(kept).isBetween(10L, 50L);
+      assertHolds(cluster, 0, 0, kept);
+      feed(cluster, kept, 60);
+    }
+  }
+
+  @Test
+  void aFloodIsTurnedAwayWhileTheDisksAreBehind() {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      int leader = cluster.leader();
+      cluster.cutOff(leader);
+      Journal journal = cluster.at(leader);
+      var outcomes =
+          LongStream.range(0, 4)
+              .mapToObj(e -> journal.append(List.of(Batch.sealed(e, LARGE))))
+              .toList();
+      assertThat(outcomes.getLast().join()).isInstanceOf(Outcome.Busy.class);
+    }
+  }
+
+  @Test
+  void onlyTheOtherMembersAreHeardAndTheirNonsenseDoesNoHarm() {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 2);
+      byte[] standing = {7, (byte) Peers.Call.STANDING.ordinal()};
+      assertHolds(cluster, 0, 0, 2);
+      assertThat(cluster.store(0).serve("p1", standing).join()).isNotEmpty();
+      assertThat(cluster.store(0).serve("stranger", standing)).isCompletedExceptionally();
+      assertThat(cluster.store(0).serve("p0", standing)).isCompletedExceptionally();
+      for (byte[] nonsense : List.of(new byte[0], new byte[] {7, 99}, new byte[] {7, 0, 1, -1})) {
+        assertThatThrownBy(() -> cluster.store(0).serve("p1", nonsense).join())
+            .hasRootCauseInstanceOf(BadInput.class);
+      }
+      feed(cluster, 2, 4);
+    }
+  }
+
+  @Test
+  void twoProcessesCannotShareADirectory() {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("in use");
+    }
+  }
+
+  private static void saveCheckpoint(Cluster<Journal> cluster, byte[] checkpoint) {
+    AtomicBoolean saved = new AtomicBoolean();
+    while (!saved.get()) {
+      int leader = cluster.leader();
+      long term = cluster.termLed(leader);
+      view(cluster, leader).saveCheckpoint(checkpoint, () -> saved.set(true));
+      await("the checkpoint is saved", () -> saved.get() || cluster.termLed(leader) != term);
+    }
+  }
+}
