@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import obligo.testbed.load.Sites;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -113,7 +114,7 @@ final class Audit {
       return;
     }
     Oracle.Ruling ruling = asPaced.rule(logged.instance());
-    long delayMs = logged.atMs() + Network.SUBSCRIBER_MS - ruling.knownAt();
+    long delayMs = logged.atMs() + Sites.SUBSCRIBER_MS - ruling.knownAt();
     boolean decidable = ruling.verdict() != Verdict.UNDECIDED;
     boolean healthy = scenario.mode() == Mode.HEALTHY;
     String late = "a delay of " + delayMs + " ms";

@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import obligo.testbed.load.Sites;
 import static obligo.testbed.simulator.Scenario.EPOCH_MS;
 
 import java.util.ArrayList;
@@ -105,7 +106,7 @@ final class Ledger {
 
   private void send() {
     long nowMs = agenda.nowMs();
-    long arrivesMs = dueMs(next) + Network.SAVE_MS;
+    long arrivesMs = dueMs(next) + Sites.SAVE_MS;
     if (nowMs < arrivesMs && nowMs >= rushingUntilMs) {
       sendAt(arrivesMs);
     } else if (nowMs < stalledUntilMs || !accepting()) {

@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import obligo.testbed.load.Sites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -9,24 +10,15 @@ import obligo.testbed.oracle.Dice;
 
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */
 final class Network implements Conditions {
-  /** From a ledger's sending a batch until it is saved. */
-  static final int SAVE_MS = 10;
-
-  /** From the commit of a verdict until a subscriber in another site holds it. */
-  static final int SUBSCRIBER_MS = 20;
-
-  private static final int COMMIT_MS = 20;
-  private static final int BETWEEN_SITES_MS = 20;
-  private static final int WITHIN_SITE_MS = 1;
   private static final int STRAGGLER_MS = 8_000;
 
-  private final List<Integer> siteOfParticipant;
+  private final Sites sites;
   private final Weather weather;
   private final Dice dice;
   private final List<Fault.Partition> partitions = new ArrayList<>();
 
-  Network(List<Integer> siteOfParticipant, Weather weather, Dice dice) {
-    this.siteOfParticipant = siteOfParticipant;
+  Network(Sites sites, Weather weather, Dice dice) {
+    this.sites = sites;
     this.weather = weather;
     this.dice = dice;
   }
@@ -44,12 +36,10 @@ final class Network implements Conditions {
     if (isCut(from.participant(), to.participant()) || dice.chance(weather.loss())) {
       return;
     }
-    boolean sameSite =
-        siteOfParticipant.get(from.participant()).equals(siteOfParticipant.get(to.participant()));
     for (int copies = dice.chance(weather.repeats()) ? 2 : 1; copies > 0; copies--) {
       int extraMs = dice.chance(weather.stragglers()) ? STRAGGLER_MS : weather.jitterMs();
       arriveAfterMs.accept(
-          (long) (sameSite ? WITHIN_SITE_MS : BETWEEN_SITES_MS) + dice.between(0, extraMs));
+          sites.delayMs(from.participant(), to.participant()) + dice.between(0, extraMs));
     }
   }
 
@@ -65,12 +55,12 @@ final class Network implements Conditions {
 
   @Override
   public long commitMs(int hub, byte[] command) {
-    return (long) COMMIT_MS + dice.between(0, weather.slowDiskMs());
+    return (long) Sites.COMMIT_MS + dice.between(0, weather.slowDiskMs());
   }
 
   @Override
   public long checkpointMs(int node, byte[] checkpoint) {
-    return (long) SAVE_MS + dice.between(0, weather.slowDiskMs());
+    return (long) Sites.SAVE_MS + dice.between(0, weather.slowDiskMs());
   }
 
   @Override

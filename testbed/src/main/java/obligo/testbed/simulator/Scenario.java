@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import obligo.testbed.load.Sites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,10 +25,9 @@ record Scenario(
   /**
    * How the cluster is deployed.
    *
-   * @param sites of each participant
    * @param replicated whether the journals have three replicas, or one
    */
-  record Setup(Layout layout, List<Integer> sites, boolean replicated, Tuning tuning) {}
+  record Setup(Layout layout, Sites sites, boolean replicated, Tuning tuning) {}
 
   static Scenario of(long seed, Mode mode) {
     RandomCase workload = RandomCase.of(seed);
@@ -72,7 +72,7 @@ record Scenario(
             timed ? Tuning.DEFAULT.liveCases() : dice.oneOf(2, 20, Tuning.DEFAULT.liveCases()),
             dice.oneOf(1, 2, 5, Tuning.DEFAULT.segmentEpochs()),
             dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs()));
-    return new Setup(layout, List.copyOf(sites), dice.chance(0.6), tuning);
+    return new Setup(layout, new Sites(List.copyOf(sites)), dice.chance(0.6), tuning);
   }
 
   private static Weather weather(Dice dice) {

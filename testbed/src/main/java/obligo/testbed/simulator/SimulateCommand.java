@@ -1,5 +1,11 @@
 package obligo.testbed.simulator;
 
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.Mixin;
+import obligo.testbed.workload.SizingOptions;
+import obligo.testbed.load.TrafficStudy;
+import obligo.monitor.Tuning;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,20 +20,27 @@ import picocli.CommandLine.Option;
 /** {@code ./obligo simulate}. */
 @Command(
     name = "simulate",
-    description = "Run the monitors in virtual time, under seeded faults, and audit every verdict.",
+    description = {
+      "Run the monitors in virtual time, under seeded faults, and audit every verdict.",
+      "With --workload or a size, run that workload with no faults, and count its traffic."
+    },
     footer = {
       "",
       "Examples:",
       "  ./obligo simulate --seeds 10000",
-      "  ./obligo simulate --seed 4711 --shrink"
+      "  ./obligo simulate --seed 4711 --shrink",
+      "  ./obligo simulate --workload meridian --nodes 400 --rate 2000000 --rules 5000 --seconds 10"
     })
 public final class SimulateCommand implements Subcommand {
   private static final int MOST_FAILURES_SHOWN = 10;
+  private static final List<String> WORKLOAD_OPTIONS =
+      List.of("--workload", "--nodes", "--rate", "--rules", "--seconds");
 
-  @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: 1.")
-  long seed = 1;
+  @Spec CommandSpec spec = CommandSpec.create();
 
-  @Option(names = "--seeds", paramLabel = "K", description = "How many to run. Default: 1.")
+  @Mixin SizingOptions sizes = new SizingOptions();
+
+  @Option(names = "--seeds", paramLabel = "K", description = "How many, from --seed on. Default: 1.")
   int seeds = 1;
 
   @Option(
@@ -45,14 +58,33 @@ public final class SimulateCommand implements Subcommand {
   @Option(names = "--keep", paramLabel = "FOLDER", description = "Write one seed's workload here.")
   @Nullable Path keep;
 
+  @Option(
+      names = "--patience",
+      paramLabel = "PERCENT",
+      description = "With --workload: how long news may wait for company. Default: 100.")
+  int patience = Tuning.DEFAULT.patiencePercent();
+
+  @Option(names = "--no-relay", description = "With --workload: send every flow direct.")
+  boolean noRelay;
+
+  @Option(
+      names = "--fingerprint-bits",
+      paramLabel = "N",
+      description = "With --workload: 0 sends whole keys. Default: adaptive.")
+  int fingerprintBits = Tuning.DEFAULT.fingerprintBits();
+
   @Override
   public Integer call() throws IOException {
+    if (WORKLOAD_OPTIONS.stream().anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
+      return study();
+    }
+    long seed = sizes.sizing().seed();
     Optional<Mode> chosen = healthy ? Optional.of(Mode.HEALTHY) : Optional.ofNullable(mode);
     if (seeds < 1) {
       throw new BadInput("--seeds must be at least 1");
     }
     if (!shrink && keep == null) {
-      return runCampaign(chosen);
+      return runCampaign(seed, chosen);
     }
     if (seeds > 1) {
       throw new BadInput("--shrink and --keep work on one seed; leave out --seeds");
@@ -60,7 +92,21 @@ public final class SimulateCommand implements Subcommand {
     return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))));
   }
 
-  private int runCampaign(Optional<Mode> chosen) {
+  private int study() {
+    Tuning usual = Tuning.DEFAULT;
+    var tuning =
+        new Tuning(
+            usual.epochMs(),
+            patience,
+            !noRelay,
+            fingerprintBits,
+            usual.liveCases(),
+            usual.segmentEpochs(),
+            usual.checkpointEpochs());
+    return new TrafficStudy(sizes.sizing(), tuning, System.out).run(System.err) == 0 ? 0 : 1;
+  }
+
+  private int runCampaign(long seed, Optional<Mode> chosen) {
     var shown = new AtomicInteger();
     var campaign =
         new Campaign(

@@ -1,0 +1,76 @@
+package obligo.testbed.load;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import obligo.cli.Subcommand;
+import obligo.monitor.Tuning;
+import obligo.testbed.workload.Meridian;
+import obligo.testbed.workload.Sizing;
+import obligo.testbed.workload.SizingOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ./obligo bench-engine}. */
+@Command(
+    name = "bench-engine",
+    description = {
+      "Time the monitors and registers of a whole cluster on one thread, with no I/O.",
+      "Making events and checking verdicts are outside the timing."
+    },
+    footer = {
+      "",
+      "Example, with the collector and the compiler on that core too:",
+      "  taskset -c 0 ./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 10"
+    })
+public final class EngineCommand implements Subcommand {
+  @Mixin SizingOptions options = new SizingOptions();
+
+  @Option(
+      names = "--strain",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Any of none, rules, shapes and deadlines. Default: all, in that order.")
+  List<Strain> strains = List.of(Strain.values());
+
+  private long wrong;
+
+  @Override
+  public Integer call() {
+    // The first run pays for compiling the engine, which would flatter those after it.
+    measure(Strain.NONE, "(to warm the JVM up)");
+    strains.forEach(strain -> measure(strain, strain.description));
+    return wrong == 0 ? 0 : 1;
+  }
+
+  private void measure(Strain strain, String label) {
+    Sizing s = options.sizing();
+    Meridian workload =
+        LoadRun.withWarmup(
+            new Sizing(
+                s.variant(), s.nodes(), s.rate(), strain.rules(s.rules()), s.seconds(), s.seed()));
+    var run =
+        new LoadRun(workload, strain.apply(workload.rules()), Tuning.DEFAULT, /* parallel= */ false);
+    run.run(_ -> {});
+    double events = run.baseline().events();
+    long clusterNanos = run.clusterNanos();
+    long monitorNanos =
+        IntStream.range(0, run.layout().participants()).mapToLong(run::monitorNanos).sum();
+    String verdicts = "verdicts not checked";
+    if (strain.keepsVerdicts()) {
+      run.finish();
+      wrong += run.scorecard().wrong();
+      verdicts = run.scorecard().wrong() + " wrong";
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "%-28s %,10.0f events/s, %5.0f ns an event (%.0f in monitors), %.2f instances each, %s%n",
+        label,
+        events * 1e9 / clusterNanos,
+        clusterNanos / events,
+        monitorNanos / events,
+        (double) run.scorecard().instances() / s.rate() / workload.sizing().seconds(),
+        verdicts);
+  }
+}

@@ -1,0 +1,162 @@
+package obligo.testbed.load;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import obligo.cli.backtest.Agenda;
+import obligo.cli.backtest.Completion;
+import obligo.cli.backtest.Replica;
+import obligo.cli.backtest.VirtualCluster;
+import obligo.cli.report.Baseline;
+import obligo.cli.report.Collector;
+import obligo.language.RuleSet;
+import obligo.model.Batch;
+import obligo.model.Layout;
+import obligo.model.Position;
+import obligo.monitor.Tuning;
+import obligo.testbed.bench.Scorecard;
+import obligo.testbed.workload.Ledger;
+import obligo.testbed.workload.Meridian;
+import obligo.testbed.workload.Sheet;
+import obligo.testbed.workload.Sizing;
+
+/** One workload on one healthy {@link VirtualCluster}. What it measures leaves out the warm-up. */
+final class LoadRun {
+  static final int WARMUP_EPOCHS = 40;
+
+  private static final int EPOCH_MS = 1000 / Sizing.EPOCHS_PER_SECOND;
+  private static final long START_MS = 2_000;
+  private static final int MOST_EPOCHS_TO_FINISH = 600;
+
+  private final Meridian workload;
+  private final Layout layout;
+  private final Agenda agenda = new Agenda();
+  private final Meter meter;
+  private final Scorecard scorecard;
+  private final VirtualCluster cluster;
+  private final List<Ledger> ledgers;
+  private final List<Collector> collectors;
+  private final SplittableRandom saveTimes;
+  private final long[] monitorNanos;
+  private Baseline baseline = Baseline.ZERO;
+  private long clusterNanos;
+
+  /** The rules may be other than the workload's own, as long as they have the same instances. */
+  LoadRun(Meridian workload, RuleSet rules, Tuning tuning, boolean parallel) {
+    Floorplan floorplan = Floorplan.of(workload);
+    long seed = workload.sizing().seed();
+    this.workload = workload;
+    this.layout = floorplan.layout();
+    this.meter = new Meter(layout, floorplan.sites());
+    this.scorecard =
+        new Scorecard(workload, WARMUP_EPOCHS, epoch -> START_MS + (epoch + 1) * EPOCH_MS);
+    this.cluster =
+        new VirtualCluster(
+            new VirtualCluster.Plan(rules, layout, tuning, seed, parallel),
+            agenda,
+            meter,
+            (rule, node, epoch, index, verdict, _) ->
+                scorecard.note(
+                    rule, node, epoch, index, verdict, agenda.nowMs() + Sites.SUBSCRIBER_MS));
+    this.ledgers = nodes().mapToObj(workload::ledger).toList();
+    this.collectors = nodes().mapToObj(_ -> new Collector(workload.rules())).toList();
+    this.saveTimes = new SplittableRandom(seed);
+    this.monitorNanos = new long[layout.participants()];
+  }
+
+  /** The workload whose steady part has this size. */
+  static Meridian withWarmup(Sizing s) {
+    int seconds = s.seconds() + WARMUP_EPOCHS / Sizing.EPOCHS_PER_SECOND;
+    return new Meridian(new Sizing(s.variant(), s.nodes(), s.rate(), s.rules(), seconds, s.seed()));
+  }
+
+  /** Runs every epoch, and tells of each when it is over. */
+  void run(IntConsumer afterEpoch) {
+    cluster.start();
+    cluster.runFor(START_MS + EPOCH_MS);
+    for (int epoch = 0; epoch < workload.sizing().epochs(); epoch++) {
+      if (epoch == WARMUP_EPOCHS) {
+        meter.count(true);
+        baseline = Baseline.ZERO;
+        clusterNanos = 0;
+        Arrays.setAll(monitorNanos, this::busyNanos);
+      }
+      runEpoch(epoch);
+      afterEpoch.accept(epoch);
+    }
+    meter.count(false);
+    Arrays.setAll(monitorNanos, participant -> busyNanos(participant) - monitorNanos[participant]);
+  }
+
+  private void runEpoch(int epoch) {
+    record Sent(Batch batch, Baseline baseline) {}
+    scorecard.expectEpoch(epoch);
+    List<Sent> sent =
+        nodes()
+            .parallel()
+            .mapToObj(
+                node -> {
+                  Sheet sheet = ledgers.get(node).next();
+                  scorecard.expect(node, sheet);
+                  return new Sent(sheet.batch(), sheet.weigh(collectors.get(node)));
+                })
+            .toList();
+    for (int node : nodes().toArray()) {
+      baseline = baseline.plus(sent.get(node).baseline());
+      // Disks do not finish in step, and a relay would gain unfairly if they did.
+      long saveMs = Sites.SAVE_MS / 2L * saveTimes.nextInt(1, 5);
+      agenda.after(saveMs, () -> cluster.save(node, sent.get(node).batch()));
+    }
+    long startNanos = System.nanoTime();
+    cluster.runFor(EPOCH_MS);
+    clusterNanos += System.nanoTime() - startNanos;
+    scorecard.check();
+  }
+
+  /** Closes the nodes, and checks the verdicts that are left. Any that never come are missing. */
+  void finish() {
+    var end = new Position(workload.sizing().epochs(), 0);
+    nodes().forEach(node -> cluster.save(node, Batch.closing(end)));
+    var completion = new Completion(cluster);
+    for (int waited = 0; waited < MOST_EPOCHS_TO_FINISH && !completion.reached(); waited++) {
+      cluster.runFor(EPOCH_MS);
+      scorecard.check();
+    }
+  }
+
+  Layout layout() {
+    return layout;
+  }
+
+  Meter meter() {
+    return meter;
+  }
+
+  Scorecard scorecard() {
+    return scorecard;
+  }
+
+  Baseline baseline() {
+    return baseline;
+  }
+
+  /** Real time in the monitors, the registers and what joins them up. */
+  long clusterNanos() {
+    return clusterNanos;
+  }
+
+  /** Real time in one participant's monitor. */
+  long monitorNanos(int participant) {
+    return monitorNanos[participant];
+  }
+
+  private long busyNanos(int participant) {
+    return cluster.leader(participant).map(Replica::busyNanos).orElse(0L);
+  }
+
+  private IntStream nodes() {
+    return IntStream.range(0, layout.nodes());
+  }
+}

@@ -1,0 +1,121 @@
+package obligo.testbed.load;
+
+import java.io.PrintStream;
+import java.util.Locale;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import obligo.cli.report.Report;
+import obligo.cli.report.Traffic;
+import obligo.monitor.Tuning;
+import obligo.node.deployment.Settings.JournalMode;
+import obligo.testbed.load.Meter.Flow;
+import obligo.testbed.load.Meter.Tally;
+import obligo.testbed.workload.Meridian;
+import obligo.testbed.workload.Sizing;
+
+/** Runs a workload in virtual time, and says where its bytes and its work go. */
+public final class TrafficStudy {
+  /** A command goes to two followers, and each replies. */
+  private static final int FOLLOWERS = 2;
+
+  private final Meridian workload;
+  private final LoadRun run;
+  private final int seconds;
+  private final PrintStream out;
+
+  /** The seconds of the sizing come after a warm-up. */
+  public TrafficStudy(Sizing steady, Tuning tuning, PrintStream out) {
+    this.workload = LoadRun.withWarmup(steady);
+    this.run = new LoadRun(workload, workload.rules(), tuning, /* parallel= */ true);
+    this.seconds = steady.seconds();
+    this.out = out;
+  }
+
+  /** Returns how many verdicts were amiss. */
+  public long run(PrintStream progress) {
+    int epochs = workload.sizing().epochs();
+    run.run(epoch -> progress.printf("\repoch %d of %d", epoch + 1, epochs));
+    progress.println();
+    run.finish();
+    print(
+        "%d nodes and %d hubs; %,d events in %d s after warm-up, %.1f central bytes each",
+        run.layout().nodes(),
+        run.layout().partitions(),
+        run.baseline().events(),
+        seconds,
+        (double) run.baseline().centralBytes() / run.baseline().events());
+    printFlows();
+    print("shares:   %s, with the log's copies estimated", report().shares());
+    print("%s", run.scorecard().summary());
+    printParticipants();
+    return run.scorecard().wrong();
+  }
+
+  private void printFlows() {
+    print("%-14s %10s %14s %12s %9s", "", "packets/s", "payload/event", "bytes/event", "share");
+    double events = run.baseline().events();
+    for (Flow flow : Flow.values()) {
+      Tally tally = run.meter().of(flow);
+      print(
+          "%-14s %,10d %14.3f %12.3f %8.2f%%",
+          flow.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+          tally.packets / seconds,
+          tally.payloadBytes / events,
+          tally.bytes() / events,
+          100.0 * tally.bytes() / run.baseline().centralBytes());
+    }
+  }
+
+  private Report report() {
+    Tally proposals = run.meter().of(Flow.PROPOSALS);
+    long copyBytes = FOLLOWERS * (proposals.bytes() + proposals.packets * Meter.OVERHEAD_BYTES);
+    Traffic traffic =
+        Flow.MONITORING.stream()
+            .map(run.meter()::of)
+            .map(tally -> new Traffic(tally.packets, tally.bytes(), 0))
+            .reduce(new Traffic(2 * FOLLOWERS * proposals.packets, 0, copyBytes), Traffic::plus);
+    return new Report(JournalMode.LOCAL, run.scorecard().instances(), run.baseline(), traffic);
+  }
+
+  private void printParticipants() {
+    print(
+        "%-14s %19s %19s %19s %19s",
+        "median / max", "packets in+out/s", "kB in+out/s", "peers", "monitor ms/s");
+    IntPredicate isHub = run.layout()::isHub;
+    printKind("regions", isHub.negate().and(node -> !workload.isSettlementNode(node)));
+    printKind("settlement", isHub.negate().and(workload::isSettlementNode));
+    printKind("hubs", isHub);
+    print(
+        "all monitors together: %.1f cores",
+        participants().mapToLong(run::monitorNanos).sum() / 1e9 / seconds);
+  }
+
+  private void printKind(String name, IntPredicate kind) {
+    Meter meter = run.meter();
+    if (participants().anyMatch(kind)) {
+      print(
+          "%-14s %19s %19s %19s %19s",
+          name,
+          spread(kind, p -> (double) meter.portOf(p).traffic().packets / seconds),
+          spread(kind, p -> meter.portOf(p).traffic().bytes() / 1e3 / seconds),
+          spread(kind, p -> meter.portOf(p).peers().cardinality()),
+          spread(kind, p -> run.monitorNanos(p) / 1e6 / seconds));
+    }
+  }
+
+  private String spread(IntPredicate kind, IntToDoubleFunction figure) {
+    double[] sorted = participants().filter(kind).mapToDouble(figure).sorted().toArray();
+    return String.format(
+        Locale.ROOT, "%.0f / %.0f", sorted[sorted.length / 2], sorted[sorted.length - 1]);
+  }
+
+  private IntStream participants() {
+    return IntStream.range(0, run.layout().participants());
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of its own.
+  private void print(String format, Object... values) {
+    out.printf(Locale.ROOT, format + "%n", values);
+  }
+}
