@@ -51,7 +51,8 @@ public final class EngineCommand implements Subcommand {
             new Sizing(
                 s.variant(), s.nodes(), s.rate(), strain.rules(s.rules()), s.seconds(), s.seed()));
     var run =
-        new LoadRun(workload, strain.apply(workload.rules()), Tuning.DEFAULT, /* parallel= */ false);
+        new LoadRun(
+            workload, strain.apply(workload.rules()), Tuning.DEFAULT, /* parallel= */ false);
     run.run(_ -> {});
     double events = run.baseline().events();
     long clusterNanos = run.clusterNanos();

@@ -24,7 +24,8 @@ final class Meter implements Conditions {
     PROPOSALS,
     CHECKPOINTS;
 
-    static final List<Flow> MONITORING = List.of(NODE_TO_NODE, NODE_TO_HUB, HUB_TO_NODE, HUB_TO_HUB);
+    static final List<Flow> MONITORING =
+        List.of(NODE_TO_NODE, NODE_TO_HUB, HUB_TO_NODE, HUB_TO_HUB);
   }
 
   /** Some packets. */

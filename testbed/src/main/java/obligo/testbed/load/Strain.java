@@ -73,7 +73,8 @@ enum Strain {
 
   /**
    * Adds tests that every event of the workload passes. The variant's digits in base 3 say how many
-   * there are of each comparison, so no two variants are alike even with their constants lifted out.
+   * there are of each comparison, so no two variants are alike even with their constants lifted
+   * out.
    */
   private static EventAtom padded(EventAtom atom, int variant) {
     Field number =

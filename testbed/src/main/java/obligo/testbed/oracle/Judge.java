@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import obligo.language.Formula;
 import obligo.language.Window;
@@ -14,7 +13,7 @@ import obligo.model.Epochs;
 final class Judge {
   private final Observer observer;
   private final long horizon;
-  private final Map<Formula, Long2LongMap> remembered = new IdentityHashMap<>();
+  private final IdentityHashMap<Formula, Long2LongMap> remembered = new IdentityHashMap<>();
 
   /** From the horizon on, no part of the formula can see anything that was saved. */
   Judge(Observer observer, long horizon) {

@@ -1,6 +1,5 @@
 package obligo.testbed.simulator;
 
-import obligo.testbed.load.Sites;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import obligo.model.Batch;
 import obligo.model.Evidence;
 import obligo.model.Position;
 import obligo.model.Verdict;
+import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
 import obligo.testbed.oracle.Oracle;

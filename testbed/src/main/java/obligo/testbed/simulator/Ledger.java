@@ -1,6 +1,5 @@
 package obligo.testbed.simulator;
 
-import obligo.testbed.load.Sites;
 import static obligo.testbed.simulator.Scenario.EPOCH_MS;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import obligo.cli.backtest.Agenda;
 import obligo.cli.backtest.VirtualCluster;
 import obligo.model.Batch;
 import obligo.monitor.NodeMonitor;
+import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Knowledge;
 
 /** Sends one node its batches as their epochs end, and remembers when each was saved. */

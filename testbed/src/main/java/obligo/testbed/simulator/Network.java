@@ -1,11 +1,11 @@
 package obligo.testbed.simulator;
 
-import obligo.testbed.load.Sites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import obligo.cli.backtest.Conditions;
 import obligo.monitor.Address;
+import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;
 
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */

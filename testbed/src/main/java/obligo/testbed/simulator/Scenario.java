@@ -1,12 +1,12 @@
 package obligo.testbed.simulator;
 
-import obligo.testbed.load.Sites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.model.Layout;
 import obligo.monitor.Tuning;
+import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.RandomCase;
 import obligo.testbed.oracle.Trace;

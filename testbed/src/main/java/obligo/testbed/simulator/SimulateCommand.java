@@ -1,11 +1,5 @@
 package obligo.testbed.simulator;
 
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Mixin;
-import obligo.testbed.workload.SizingOptions;
-import obligo.testbed.load.TrafficStudy;
-import obligo.monitor.Tuning;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,9 +7,15 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.cli.Subcommand;
 import obligo.model.BadInput;
+import obligo.monitor.Tuning;
+import obligo.testbed.load.TrafficStudy;
+import obligo.testbed.workload.SizingOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code ./obligo simulate}. */
 @Command(
@@ -40,7 +40,10 @@ public final class SimulateCommand implements Subcommand {
 
   @Mixin SizingOptions sizes = new SizingOptions();
 
-  @Option(names = "--seeds", paramLabel = "K", description = "How many, from --seed on. Default: 1.")
+  @Option(
+      names = "--seeds",
+      paramLabel = "K",
+      description = "How many, from --seed on. Default: 1.")
   int seeds = 1;
 
   @Option(

@@ -29,7 +29,8 @@ class OracleTest {
 
   @Test
   void aMissingResponseIsDecidableAtItsDeadline() {
-    assertThat(rule("eventually[0,3] ping at a", "....p.", "", "")).isEqualTo(new Ruling(BROKEN, 3));
+    assertThat(rule("eventually[0,3] ping at a", "....p.", "", ""))
+        .isEqualTo(new Ruling(BROKEN, 3));
   }
 
   @Test
