@@ -14,7 +14,7 @@ import obligo.node.deployment.Placement.Home;
 import obligo.testbed.workload.Meridian;
 
 /** Decides where a workload's nodes run, as an operator who knew their rates would. */
-final class Homes {
+public final class Homes {
   private static final double BUSY_EVENTS_PER_SECOND = 10_000;
 
   /** What a process costs when idle, as the rate of events that would cost as much. */
@@ -34,7 +34,8 @@ final class Homes {
    *
    * @param forSettlement if it is empty, settlement nodes share the general machines
    */
-  static List<Home> spread(Meridian workload, List<Machine> general, List<Machine> forSettlement) {
+  public static List<Home> spread(
+      Meridian workload, List<Machine> general, List<Machine> forSettlement) {
     int nodes = workload.sizing().nodes();
     double[] rates = IntStream.range(0, nodes).mapToDouble(workload::rateAt).toArray();
     Home[] homes = new Home[nodes];
