@@ -246,6 +246,8 @@ public final class Ledger implements AutoCloseable {
       }
     } catch (RuntimeException e) {
       fail(e);
+    } finally {
+      fail(new Unavailable("the ledger's thread died"));
     }
   }
 
@@ -317,7 +319,8 @@ public final class Ledger implements AutoCloseable {
       long left = deadline - System.nanoTime();
       if (left <= 0) {
         throw new Unavailable(
-            vocabulary.nodeName(node) + " has not acknowledged " + describe(outbox.start()));
+            "%s has not acknowledged %s; %s"
+                .formatted(vocabulary.nodeName(node), describe(outbox.start()), route.trouble()));
       }
       try {
         TimeUnit.NANOSECONDS.timedWait(this, left);

@@ -42,6 +42,7 @@ final class Route {
   private final Endpoints endpoints;
   private final List<URI> processes;
   private int current;
+  private volatile String trouble = "";
   private volatile boolean closed;
   private volatile Runnable abandon = () -> {};
 
@@ -58,22 +59,22 @@ final class Route {
   <T> T call(Call call, Duration patience, BodyReader<T> reader) {
     long began = System.nanoTime();
     Duration silence = call.silence();
+    trouble = "no answer yet";
     for (int failures = 0; ; failures++) {
       pause(failures);
       URI process = processes.get(current);
-      String trouble;
       try {
         HttpResponse<InputStream> response = send(call, silence);
         try (InputStream body = response.body()) {
           if (response.statusCode() / 100 == 2) {
             return reader.read(body);
           }
-          trouble = turnedAway(response, body.readNBytes(MAX_PROBLEM_BYTES));
+          trouble = process + ": " + turnedAway(call, response, body.readNBytes(MAX_PROBLEM_BYTES));
         }
       } catch (IOException e) {
-        trouble = unreachable(e) ? "cannot connect" : String.valueOf(e.getMessage());
+        trouble = process + ": " + (unreachable(e) ? "cannot connect" : e.getMessage());
         if (!call.repeatable() && !unreachable(e)) {
-          throw new Unavailable(process + ": " + trouble + "; the request may have taken effect");
+          throw new Unavailable(trouble + "; the request may have taken effect");
         }
         if (e instanceof HttpTimeoutException && silence.compareTo(MAX_SILENCE) < 0) {
           // Everyone may just be slow, and then only longer waits get anywhere.
@@ -82,10 +83,14 @@ final class Route {
         moveOnFrom(process);
       }
       if (System.nanoTime() - began > patience.toNanos()) {
-        throw new Unavailable(
-            "gave up after " + patience.toSeconds() + " s; " + process + ": " + trouble);
+        throw new Unavailable("gave up after " + patience.toSeconds() + " s; " + trouble);
       }
     }
+  }
+
+  /** What last went wrong with the call in progress. */
+  String trouble() {
+    return trouble;
   }
 
   void moveOn() {
@@ -109,12 +114,18 @@ final class Route {
   }
 
   /** Acts on an answer that is not a success, and returns what it said. */
-  private String turnedAway(HttpResponse<?> response, byte[] body) {
+  private String turnedAway(Call call, HttpResponse<?> response, byte[] body) {
     Refused refusal = Refused.of(response.statusCode(), body);
     switch (response.statusCode()) {
       case 307 -> goTo(redirectOf(response));
       case 429 -> {}
-      case 408, 500, 502, 503, 504 -> moveOn();
+      case 408, 503 -> moveOn();
+      case 500, 502, 504 -> {
+        if (!call.repeatable()) {
+          throw new Unavailable(refusal.getMessage() + "; the request may have taken effect");
+        }
+        moveOn();
+      }
       default -> throw refusal;
     }
     return String.valueOf(refusal.getMessage());

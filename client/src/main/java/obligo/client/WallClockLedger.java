@@ -47,7 +47,6 @@ public final class WallClockLedger implements AutoCloseable {
   private List<Event> events = new ArrayList<>();
   private CompletableFuture<Position> saved = new CompletableFuture<>();
   private boolean restated;
-  private long openEpoch;
   private boolean closed;
 
   /** Seals an epoch only when told to {@link #tick}, or when an event shows that it is over. */
@@ -61,7 +60,6 @@ public final class WallClockLedger implements AutoCloseable {
       long downThrough = Math.max(timetable.epochAt(now), ledger.position().epoch());
       var _ = ledger.endThrough(downThrough, Batch.End.GAP);
     }
-    this.openEpoch = ledger.position().epoch();
   }
 
   /**
@@ -139,22 +137,21 @@ public final class WallClockLedger implements AutoCloseable {
 
   /** Never more than an epoch, as the clock may step either way while we sleep. */
   private synchronized Duration untilNextTick() {
-    Duration left = Duration.between(clock.instant(), timetable.endOf(openEpoch));
+    Duration left = Duration.between(clock.instant(), timetable.endOf(ledger.position().epoch()));
     return left.compareTo(timetable.epochLength()) < 0 ? left : timetable.epochLength();
   }
 
   private void sealPastEpochs() {
     long present = timetable.epochAt(clock.instant());
-    if (present > openEpoch) {
+    if (present > ledger.position().epoch()) {
       send(Batch.End.SEAL);
       var _ = ledger.endThrough(present - 1, Batch.End.SEAL);
-      openEpoch = present;
     }
   }
 
   private void send(Batch.End end) {
-    Batch batch =
-        new Batch(openEpoch, ledger.position().offset(), events, end, openEpoch, restated, false);
+    Position at = ledger.position();
+    Batch batch = new Batch(at.epoch(), at.offset(), events, end, at.epoch(), restated, false);
     CompletableFuture<Position> promised = saved;
     try {
       var _ =

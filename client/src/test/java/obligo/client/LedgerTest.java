@@ -6,6 +6,7 @@ import static obligo.client.StubProcess.endpoints;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -79,10 +80,11 @@ class LedgerTest {
       Queue<Integer> troubles = new ConcurrentLinkedQueue<>(List.of(429, 503, 0, 429));
       leader.behave(
           exchange -> {
-            switch (exchange.getRequestMethod().equals("POST") ? troubles.poll() : null) {
-              case null -> journal.handle(exchange);
+            switch (troubles.isEmpty() || isProbe(exchange) ? 200 : troubles.remove().intValue()) {
+              case 200 -> journal.handle(exchange);
               case 0 -> throw new IOException("crashed after saving: " + journal.save(exchange));
-              case Integer status -> answer(exchange, status, "{}");
+              case 429 -> answer(exchange, 429, "{}");
+              default -> answer(exchange, 503, "{}");
             }
           });
       send(ledger, 0, 1);
@@ -212,6 +214,10 @@ class LedgerTest {
     assertThatThrownBy(() -> new Operator(endpoints(follower)).post("/v1/rules", "{}"))
         .hasMessageContaining("may have taken effect");
     assertThat(posts).containsExactly("/v1/rules");
+  }
+
+  private static boolean isProbe(HttpExchange exchange) {
+    return exchange.getRequestMethod().equals("GET");
   }
 
   private Ledger open(Options options) {

@@ -83,7 +83,7 @@ public final class Json {
     String message = String.valueOf(e.getOriginalMessage());
     return "not JSON: "
         + message.replaceAll(
-            "(?s)(: enable `| \\(start marker| \\(for \\w+ starting|, from `).*", "");
+            "(?s), from `[^`]*`|(: enable `| \\(start marker| \\(for \\w+ starting).*", "");
   }
 
   private static Json read(JsonParser parser, String path) {

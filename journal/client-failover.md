@@ -1,0 +1,20 @@
+# How a ledger notices that its node has moved
+
+**Problem.** A dead process refuses connections, but a paused or cut-off one just says nothing, and so does a healthy one
+whose disk is slow. Failover must fit in 3 s, of which the election takes about one.
+
+**Options.** A timeout of about a second would fit, but under overload it sends every slow request again, to a node
+that is already behind. It was not built for ledgers. Instead the request stays in flight, and every 200 ms the ledger asks
+the other replicas for the node's position, which only a leader answers with 200. It moves on evidence, and a slow leader
+gets each batch once (`LedgerTest.staysWithALeaderThatIsOnlySlow`). A subscriber does use a timeout: the server sends
+keep-alives, and starting again from a cursor is cheap.
+
+**CPU.** The JDK's HTTP client, against a server that only acknowledges, for 15 s after 20 s of warming up, whole process:
+
+| load | % of a core |
+| --- | --- |
+| 4 ledgers of 130,000 events a second | 11.3 |
+| 40 ledgers of 5,000 | 15.1, 16.1, 17.1 |
+| the same, with the client's default thread pool in place of running its steps inline | 21.3, 23.5 |
+
+Small ledgers cost about 0.4 ms a request. That is light enough, so no other HTTP library was tried.
