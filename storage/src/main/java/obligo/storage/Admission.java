@@ -9,9 +9,9 @@ import obligo.model.Event;
 import obligo.model.Position;
 
 /** Judges the batches of one request against a journal, and keeps what is new in them. */
-final class Admission {
+public final class Admission {
   /** The journal as it is before the request. */
-  interface Saved {
+  public interface Saved {
     long first() throws IOException;
 
     /** The saved batches that speak of an epoch, in order. */
@@ -19,7 +19,7 @@ final class Admission {
   }
 
   /** A batch is out of order, too old, or contradicts the journal. */
-  static final class Refusal extends Exception {
+  public static final class Refusal extends Exception {
     Refusal(String reason) {
       super(reason, null, false, false);
     }
@@ -29,21 +29,21 @@ final class Admission {
   private final List<Batch> admitted = new ArrayList<>();
   private Frontier frontier;
 
-  Admission(Frontier frontier, Saved saved) {
+  public Admission(Frontier frontier, Saved saved) {
     this.frontier = frontier;
     this.saved = saved;
   }
 
   /** What is new, as batches that each begin where the one before ends. */
-  List<Batch> admitted() {
+  public List<Batch> admitted() {
     return admitted;
   }
 
-  Frontier frontier() {
+  public Frontier frontier() {
     return frontier;
   }
 
-  void admit(Batch batch) throws Refusal, IOException {
+  public void admit(Batch batch) throws Refusal, IOException {
     Position at = frontier.next();
     if (batch.epoch() > at.epoch()
         || (batch.epoch() == at.epoch() && batch.offset() > at.offset())) {

@@ -7,11 +7,11 @@ import obligo.model.Batch;
 import obligo.model.Event;
 
 /** Finds an epoch in batches that each begin where the one before ends. */
-final class Batches {
+public final class Batches {
   private Batches() {}
 
   /** Those that speak of the epoch. */
-  static List<Batch> of(long epoch, List<Batch> batches) {
+  public static List<Batch> of(long epoch, List<Batch> batches) {
     int from = firstReaching(epoch, batches, Batch::through);
     int to = from;
     while (to < batches.size() && batches.get(to).epoch() <= epoch) {
@@ -37,7 +37,7 @@ final class Batches {
   }
 
   /** All that these batches of an epoch say of it, as one batch at offset 0. */
-  static Batch join(long epoch, List<Batch> batches) {
+  public static Batch join(long epoch, List<Batch> batches) {
     if (batches.isEmpty()) {
       return new Batch(epoch, 0, List.of(), Batch.End.MORE, epoch, false, false);
     }

@@ -6,15 +6,15 @@ import obligo.model.Batch;
 import obligo.model.Position;
 
 /** How far a journal reaches. */
-record Frontier(Position next, boolean closed) {
-  static final Frontier START = new Frontier(Position.START, false);
+public record Frontier(Position next, boolean closed) {
+  public static final Frontier START = new Frontier(Position.START, false);
 
   static Frontier after(Batch batch) {
     return new Frontier(batch.next(), batch.close());
   }
 
   /** The epoch after the last whole one. A close makes the open epoch whole, if it has events. */
-  long wholeEpochs() {
+  public long wholeEpochs() {
     return closed && next.offset() > 0 ? next.epoch() + 1 : next.epoch();
   }
 

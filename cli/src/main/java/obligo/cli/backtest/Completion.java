@@ -50,7 +50,7 @@ public final class Completion {
 
   private long lastEpochOf(int participant) {
     if (!layout.isHub(participant)) {
-      return cluster.journal(participant).next() - 1;
+      return cluster.journal(participant).wholeEpochs() - 1;
     }
     long lastEnded =
         IntStream.range(0, layout.nodes())

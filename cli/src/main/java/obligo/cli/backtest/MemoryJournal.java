@@ -1,58 +1,57 @@
 package obligo.cli.backtest;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import obligo.model.BadInput;
 import obligo.model.Batch;
-import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import obligo.storage.Admission;
+import obligo.storage.Batches;
+import obligo.storage.Frontier;
 
-/** A node's journal, which forgets an epoch the moment that its monitor allows it to. */
+/**
+ * A node's journal, which admits what a real one does. An epoch is out of its monitor's reach from
+ * the moment that the monitor releases it.
+ */
 public final class MemoryJournal {
-  /** Each epoch as one batch, by its number. One batch stands for all of its {@code through}. */
-  private final TreeMap<Long, Batch> epochs = new TreeMap<>();
+  /** Released batches are kept up to this size, to recognise one that a ledger sends again. */
+  private static final int RETAINED_EVENTS = 20_000;
 
-  private Position position = Position.START;
-  private boolean closed;
+  private final List<Batch> batches = new ArrayList<>();
+  private Frontier frontier = Frontier.START;
   private long first;
   private Optional<byte[]> checkpoint = Optional.empty();
 
-  /** The oldest epoch that is not forgotten. */
+  /** The oldest epoch that is not released. */
   public long first() {
     return first;
   }
 
   Position position() {
-    return position;
+    return frontier.next();
   }
 
   boolean closed() {
-    return closed;
+    return frontier.closed();
   }
 
-  /** The epoch after the last whole one. */
-  long next() {
-    return position.epoch() + (closed && position.offset() > 0 ? 1 : 0);
+  long wholeEpochs() {
+    return frontier.wholeEpochs();
   }
 
-  void append(Batch batch) {
-    if (closed || !position.equals(new Position(batch.epoch(), batch.offset()))) {
-      throw new BadInput("out of order");
+  void append(Batch batch) throws Admission.Refusal {
+    var admission = new Admission(frontier, new Retained());
+    try {
+      admission.admit(batch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    epochs.merge(batch.epoch(), batch, MemoryJournal::join);
-    position = batch.next();
-    closed = batch.close();
-  }
-
-  private static Batch join(Batch head, Batch tail) {
-    List<Event> events = new ArrayList<>(head.events());
-    events.addAll(tail.events());
-    boolean restate = head.restate() || tail.restate();
-    return new Batch(head.epoch(), 0, events, tail.end(), tail.through(), restate, tail.close());
+    batches.addAll(admission.admitted());
+    frontier = admission.frontier();
   }
 
   void keepCheckpoint(byte[] newest) {
@@ -61,9 +60,8 @@ public final class MemoryJournal {
 
   MemoryJournal copy() {
     var copy = new MemoryJournal();
-    copy.epochs.putAll(epochs);
-    copy.position = position;
-    copy.closed = closed;
+    copy.batches.addAll(batches);
+    copy.frontier = frontier;
     copy.first = first;
     copy.checkpoint = checkpoint;
     return copy;
@@ -72,6 +70,30 @@ public final class MemoryJournal {
   /** The journal as a monitor reads it. */
   SavedEpochs epochs(BiConsumer<byte[], Runnable> checkpointSaver) {
     return new View(checkpointSaver);
+  }
+
+  private void dropWhatIsNotRetained() {
+    long retained = 0;
+    for (int i = batches.size() - 1; i > 0; i--) {
+      Batch batch = batches.get(i);
+      retained += batch.through() < first ? batch.events().size() + 1 : 0;
+      if (retained > RETAINED_EVENTS && batches.get(i - 1).epoch() < batch.epoch()) {
+        batches.subList(0, i).clear();
+        return;
+      }
+    }
+  }
+
+  private final class Retained implements Admission.Saved {
+    @Override
+    public long first() {
+      return batches.isEmpty() ? 0 : batches.getFirst().epoch();
+    }
+
+    @Override
+    public List<Batch> batchesOf(long epoch) {
+      return Batches.of(epoch, batches);
+    }
   }
 
   private final class View implements SavedEpochs {
@@ -88,12 +110,12 @@ public final class MemoryJournal {
 
     @Override
     public long next() {
-      return MemoryJournal.this.next();
+      return wholeEpochs();
     }
 
     @Override
     public boolean closed() {
-      return closed;
+      return frontier.closed();
     }
 
     @Override
@@ -103,10 +125,7 @@ public final class MemoryJournal {
             "epoch %d was read from a journal that holds %d to %d"
                 .formatted(epoch, first, next() - 1));
       }
-      Batch saved = epochs.floorEntry(epoch).getValue();
-      return saved.epoch() == epoch
-          ? saved
-          : new Batch(epoch, 0, List.of(), saved.end(), saved.through(), false, saved.close());
+      return Batches.join(epoch, Batches.of(epoch, batches));
     }
 
     @Override
@@ -121,10 +140,10 @@ public final class MemoryJournal {
 
     @Override
     public void releaseBefore(long epoch) {
-      first = Math.max(first, Math.min(epoch, next()));
-      Long oldestNeeded = epochs.floorKey(first);
-      if (oldestNeeded != null) {
-        epochs.headMap(oldestNeeded).clear();
+      long before = Math.min(epoch, next());
+      if (before > first) {
+        first = before;
+        dropWhatIsNotRetained();
       }
     }
   }

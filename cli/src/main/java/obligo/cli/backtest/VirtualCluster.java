@@ -10,8 +10,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
+import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Layout;
+import obligo.model.Position;
 import obligo.model.VerdictSink;
 import obligo.monitor.Address;
 import obligo.monitor.Deposed;
@@ -21,6 +23,7 @@ import obligo.monitor.NodeMonitor;
 import obligo.monitor.Seating;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
+import obligo.storage.Admission;
 import obligo.verdicts.Register;
 import org.jspecify.annotations.Nullable;
 
@@ -130,10 +133,18 @@ public final class VirtualCluster {
   /**
    * Saves a batch in a node's journal.
    *
-   * @throws obligo.model.BadInput if the journal refuses it
+   * @throws BadInput if the journal refuses it
    */
   public void save(int node, Batch batch) {
-    journal(node).append(batch);
+    try {
+      journal(node).append(batch);
+    } catch (Admission.Refusal e) {
+      Position next = journal(node).position();
+      throw new BadInput(
+          "%s: %s; its position is epoch %d, offset %d"
+              .formatted(nameOf(node), e.getMessage(), next.epoch(), next.offset()),
+          e);
+    }
     leader(node).ifPresent(leader -> agenda.after(0, leader::wake));
   }
 

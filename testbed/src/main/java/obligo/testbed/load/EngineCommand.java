@@ -46,13 +46,8 @@ public final class EngineCommand implements Subcommand {
 
   private void measure(Strain strain, String label) {
     Sizing s = options.sizing();
-    Meridian workload =
-        LoadRun.withWarmup(
-            new Sizing(
-                s.variant(), s.nodes(), s.rate(), strain.rules(s.rules()), s.seconds(), s.seed()));
-    var run =
-        new LoadRun(
-            workload, strain.apply(workload.rules()), Tuning.DEFAULT, /* parallel= */ false);
+    Meridian workload = LoadRun.withWarmup(s);
+    var run = new LoadRun(workload, strain, Tuning.DEFAULT, /* parallel= */ false);
     run.run(_ -> {});
     double events = run.baseline().events();
     long clusterNanos = run.clusterNanos();

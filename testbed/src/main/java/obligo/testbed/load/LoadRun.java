@@ -11,7 +11,6 @@ import obligo.cli.backtest.Replica;
 import obligo.cli.backtest.VirtualCluster;
 import obligo.cli.report.Baseline;
 import obligo.cli.report.Collector;
-import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
@@ -43,9 +42,10 @@ final class LoadRun {
   private Baseline baseline = Baseline.ZERO;
   private long clusterNanos;
 
-  /** The rules may be other than the workload's own, as long as they have the same instances. */
-  LoadRun(Meridian workload, RuleSet rules, Tuning tuning, boolean parallel) {
+  LoadRun(Meridian workload, Strain strain, Tuning tuning, boolean parallel) {
     Floorplan floorplan = Floorplan.of(workload);
+    Strain.Strained strained = strain.apply(workload.rules());
+    int[] origins = strained.origins().stream().mapToInt(Integer::intValue).toArray();
     long seed = workload.sizing().seed();
     this.workload = workload;
     this.layout = floorplan.layout();
@@ -54,12 +54,17 @@ final class LoadRun {
         new Scorecard(workload, WARMUP_EPOCHS, epoch -> START_MS + (epoch + 1) * EPOCH_MS);
     this.cluster =
         new VirtualCluster(
-            new VirtualCluster.Plan(rules, layout, tuning, seed, parallel),
+            new VirtualCluster.Plan(strained.rules(), layout, tuning, seed, parallel),
             agenda,
             meter,
             (rule, node, epoch, index, verdict, _) ->
                 scorecard.note(
-                    rule, node, epoch, index, verdict, agenda.nowMs() + Sites.SUBSCRIBER_MS));
+                    origins[rule],
+                    node,
+                    epoch,
+                    index,
+                    verdict,
+                    agenda.nowMs() + Sites.SUBSCRIBER_MS));
     this.ledgers = nodes().mapToObj(workload::ledger).toList();
     this.collectors = nodes().mapToObj(_ -> new Collector(workload.rules())).toList();
     this.saveTimes = new SplittableRandom(seed);

@@ -1,6 +1,7 @@
 package obligo.testbed.load;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import obligo.language.Comparison;
@@ -10,6 +11,7 @@ import obligo.language.Formula.EventAtom;
 import obligo.language.Literal;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
+import obligo.language.Trigger;
 import obligo.language.Window;
 import obligo.model.Epochs;
 import obligo.model.Field;
@@ -22,7 +24,11 @@ enum Strain {
   SHAPES("100 times the shapes"),
   DEADLINES("deadlines 1000 times longer");
 
-  private static final int MORE_RULES = 10;
+  /**
+   * Nine rules in ten have a trigger, so cutting each of those in eleven makes ten times as many.
+   */
+  private static final int BANDS = 11;
+
   private static final int MORE_SHAPES = 100;
   private static final int LONGER_DEADLINES = 1000;
 
@@ -40,29 +46,56 @@ enum Strain {
     this.description = description;
   }
 
-  int rules(int asWritten) {
-    return this == RULES ? asWritten * MORE_RULES : asWritten;
-  }
-
   /** Whether the workload's oracle still knows the verdicts. */
   boolean keepsVerdicts() {
     return this != DEADLINES;
   }
 
-  RuleSet apply(RuleSet written) {
+  /** The rules under this strain, and for each the number of the rule that it came from. */
+  record Strained(RuleSet rules, List<Integer> origins) {}
+
+  Strained apply(RuleSet written) {
     List<Rule> rules = new ArrayList<>();
-    for (Rule rule : written.rules()) {
-      int variant = rules.size() % MORE_SHAPES;
-      Formula formula =
-          switch (this) {
-            case NONE, RULES -> rule.formula();
-            case SHAPES ->
-                new Rewrite(atom -> padded(atom, variant), window -> window).of(rule.formula());
-            case DEADLINES -> new Rewrite(atom -> atom, Strain::longer).of(rule.formula());
-          };
-      rules.add(new Rule(rule.name(), rule.description(), rule.labels(), rule.trigger(), formula));
+    List<Integer> origins = new ArrayList<>();
+    for (int number = 0; number < written.rules().size(); number++) {
+      List<Rule> made = apply(written.rules().get(number), number % MORE_SHAPES);
+      rules.addAll(made);
+      origins.addAll(Collections.nCopies(made.size(), number));
     }
-    return new RuleSet(written.topology(), written.schema(), written.states(), rules);
+    return new Strained(
+        new RuleSet(written.topology(), written.schema(), written.states(), rules), origins);
+  }
+
+  private List<Rule> apply(Rule rule, int variant) {
+    return switch (this) {
+      case NONE -> List.of(rule);
+      case RULES -> cutByAmount(rule);
+      case SHAPES -> List.of(new Rewrite(atom -> padded(atom, variant), w -> w).of(rule));
+      case DEADLINES -> List.of(new Rewrite(atom -> atom, Strain::longer).of(rule));
+    };
+  }
+
+  /** Rules that share the triggers of this one out between them. */
+  private static List<Rule> cutByAmount(Rule rule) {
+    if (!(rule.trigger() instanceof Trigger.OnEvent on)) {
+      return List.of(rule);
+    }
+    Field amount = on.type().field("amount").orElseThrow();
+    List<Rule> parts = new ArrayList<>();
+    for (int band = 0; band < BANDS; band++) {
+      List<FieldTest> tests = new ArrayList<>(on.tests());
+      tests.add(new FieldTest.Constant(amount, Comparison.AT_LEAST, edge(band)));
+      tests.add(new FieldTest.Constant(amount, Comparison.LESS, edge(band + 1)));
+      var trigger = new Trigger.OnEvent(on.variable(), on.type(), tests, on.place());
+      parts.add(new Rule(rule.name() + "_" + band, "", rule.labels(), trigger, rule.formula()));
+    }
+    return parts;
+  }
+
+  /** The bands double in width, and most amounts fall in the inner ones. */
+  private static Literal edge(int band) {
+    return new Literal.Word(
+        band == 0 ? Long.MIN_VALUE : band == BANDS ? Long.MAX_VALUE : 64L << band);
   }
 
   private static Window longer(Window window) {
@@ -96,6 +129,10 @@ enum Strain {
 
   /** Replaces a formula's event atoms, and its windows that look ahead. */
   private record Rewrite(UnaryOperator<EventAtom> atoms, UnaryOperator<Window> deadlines) {
+    Rule of(Rule rule) {
+      return new Rule(rule.name(), "", rule.labels(), rule.trigger(), of(rule.formula()));
+    }
+
     Formula of(Formula formula) {
       return switch (formula) {
         case EventAtom atom -> atoms.apply(atom);

@@ -27,7 +27,7 @@ public final class TrafficStudy {
   /** The seconds of the sizing come after a warm-up. */
   public TrafficStudy(Sizing steady, Tuning tuning, PrintStream out) {
     this.workload = LoadRun.withWarmup(steady);
-    this.run = new LoadRun(workload, workload.rules(), tuning, /* parallel= */ true);
+    this.run = new LoadRun(workload, Strain.NONE, tuning, /* parallel= */ true);
     this.seconds = steady.seconds();
     this.out = out;
   }
