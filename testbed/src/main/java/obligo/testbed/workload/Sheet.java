@@ -58,7 +58,7 @@ public final class Sheet {
         out.writeNumberProperty("time", time(entry));
         out.writeStringProperty(
             "trace", hex.toHexDigits(payload.traceHigh()) + hex.toHexDigits(payload.traceLow()));
-        out.writeStringProperty("reference", Long.toString(payload.reference()));
+        out.writeNumberProperty("reference", payload.reference());
       }
       out.writeEndObject();
     }
@@ -70,7 +70,7 @@ public final class Sheet {
     if (payload != null) {
       event.integer(firstField, time(entry));
       event.sixteenBytes(firstField + 1, payload.traceHigh(), payload.traceLow());
-      event.text(firstField + 2, Long.toString(payload.reference()));
+      event.integer(firstField + 2, payload.reference());
     }
   }
 
