@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
@@ -25,8 +26,9 @@ final class Training {
       """;
   private static final String TRACE =
       """
-      {"node": "a", "epoch": 0, "through": 5, "events": [
-        {"type": "ask", "id": "6f1c2a4e-8d1b-4c57-9a63-0b7e5d2f9c10", "to": "b"}]}
+      {"node": "a", "epoch": 0, "through": 9, "events": [\
+      {"type": "ask", "id": "6f1c2a4e-8d1b-4c57-9a63-0b7e5d2f9c10", "to": "b"}]}
+      {"node": "a", "epoch": 10}
       """;
 
   private Training() {}
@@ -47,7 +49,7 @@ final class Training {
   private static void run(DataFolder folder)
       throws IOException, InterruptedException, ExecutionException {
     Path trace = Files.createDirectories(folder.path().resolve("trace"));
-    Files.writeString(trace.resolve("a.jsonl"), TRACE.replace("\n", ""));
+    Files.writeString(trace.resolve("a.jsonl"), TRACE);
     Files.writeString(folder.path().resolve("rules.obl"), RULES);
     Files.writeString(folder.path().resolve("topology.json"), "{\"nodes\": [\"a\", \"b\"]}");
     WorkloadFolder workload = WorkloadFolder.load(folder.path());
@@ -57,8 +59,9 @@ final class Training {
         deployment.processes().stream()
             .map(process -> Server.start(folder.deploymentFile(), process.name()))
             .toList();
-    new Feed(connection, workload, false, true).run(List.of(0, 1), () -> {});
-    connection.awaitSettled(() -> {});
+    new Feed(connection, workload, true, true).run(List.of(0, 1), () -> {});
+    // Only the classes matter, so it is enough to have asked, whatever the answers are.
+    new Operator(connection.any()).get("/v1/status");
     try (var subscriber = new Subscriber(connection.any(), VerdictQuery.ALL)) {
       subscriber.printTo(OutputStream.nullOutputStream());
     }

@@ -1,0 +1,189 @@
+package obligo.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import obligo.cli.cluster.DataFolder;
+import obligo.language.WorkloadFolder;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.Settings;
+import obligo.node.security.Grant;
+import obligo.node.security.Secrets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands that need no running cluster. */
+class CommandsTest {
+  private static final Path EXAMPLES = Path.of("..", "examples");
+  private static final Path RESPONSE = EXAMPLES.resolve("response");
+
+  private record Outcome(int status, String out, String err) {}
+
+  @TempDir Path folder;
+
+  static List<Path> recipes() throws IOException {
+    try (var all = Files.list(EXAMPLES)) {
+      return all.filter(example -> Files.exists(example.resolve("rules.test"))).toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("recipes")
+  void aRecipeIsTidyAndItsScenariosPass(Path recipe) {
+    assertThat(run("fmt", "--check", recipe)).isEqualTo(new Outcome(0, "", ""));
+    Outcome tested = run("test", recipe);
+    assertThat(tested.status()).as(tested.toString()).isZero();
+  }
+
+  @Test
+  void aWrongExpectationFailsAndSaysWhatWasFound() throws IOException {
+    write("event a() rule r on e: a at n expect next a at n");
+    Files.writeString(
+        folder.resolve("rules.test"),
+        """
+        scenario "s" through 9
+          1..2: a() at n
+          expect r: met
+          expect r in 5: met
+          expect r: broken, met
+          expect r: met, broken
+        """);
+    Outcome outcome = run("test", folder);
+    assertThat(outcome.status()).isEqualTo(1);
+    assertThat(outcome.out())
+        .contains(":3:3: expected met, but found broken at n in 2")
+        .contains(":4:3: expected met, but found no instance")
+        .contains(":5:3: expected broken, met, but found met at n in 1, broken at n in 2")
+        .doesNotContain(":6:3:");
+  }
+
+  @Test
+  void checkLocatesAMistakeInAFolderOfRules() throws IOException {
+    write("event a()");
+    Path file = Files.createDirectories(folder.resolve("rules")).resolve("team.obl");
+    Files.writeString(file, "rule r\n  on start\n  expect a at nowhere");
+    Outcome outcome = run("check", folder);
+    assertThat(outcome.status()).isEqualTo(2);
+    assertThat(outcome.err()).startsWith(file + ":3:15: no node or group is called 'nowhere'");
+  }
+
+  @Test
+  void fmtChangesAFileOnlyWithoutCheck() throws IOException {
+    write("event  a ( )");
+    assertThat(run("fmt", "--check", folder).status()).isEqualTo(1);
+    assertThat(folder.resolve("rules.obl")).hasContent("event  a ( )");
+    assertThat(run("fmt", folder).status()).isZero();
+    assertThat(folder.resolve("rules.obl")).hasContent("event a()");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "chek",
+        "check",
+        "check missing",
+        "fmt missing.obl",
+        "replay ../examples/response --journal paper",
+        "replay ../examples/response --report missing/report.json",
+        "up ../examples/response --data pom.xml",
+        "feed ../examples/response --data missing",
+        "verdicts",
+        "status --url nonsense --token-file pom.xml",
+        "node missing.json r0"
+      })
+  void badInputExitsWithTwoAndNoStackTrace(String line) {
+    Outcome outcome = run((Object[]) line.split(" ", -1));
+    assertThat(outcome.status()).as(outcome.err()).isEqualTo(2);
+    assertThat(outcome.out()).isEmpty();
+    assertThat(outcome.err()).startsWith("obligo: ").doesNotContain("Exception", "\tat ");
+  }
+
+  @Test
+  void everyCommandHasHelpWithAnExample() {
+    for (String command : Obligo.commandLine().getSubcommands().keySet()) {
+      assertThat(run(command, "--help").out()).as(command).contains("./obligo " + command);
+    }
+  }
+
+  @Test
+  void upNamesAPortThatIsInUse() throws IOException {
+    int port = createCluster().processes().getLast().ports().copy();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      Outcome outcome = run("up", RESPONSE, "--data", folder);
+      assertThat(outcome.status()).isEqualTo(2);
+      assertThat(outcome.err()).contains("cannot listen on 127.0.0.1:" + port);
+    }
+  }
+
+  @Test
+  void upRefusesTheDataOfAnotherCluster() throws IOException {
+    createCluster();
+    assertThat(run("up", EXAMPLES.resolve("chain"), "--data", folder).err())
+        .contains("other nodes or events");
+    assertThat(run("up", RESPONSE, "--data", folder, "--journal", "local").err())
+        .contains("holds replicated journals");
+  }
+
+  @Test
+  void replaceMovesOnlyTheLostMachineAndCertifiesItsProcessesAnew() throws IOException {
+    run("place", RESPONSE, "--data", folder, "--machine=m1", "--machine=m2", "--machine=m3");
+    var data = new DataFolder(folder);
+    Deployment before = data.deployment();
+    Secrets secrets = Secrets.of(before);
+    assertThat(secrets.tokens().check(data.token())).contains(new Grant.Operator());
+    String moved = before.processesOn("m2").getFirst().name();
+    String identity = Files.readString(secrets.identity(moved));
+
+    assertThat(run("replace", data.deploymentFile(), "m2", "m9", "--host=10.0.0.9").status())
+        .isZero();
+
+    assertThat(data.deployment().process(moved).host()).isEqualTo("10.0.0.9");
+    assertThat(data.deployment().processesOn("m1")).isEqualTo(before.processesOn("m1"));
+    assertThat(Files.readString(secrets.identity(moved))).isNotEqualTo(identity);
+  }
+
+  private Deployment createCluster() throws IOException {
+    WorkloadFolder workload = WorkloadFolder.load(RESPONSE);
+    List<String> nodes = workload.topology().nodes();
+    return new DataFolder(folder)
+        .create(
+            workload,
+            Placement.onThisMachine(DataFolder.WORKLOAD, nodes, Set.of(), Settings.DEFAULT));
+  }
+
+  private void write(String rules) throws IOException {
+    Files.writeString(folder.resolve("topology.json"), "{\"nodes\": [\"n\"]}");
+    Files.writeString(folder.resolve("rules.obl"), rules);
+  }
+
+  private static Outcome run(Object... arguments) {
+    PrintStream realOut = System.out;
+    PrintStream realErr = System.err;
+    var out = new ByteArrayOutputStream();
+    var err = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(out, true, UTF_8));
+    System.setErr(new PrintStream(err, true, UTF_8));
+    try {
+      String[] words = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
+      int status = Obligo.commandLine().execute(words);
+      return new Outcome(status, out.toString(UTF_8), err.toString(UTF_8));
+    } finally {
+      System.setOut(realOut);
+      System.setErr(realErr);
+    }
+  }
+}
