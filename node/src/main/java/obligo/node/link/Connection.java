@@ -57,7 +57,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void flush() {
     flushDue = false;
     channel.flush();
-    Sockets.delayAcknowledgements(channel);
   }
 
   void close() {
@@ -100,11 +99,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       throw new BadInput(peer + " was started with other rules, nodes or seats than this process");
     }
     return links.to(peer);
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    Sockets.delayAcknowledgements(channel);
   }
 
   @Override

@@ -2,6 +2,7 @@ package obligo.node.link;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -41,7 +42,12 @@ public final class Credentials {
 
   private static SslContext build(Identity identity, SslContextBuilder builder) {
     try {
-      return builder.trustManager(identity.authority()).protocols("TLSv1.3").build();
+      return builder
+          .trustManager(identity.authority())
+          .protocols("TLSv1.3")
+          // BoringSSL's default, a post-quantum hybrid, would add 2 KB to every handshake.
+          .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
+          .build();
     } catch (SSLException e) {
       throw new BadInput(identity + " cannot be used for TLS: " + e.getMessage(), e);
     }

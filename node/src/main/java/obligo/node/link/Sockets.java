@@ -59,14 +59,4 @@ final class Sockets {
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS);
     }
   }
-
-  /**
-   * Asks Linux to hold acknowledgements back for our next segment. It forgets that whenever one
-   * times out, so this is said again after every read and write.
-   */
-  static void delayAcknowledgements(Channel channel) {
-    if (LINUX && channel.isActive() && !Boolean.getBoolean("quickack")) {
-      channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
-    }
-  }
 }

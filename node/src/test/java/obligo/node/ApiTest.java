@@ -1,0 +1,125 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import obligo.client.Endpoints;
+import obligo.client.Ledger;
+import obligo.formats.Json;
+import obligo.node.deployment.Settings;
+import obligo.node.security.Grant;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The statuses of the HTTP API, over TLS. Each test that saves batches has a node to itself. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ApiTest {
+  private LocalServers cluster;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws IOException {
+    cluster = new LocalServers(folder, Settings.DEFAULT.withClientTls(true)).startAll();
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aBatchIsAcknowledgedAgainButCannotBeContradictedOrSkipped() {
+    String batch = "{'node':'a','epoch':0,'events':[{'type':'ask','id':1}]}";
+    String position = "{\"epoch\":1,\"offset\":0}\n";
+
+    assertThat(cluster.post("a", batch).body()).isEqualTo(position);
+    assertThat(cluster.post("a", batch).body()).isEqualTo(position);
+    assertThat(problem(cluster.post("a", batch.replace("1", "2")), 409).get("epoch").integer()).isEqualTo(1);
+    problem(cluster.post("a", "{'node':'a','epoch':1}\n{'node':'a','epoch':3}"), 409);
+
+    assertThat(cluster.get("a", "/v1/nodes/a/position").body()).isEqualTo(position);
+    assertThat(cluster.get("a", "/metrics").body())
+        .contains("obligo_events_total{node=\"a\"} 1.0", "obligo_leading{replica=\"a\"} 1.0");
+  }
+
+  @Test
+  void theClientSendsTheBinaryFormAndFindsTheLeader() {
+    var deployment = cluster.deployment();
+    Endpoints endpoints =
+        Endpoints.of(List.of(deployment.process("log-0").url(deployment.settings())), cluster.token)
+            .trusting(cluster.secrets.authorityCertificate());
+
+    try (Ledger ledger = Ledger.open(endpoints, "b")) {
+      assertThat(ledger.seal(List.of(ledger.event("reply").set("id", 1).build())).join().epoch()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aProcessThatDoesNotLeadSaysWhichDoes() {
+    var deployment = cluster.deployment();
+
+    for (String other : List.of("b", "log-1")) {
+      HttpResponse<String> answer = cluster.post(other, "{'node':'c','epoch':0}");
+      problem(answer, 307);
+      assertThat(answer.headers().firstValue("Location"))
+          .contains(deployment.process("c").url(deployment.settings()) + "/v1/batches");
+    }
+  }
+
+  @Test
+  void badRequestsSayWhatIsWrong() {
+    assertThat(problem(cluster.post("c", "{'node':'c','epoch':0,'events':[{'type':'ask'}]}"), 400).get("detail").text())
+        .contains("events[0]");
+    problem(cluster.post("c", ""), 400);
+    problem(cluster.post("c", "{'node':'c','epoch':0}\n{'node':'a','epoch':0}"), 400);
+    problem(cluster.post("c", " ".repeat(17 << 20)), 413);
+    problem(cluster.get("c", "/v1/verdicts?after=!"), 400);
+    problem(cluster.get("c", "/v1/verdicts?after=zzz.zzz"), 400);
+    problem(cluster.get("c", "/v1/verdicts?node=nobody"), 400);
+    problem(cluster.get("c", "/v1/nodes/nobody/position"), 404);
+    problem(cluster.get("c", "/v2"), 404);
+    problem(cluster.get("c", "/v1/batches"), 405);
+
+    assertThat(cluster.get("c", "/v1/nodes/c/position").body()).startsWith("{\"epoch\":0,");
+  }
+
+  @Test
+  void aBodyOfUnknownLengthIsLimitedToo() {
+    var endless = HttpRequest.BodyPublishers.ofInputStream(() -> new java.io.ByteArrayInputStream(new byte[17 << 20]));
+
+    problem(cluster.send(cluster.request("c", "/v1/batches", cluster.token).POST(endless)), 413);
+  }
+
+  @Test
+  void eachRoleMayDoOnlyItsOwn() throws IOException {
+    String ledger = cluster.secrets.tokens().issue(new Grant.Ledger("a"));
+    String reader = cluster.secrets.tokens().issue(new Grant.Reader());
+    String lost = "/v1/processes/a/lost";
+
+    for (String path : List.of("/v1/verdicts", "/v1/status", "/v1/process", "/metrics", "/v1/nodes/c/position")) {
+      problem(cluster.send(cluster.request("c", path, "guess")), 401);
+      problem(cluster.send(cluster.request("c", path, ledger)), 403);
+      assertThat(cluster.send(cluster.request("c", path, reader)).statusCode()).isEqualTo(200);
+    }
+    problem(cluster.post("c", "{'node':'c','epoch':0}", "guess"), 401);
+    problem(cluster.post("c", "{'node':'c','epoch':0}", ledger), 403);
+    problem(cluster.post("c", "{'node':'c','epoch':0}", reader), 403);
+    problem(cluster.send(cluster.request("c", lost, reader).POST(HttpRequest.BodyPublishers.noBody())), 403);
+    problem(cluster.post("a", "{'node':'a','epoch':99}", ledger), 409);
+    assertThat(cluster.send(cluster.request("c", "/healthz", "guess")).statusCode()).isEqualTo(200);
+  }
+
+  private static Json problem(HttpResponse<String> answer, int status) {
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(status);
+    assertThat(answer.headers().firstValue("Content-Type")).contains("application/problem+json");
+    return Json.parse(answer.body());
+  }
+}

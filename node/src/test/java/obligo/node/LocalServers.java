@@ -1,0 +1,118 @@
+package obligo.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.Settings;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ReportJson;
+import obligo.node.security.Grant;
+import obligo.node.security.Identity;
+import obligo.node.security.Secrets;
+
+/** A whole cluster in this JVM, with real sockets and disks: nodes a, b and c, and three logs. */
+final class LocalServers implements AutoCloseable {
+  private static final String RULES =
+      """
+      event ask(id: int)
+      event reply(id: int)
+      rule answered on q: ask at all expect eventually[0,2] reply(id == q.id) at b
+      """;
+
+  final Path file;
+  final Secrets secrets;
+  final String token;
+  final HttpClient http;
+  private final Map<String, Server> running = new HashMap<>();
+
+  LocalServers(Path folder, Settings settings) throws IOException {
+    Files.writeString(folder.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"c\"]}");
+    Files.writeString(folder.resolve("rules.obl"), RULES);
+    file = folder.resolve("deployment.json");
+    DeploymentFile.write(Placement.onThisMachine(".", List.of("a", "b", "c"), Set.of(), settings), file);
+    secrets = Secrets.of(deployment());
+    secrets.certifyMissing(deployment().processes());
+    token = secrets.tokens().issue(new Grant.Operator());
+    http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(Identity.load(secrets, "a").httpsContext())
+            .build();
+  }
+
+  Deployment deployment() {
+    return DeploymentFile.read(file);
+  }
+
+  /** Starts everything, and waits until each node is served by its own process. */
+  LocalServers startAll() {
+    deployment().processes().forEach(process -> start(process.name()));
+    for (String process : running.keySet()) {
+      Await.until(process + " serves", () -> get(process, "/healthz").statusCode() == 200);
+    }
+    Await.until(
+        "each node is at home",
+        () -> status("a").nodes().stream().allMatch(node -> node.name().equals(node.servedBy())));
+    return this;
+  }
+
+  void start(String process) {
+    running.put(process, Server.start(file, process));
+  }
+
+  void stop(String process) {
+    Objects.requireNonNull(running.remove(process)).close();
+  }
+
+  ClusterStatus status(String process) {
+    return ReportJson.read(get(process, "/v1/status").body(), ClusterStatus.class);
+  }
+
+  HttpRequest.Builder request(String process, String path, String bearer) {
+    Deployment deployment = deployment();
+    return HttpRequest.newBuilder(deployment.process(process).url(deployment.settings()).resolve(path))
+        .header("Authorization", "Bearer " + bearer);
+  }
+
+  HttpResponse<String> get(String process, String path) {
+    return send(request(process, path, token));
+  }
+
+  HttpResponse<String> post(String process, String batches) {
+    return post(process, batches, token);
+  }
+
+  /** Posts batches that are written with single quotes. */
+  HttpResponse<String> post(String process, String batches, String bearer) {
+    var body = HttpRequest.BodyPublishers.ofString(batches.replace('\'', '"'));
+    return send(request(process, "/v1/batches", bearer).POST(body));
+  }
+
+  HttpResponse<String> send(HttpRequest.Builder request) {
+    try {
+      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+    running.values().parallelStream().forEach(Server::close);
+  }
+}

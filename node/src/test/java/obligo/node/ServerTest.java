@@ -1,0 +1,151 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import obligo.formats.Json;
+import obligo.model.BadInput;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.PortPlan;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ServerTest {
+  private LocalServers cluster;
+
+  @BeforeEach
+  void plan(@TempDir Path folder) throws IOException {
+    cluster = new LocalServers(folder, Settings.DEFAULT);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aFollowerOfTheLogOutlivesItsLeaderAndAnyCursorResumesAnywhere() throws Exception {
+    cluster.startAll();
+    var request = cluster.request("c", "/v1/verdicts?follow=true", cluster.token).build();
+    Iterator<String> followed = cluster.http.send(request, HttpResponse.BodyHandlers.ofLines()).body().iterator();
+
+    save("a", "{'node':'a','epoch':0,'events':[{'type':'ask','id':1},{'type':'ask','id':2}]}");
+    save("b", "{'node':'b','epoch':0,'events':[{'type':'reply','id':1},{'type':'ask','id':1}]}");
+    List<String> early = List.of(followed.next(), followed.next());
+    assertThat(cluster.status("log-1").settled()).isFalse();
+    cluster.stop("log-0");
+    save("a", "{'node':'a','epoch':1,'through':2}");
+    save("b", "{'node':'b','epoch':1,'through':2}");
+    String late = followed.next();
+    Await.until("all is settled", () -> cluster.status("log-1").settled());
+
+    assertThat(early).map(ServerTest::gist).containsExactlyInAnyOrder("a 0 met", "b 1 met");
+    assertThat(gist(late)).isEqualTo("a 1 broken");
+    assertThat(read("log-2", "")).containsExactlyInAnyOrder("a 0 met", "b 1 met", "a 1 broken");
+    assertThat(read("b", "after=" + cursor(early.getFirst()))).containsExactlyInAnyOrder(gist(early.getLast()), gist(late));
+    assertThat(read("a", "after=" + cursor(late))).isEmpty();
+    assertThat(read("a", "only=broken,undecided")).containsExactly("a 1 broken");
+    assertThat(read("a", "node=b&rule=answered")).containsExactly("b 1 met");
+
+    cluster.stop("log-1");
+    assertThat(cluster.get("a", "/v1/verdicts").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void anotherProcessTakesOverAndTheFirstComesBackElsewhereWithAnEmptyDisk() throws IOException {
+    cluster.startAll();
+    save("a", "{'node':'a','epoch':0}");
+
+    cluster.stop("a");
+    Await.until("another serves a", () -> cluster.status("b").nodes().getFirst().position() != null);
+    save(Objects.requireNonNull(cluster.status("b").nodes().getFirst().servedBy()), "{'node':'a','epoch':1}");
+    assertThat(cluster.status("b").processes().getFirst().up()).isFalse();
+    var ports = PortPlan.free().next(Machine.LOCAL);
+    DeploymentFile.write(
+        cluster.deployment().withProcesses(process -> process.name().equals("a") ? process.withPorts(ports).withData("elsewhere") : process),
+        cluster.file);
+    cluster.start("a");
+
+    Await.until("a serves again", () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);
+    assertThat(cluster.get("a", "/v1/nodes/a/position").body()).startsWith("{\"epoch\":2,");
+  }
+
+  @Test
+  void aProcessAloneSaysToTryAgain() {
+    cluster.start("a");
+
+    var answer = cluster.post("a", "{'node':'a','epoch':0}");
+
+    assertThat(answer.statusCode()).isEqualTo(503);
+    assertThat(answer.headers().firstValue("Retry-After")).isPresent();
+    assertThat(cluster.get("a", "/healthz").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void aPortInUseIsNamedAndTheOthersAreGivenBack() throws IOException {
+    int port = cluster.deployment().process("a").ports().http();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertRefused("HTTP port, 127.0.0.1:" + port + ": it is in use");
+    }
+    cluster.start("a");
+  }
+
+  @Test
+  void tokensAreNotTakenInTheClearBeyondLoopback() throws IOException {
+    DeploymentFile.write(cluster.deployment().replacing("local", "local", "0.0.0.0"), cluster.file);
+
+    assertRefused("\"client_tls\": true");
+  }
+
+  @Test
+  void dataIsNotReadUnderOtherRules() throws IOException {
+    cluster.start("a");
+    cluster.stop("a");
+    Files.writeString(cluster.file.resolveSibling("rules.obl"), "rule new on epoch expect ask at a", StandardOpenOption.APPEND);
+
+    assertRefused("with other rules");
+  }
+
+  private void assertRefused(String complaint) {
+    assertThatThrownBy(() -> cluster.start("a")).isInstanceOf(BadInput.class).hasMessageContaining(complaint);
+  }
+
+  /** Sends a batch until it is saved, following the node if it has moved. */
+  private void save(String process, String batch) {
+    Await.until(
+        batch + " is saved",
+        () -> Stream.of(process, "b", "c").anyMatch(to -> cluster.post(to, batch).statusCode() == 200));
+  }
+
+  private List<String> read(String process, String query) {
+    var answer = cluster.get(process, "/v1/verdicts?" + query);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+    return answer.body().lines().map(ServerTest::gist).toList();
+  }
+
+  private static String gist(String line) {
+    Json verdict = Json.parse(line);
+    return verdict.get("node").text() + " " + verdict.get("index").integer() + " " + verdict.get("verdict").text();
+  }
+
+  private static String cursor(String line) {
+    return Json.parse(line).get("cursor").text();
+  }
+}

@@ -1,0 +1,93 @@
+package obligo.node.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import obligo.model.BadInput;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeploymentFileTest {
+  private static final String TEXT =
+      """
+      {"rules": "rules", "secrets": "secrets",
+       "settings": {"journal": "local", "tuning": {"relay": false}},
+       "processes": [
+        {"name": "a", "role": "node", "machine": "m1", "site": "s", "host": "h1", "data": "a",
+         "ports": {"http": 1, "monitoring": 2, "copy": 3}},
+        {"name": "x", "role": "log", "machine": "m1", "site": "s", "host": "h1", "data": "x",
+         "ports": {"http": 4, "monitoring": 5, "copy": 6}},
+        {"name": "y", "role": "log", "machine": "m2", "site": "s", "host": "h2", "data": "y",
+         "ports": {"http": 4, "monitoring": 5, "copy": 6}}],
+       "nodes": [{"name": "a", "partition": 0, "seats": ["a"]}],
+       "partitions": [{"seats": ["x", "y", "a"]}]}
+      """;
+
+  private Path file;
+
+  @BeforeEach
+  void write(@TempDir Path folder) throws IOException {
+    file = Files.writeString(folder.resolve("deployment.json"), TEXT);
+  }
+
+  @Test
+  void whatIsLeftOutHasItsDefaultAndPathsStartAtTheFile() throws IOException {
+    Deployment deployment = DeploymentFile.read(file);
+
+    assertThat(deployment.settings().tuning().relay()).isFalse();
+    assertThat(deployment.settings().tuning().epochMs()).isEqualTo(100);
+    assertThat(deployment.process("x").data()).isEqualTo(file.resolveSibling("x").toString());
+    DeploymentFile.write(deployment, file);
+    assertThat(DeploymentFile.read(file)).isEqualTo(deployment);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "local"          | "fast"           | settings.journal must be one of [replicated, local]
+          "local"          | "replicated"     | the journal of node a needs 3 seats
+          "relay"          | "rely"           | settings.tuning.rely is not a known field
+          "host": "h2",    | ''               | processes[2].host is missing
+          "http": 1        | "http": "many"   | processes[0].ports.http is missing, or is of the wrong type
+          "http": 1        | "http": 4        | port 4 of h1 is used twice, by a and by x
+          "http": 1        | "http": 70000    | must be from 1 to 65535
+          "data": "x"      | "data": "a"      | the folder a on m1 is used twice
+          "name": "y"      | "name": "x"      | two processes are named x
+          "name": "y"      | "name": "../y"   | cannot be the name of a process
+          "x", "y", "a"    | "x", "y", "z"    | has a seat on z, which is no process
+          "x", "y", "a"    | "x", "y", null   | partitions[0].seats[2] is missing
+          "seats": ["a"]   | "seats": ["x"]   | the first seat of node a must be
+          "partition": 0   | "partition": 1   | partition 1, which does not exist
+          "nodes": [       | "nodes": [[      | not valid JSON at line 11
+          """)
+  void aMistakeIsNamed(String right, String wrong, String complaint) throws IOException {
+    Files.writeString(file, TEXT.replace(right, wrong));
+
+    assertThatThrownBy(() -> DeploymentFile.read(file))
+        .isInstanceOf(BadInput.class)
+        .hasMessageStartingWith(file.toString())
+        .hasMessageContaining(complaint);
+  }
+
+  @Test
+  void aRunningProcessFollowsAddressesButNotSeats() throws IOException {
+    Directory directory = new Directory(file);
+    assertThat(directory.refresh()).isEmpty();
+
+    DeploymentFile.write(DeploymentFile.readAsWritten(file).replacing("m2", "m3", "h3"), file);
+    assertThat(directory.refresh()).containsExactly("y");
+    assertThat(directory.url("y")).hasToString("http://h3:4");
+
+    Files.writeString(file, TEXT.replace("\"x\", \"y\", \"a\"", "\"y\", \"x\", \"a\""));
+    assertThatThrownBy(directory::refresh).isInstanceOf(BadInput.class);
+    assertThat(directory.url("y")).hasToString("http://h3:4");
+  }
+}

@@ -1,0 +1,85 @@
+package obligo.node.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import obligo.node.deployment.Deployment.Role;
+import obligo.node.deployment.Settings.JournalMode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 40, 400})
+  void oneMachineHasThreeLogProcessesWhateverItsNodes(int nodes) {
+    Deployment deployment = plan(nodes, 0, 1, 1, Settings.DEFAULT);
+
+    assertThat(deployment.processes()).filteredOn(process -> process.role() == Role.LOG).hasSize(3);
+    assertThat(deployment.partitions()).hasSize(Math.max(2, nodes / 50));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400,16,100,4", "1200,48,300,4", "40,2,12,4", "13,2,12,1", "7,1,3,1"})
+  void everyGroupIsOnThreeMachinesOfItsOwnSite(int nodes, int busy, int machines, int sites) {
+    Deployment deployment = plan(nodes, busy, machines, sites, Settings.DEFAULT);
+
+    for (int participant = 0; participant < deployment.layout().participants(); participant++) {
+      List<ProcessSpec> seats = deployment.seats(participant).stream().map(deployment::process).toList();
+      String hub = deployment.seats(deployment.layout().hubOf(participant)).getFirst();
+      assertThat(seats).extracting(ProcessSpec::machine).doesNotHaveDuplicates().hasSize(3);
+      assertThat(seats).extracting(ProcessSpec::site).containsOnly(deployment.process(hub).site());
+    }
+    Seats seats = new Seats(deployment);
+    assertThat(deployment.nodes()).allMatch(node -> seats.heldBy(node.name()).size() <= 5);
+  }
+
+  @Test
+  void busyNodesHoldEachOthersJournals() {
+    Deployment deployment = plan(400, 16, 100, 4, Settings.DEFAULT);
+
+    assertThat(deployment.partitions()).hasSize(8);
+    for (Deployment.Node node : deployment.nodes()) {
+      boolean busy = deployment.process(node.name()).busy();
+      assertThat(node.seats()).allMatch(seat -> deployment.process(seat).busy() == busy);
+    }
+  }
+
+  @Test
+  void aSiteOfOneMachineBorrowsFromOthersRatherThanShareADisk() {
+    Deployment deployment = plan(6, 0, 3, 3, Settings.DEFAULT);
+
+    for (int participant = 0; participant < deployment.layout().participants(); participant++) {
+      assertThat(deployment.seats(participant))
+          .extracting(seat -> deployment.process(seat).machine())
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aLocalJournalHasOneSeat() {
+    Deployment deployment = plan(5, 0, 3, 1, Settings.DEFAULT.withJournal(JournalMode.LOCAL));
+
+    assertThat(deployment.nodes()).allMatch(node -> node.seats().equals(List.of(node.name())));
+  }
+
+  @Test
+  void logProcessesKeepClearOfTheNamesOfNodes() {
+    Checks.check(Placement.onThisMachine("rules", List.of("log-0", "log-2"), Set.of(), Settings.DEFAULT));
+  }
+
+  private static Deployment plan(int nodes, int busy, int machineCount, int sites, Settings settings) {
+    List<String> names = IntStream.range(0, nodes).mapToObj(node -> "n" + node).toList();
+    List<Machine> machines =
+        IntStream.range(0, machineCount)
+            .mapToObj(machine -> new Machine("m" + machine, "site" + machine % sites, "host" + machine))
+            .toList();
+    var homes = Placement.spread(names, Set.copyOf(names.subList(nodes - busy, nodes)), machines);
+    Deployment deployment = Placement.plan("rules", homes, machines, settings, PortPlan.counting());
+    Checks.check(deployment);
+    return deployment;
+  }
+}

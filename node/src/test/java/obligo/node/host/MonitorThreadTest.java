@@ -1,0 +1,154 @@
+package obligo.node.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import obligo.model.BadInput;
+import obligo.monitor.Address;
+import obligo.monitor.Deposed;
+import obligo.monitor.Monitor;
+import obligo.monitor.MonitorStatus;
+import obligo.node.Await;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MonitorThreadTest {
+  private static final Address PEER = new Address(1, 0);
+
+  /** Sleeps for an hour unless woken, and throws what it is told to at the next packet. */
+  private static final class Probe implements Monitor {
+    final long term;
+    final Inbox inbox;
+    final AtomicInteger steps = new AtomicInteger();
+    final AtomicInteger packets = new AtomicInteger();
+    volatile Runnable onPacket = () -> {};
+
+    Probe(long term, Inbox inbox) {
+      this.term = term;
+      this.inbox = inbox;
+    }
+
+    @Override
+    public void receive(Address from, byte[] packet) {
+      packets.incrementAndGet();
+      onPacket.run();
+    }
+
+    @Override
+    public long step(long nowMs) {
+      steps.incrementAndGet();
+      return nowMs + 3_600_000;
+    }
+
+    @Override
+    public MonitorStatus status() {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  private final MonitorThread thread = new MonitorThread("a");
+  private final List<Probe> made = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void lead() {
+    // The lead may come before there is a way to make a monitor.
+    thread.gained(0);
+    thread.start(
+        (term, inbox) -> {
+          made.add(new Probe(term, inbox));
+          return made.getLast();
+        });
+  }
+
+  @AfterEach
+  void close() {
+    thread.close();
+  }
+
+  @Test
+  void stepsAfterAPacketAndAfterBeingWoken() {
+    Probe probe = running(0);
+
+    thread.deliver(PEER, new byte[1]);
+    Await.until("it has stepped again", () -> probe.steps.get() == 2);
+    probe.inbox.wake();
+    Await.until("it has stepped once more", () -> probe.steps.get() == 3);
+
+    assertThat(probe.packets).hasValue(1);
+  }
+
+  @Test
+  void everyLeadGetsANewMonitorEvenInTheSameTerm() {
+    running(0);
+
+    thread.lost();
+    thread.gained(0);
+    running(1);
+    thread.lost();
+    Await.until("none runs", () -> thread.monitor().isEmpty());
+    thread.gained(7);
+
+    assertThat(running(2).term).isEqualTo(7);
+    assertThat(thread.failures()).isZero();
+  }
+
+  @Test
+  void aMonitorThatThrowsIsReplacedAndItsRepliesAreDropped() {
+    Probe failed = running(0);
+    AtomicInteger lateReplies = new AtomicInteger();
+
+    throwAtNextPacket(failed, new IllegalStateException("planted by a test"));
+    running(1);
+    failed.inbox.execute(lateReplies::incrementAndGet);
+
+    assertThat(thread.ask(_ -> lateReplies.get(), Duration.ofMinutes(1)).join()).contains(0);
+    assertThat(thread.failures()).isEqualTo(1);
+  }
+
+  @Test
+  void beingDeposedIsNoFailure() {
+    throwAtNextPacket(running(0), new Deposed("planted by a test"));
+
+    running(1);
+    assertThat(thread.failures()).isZero();
+  }
+
+  @Test
+  void aMalformedPacketCostsOnlyItself() {
+    throwAtNextPacket(running(0), new BadInput("planted by a test"));
+
+    assertThat(thread.ask(_ -> thread.droppedPackets(), Duration.ofMinutes(1)).join()).contains(1L);
+    assertThat(made).hasSize(1);
+  }
+
+  @Test
+  void aFullInboxDropsPacketsButNoTasks() throws InterruptedException {
+    Inbox inbox = new Inbox(1000);
+    AtomicInteger ran = new AtomicInteger();
+
+    assertThat(inbox.offerPacket(2000, ran::incrementAndGet)).isTrue();
+    assertThat(inbox.offerPacket(1, ran::incrementAndGet)).isFalse();
+    inbox.execute(ran::incrementAndGet);
+    inbox.runBurst(0);
+
+    assertThat(ran).hasValue(2);
+    assertThat(inbox.offerPacket(1, ran::incrementAndGet)).isTrue();
+  }
+
+  private void throwAtNextPacket(Probe probe, RuntimeException failure) {
+    probe.onPacket =
+        () -> {
+          throw failure;
+        };
+    thread.deliver(PEER, new byte[1]);
+  }
+
+  private Probe running(int number) {
+    Await.until("monitor " + number + " runs", () -> made.size() > number && made.get(number).steps.get() > 0);
+    return made.get(number);
+  }
+}

@@ -1,0 +1,252 @@
+package obligo.node.link;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.function.UnaryOperator.identity;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import obligo.model.BadInput;
+import obligo.monitor.Address;
+import obligo.monitor.Wire;
+import obligo.node.Await;
+import obligo.storage.Transport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LinksTest {
+  private static final Address A = new Address(0, 0);
+  private static final Address B = new Address(1, 0);
+  private static final Calls.Service ECHO = (_, request) -> CompletableFuture.completedFuture(request);
+
+  private record Heard(Address from, Address to, String text) {}
+
+  private final Queue<Heard> heard = new ConcurrentLinkedQueue<>();
+  private Network network;
+
+  @BeforeEach
+  void plan(@TempDir Path folder) {
+    network = new Network(folder);
+  }
+
+  @AfterEach
+  void close() {
+    network.close();
+  }
+
+  @Test
+  void aPacketForEverySeatReachesEachWithItsSender() {
+    Packets a = packets(network.links("a"));
+    packets(network.links("b"));
+    packets(network.links("c"));
+
+    a.wire(A).send(new Address(1, Address.EVERY_SEAT), bytes("hello"));
+
+    Await.until("all three have heard", () -> heard.size() == 3);
+    assertThat(heard)
+        .containsExactlyInAnyOrder(
+            new Heard(A, B, "hello"),
+            new Heard(A, new Address(1, 1), "hello"),
+            new Heard(A, new Address(1, 2), "hello"));
+  }
+
+  @Test
+  void whenBothEndsDialAtOnceOneConnectionStaysAndNothingIsLost() {
+    Links a = network.links("a");
+    Links b = network.links("b");
+    Wire fromA = packets(a).wire(A);
+    Wire fromB = packets(b).wire(B);
+
+    fromA.send(B, bytes("ping"));
+    fromB.send(A, bytes("pong"));
+
+    Await.until("both have heard", () -> heard.size() == 2);
+    Await.until("one is left", () -> a.traffic().connections() == 1 && b.traffic().connections() == 1);
+  }
+
+  @Test
+  void theMeterCountsHeadersAndAcknowledgements() {
+    assumeTrue(Sockets.LINUX);
+    Links a = network.links("a");
+    Links b = network.links("b");
+    Wire wire = packets(a).wire(A);
+    packets(b);
+    wire.send(B, bytes("first"));
+    Await.until("it is connected", () -> heard.size() == 1);
+    Traffic before = a.traffic();
+    long acknowledged = b.traffic().segments();
+
+    for (int sent = 2; sent <= 21; sent++) {
+      int count = sent;
+      wire.send(B, new byte[100]);
+      Await.until("it has arrived", () -> heard.size() == count);
+    }
+
+    Traffic after = a.traffic();
+    assertThat(after.messages() - before.messages()).isEqualTo(20);
+    // 100 of payload, 2 of framing, 22 of TLS, and 40 or 52 of TCP and IP.
+    assertThat((after.bytes() - before.bytes()) / 20).isBetween(164L, 200L);
+    Await.until("b has acknowledged", () -> b.traffic().segments() > acknowledged);
+  }
+
+  @Test
+  void callsOfEverySizeGetTheirOwnReplies() {
+    Calls a = calls(network.links("a"), ECHO);
+    calls(network.links("b"), ECHO);
+    Random random = new Random(1);
+    List<byte[]> requests = new ArrayList<>();
+    for (int length : new int[] {0, 1, 127, 128, 70_000, Transport.MAX_MESSAGE_BYTES}) {
+      requests.add(new byte[length]);
+      random.nextBytes(requests.getLast());
+    }
+
+    var replies = requests.stream().map(request -> a.call("b", 0, request)).toList();
+
+    for (int i = 0; i < requests.size(); i++) {
+      assertThat(replies.get(i).join()).isEqualTo(requests.get(i));
+    }
+  }
+
+  @Test
+  void theServiceLearnsItsCallerAndTheCallerItsFailure() {
+    Calls a = calls(network.links("a"), ECHO);
+    calls(network.links("b"), (caller, _) -> CompletableFuture.failedFuture(new BadInput("not for " + caller)));
+
+    assertThatThrownBy(a.call("b", 0, bytes("?"))::join).hasRootCauseMessage("b: not for a");
+  }
+
+  @Test
+  void callsFailWhileAProcessIsDownAndWorkWhenItIsBack() {
+    Calls a = calls(network.links("a"), ECHO);
+    Links b = network.links("b");
+    CompletableFuture<Void> asked = new CompletableFuture<>();
+    calls(
+        b,
+        (_, _) -> {
+          asked.complete(null);
+          return new CompletableFuture<>();
+        });
+    CompletableFuture<byte[]> unanswered = a.call("b", 0, bytes("?"));
+    asked.join();
+
+    b.close();
+    assertUnreachable(unanswered);
+    assertUnreachable(a.call("b", 0, bytes("?")));
+
+    calls(network.links("b"), ECHO);
+    assertThat(a.call("b", 0, bytes("again")).join()).isEqualTo(bytes("again"));
+  }
+
+  @Test
+  void aPeerThatStopsReadingCostsABoundedBuffer() {
+    Links a = network.links("a");
+    Wire wire = packets(a).wire(A);
+    CountDownLatch release = new CountDownLatch(1);
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    var _ =
+        new Packets(
+            network.links("b"),
+            network.seats,
+            (_, _, _) -> {
+              stuck.complete(null);
+              Await.until("the test is over", () -> release.getCount() == 0);
+            });
+    wire.send(B, bytes("first"));
+    stuck.join();
+
+    for (int sent = 0; sent < 50; sent++) {
+      wire.send(B, new byte[1 << 20]);
+    }
+
+    assertThat(a.traffic().dropped()).isGreaterThan(25);
+    release.countDown();
+  }
+
+  @Test
+  void aCertificateOfAnotherAuthorityIsRefused(@TempDir Path elsewhere) {
+    calls(network.links("b"), ECHO);
+    Calls stranger = calls(network.links("a", network.certified(elsewhere), Network.DIGEST, identity()), ECHO);
+
+    assertUnreachable(stranger.call("b", 0, bytes("?")));
+  }
+
+  @Test
+  void aClientWithNoCertificateIsRefused() throws Exception {
+    calls(network.links("b"), ECHO);
+    var trust = obligo.node.security.Identity.load(network.secrets, "a").authority();
+    var store = java.security.KeyStore.getInstance("JKS");
+    store.load(null, null);
+    store.setCertificateEntry("authority", trust);
+    var managers = javax.net.ssl.TrustManagerFactory.getInstance("PKIX");
+    managers.init(store);
+    var context = javax.net.ssl.SSLContext.getInstance("TLSv1.3");
+    context.init(null, managers.getTrustManagers(), null);
+    var address = network.address("b");
+
+    try (Socket socket = context.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+      assertThatThrownBy(() -> new java.io.DataInputStream(socket.getInputStream()).readByte())
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aProcessCannotAnswerAsAnother() {
+    calls(network.links("c"), ECHO);
+    Calls a = calls(network.links("a", network.secrets, Network.DIGEST, peer -> peer.equals("b") ? "c" : peer), ECHO);
+
+    assertUnreachable(a.call("b", 0, bytes("?")));
+    assertThat(a.call("c", 0, bytes("?")).join()).isEqualTo(bytes("?"));
+  }
+
+  @Test
+  void aProcessWithOtherRulesIsRefused() {
+    calls(network.links("b"), ECHO);
+    Calls a = calls(network.links("a", network.secrets, bytes("12345678"), identity()), ECHO);
+
+    assertUnreachable(a.call("b", 0, bytes("?")));
+  }
+
+  @Test
+  void aPortInUseIsNamed() throws IOException {
+    var address = network.address("a");
+    try (var _ = new ServerSocket(address.getPort(), 1, address.getAddress())) {
+      assertThatThrownBy(() -> packets(network.links("a")))
+          .isInstanceOf(BadInput.class)
+          .hasMessageContaining(":" + address.getPort() + ": it is in use");
+    }
+  }
+
+  private Packets packets(Links links) {
+    return new Packets(
+        links, network.seats, (from, to, packet) -> heard.add(new Heard(from, to, new String(packet, UTF_8))));
+  }
+
+  private static Calls calls(Links links, Calls.Service service) {
+    Calls calls = new Calls(links);
+    calls.listen(service);
+    return calls;
+  }
+
+  private static void assertUnreachable(CompletableFuture<byte[]> reply) {
+    assertThatThrownBy(reply::join).hasRootCauseMessage("b cannot be reached");
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,61 @@
+package obligo.node.link;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.Seats;
+import obligo.node.deployment.Settings;
+import obligo.node.security.Identity;
+import obligo.node.security.Secrets;
+
+/** The links of three nodes, a, b and c, which hold each other's journals. */
+final class Network implements AutoCloseable {
+  static final byte[] DIGEST = new byte[8];
+  static final List<String> NODES = List.of("a", "b", "c");
+
+  final Deployment deployment = Placement.onThisMachine("rules", NODES, Set.of(), Settings.DEFAULT);
+  final Seats seats = new Seats(deployment);
+  final Secrets secrets;
+  private final List<Links> opened = new ArrayList<>();
+
+  Network(Path folder) {
+    secrets = certified(folder.resolve("secrets"));
+  }
+
+  Secrets certified(Path folder) {
+    try {
+      Secrets made = new Secrets(folder);
+      made.certify(deployment.processes());
+      return made;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Links links(String process) {
+    return links(process, secrets, DIGEST, UnaryOperator.identity());
+  }
+
+  /** The links of a process that looks for each peer at the address of {@code whereIs} it. */
+  Links links(String process, Secrets from, byte[] digest, UnaryOperator<String> whereIs) {
+    Credentials credentials = new Credentials(Identity.load(from, process), digest);
+    opened.add(new Links("test", credentials, peer -> address(whereIs.apply(peer))));
+    return opened.getLast();
+  }
+
+  InetSocketAddress address(String process) {
+    return new InetSocketAddress("127.0.0.1", deployment.process(process).ports().monitoring());
+  }
+
+  @Override
+  public void close() {
+    opened.forEach(Links::close);
+  }
+}

@@ -1,0 +1,78 @@
+package obligo.node.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import obligo.model.BadInput;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Settings;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecretsTest {
+  private static final List<ProcessSpec> PROCESSES =
+      Placement.onThisMachine("rules", List.of("a", "b"), Set.of(), Settings.DEFAULT).processes();
+
+  private Secrets secrets;
+
+  @BeforeEach
+  void certify(@TempDir Path folder) throws IOException {
+    secrets = new Secrets(folder);
+    secrets.certifyMissing(PROCESSES);
+  }
+
+  @Test
+  void onlyTheOwnerCanReadThemAndTokensAreNotAmongThem() throws IOException {
+    String token = secrets.tokens().issue(new Grant.Operator());
+
+    try (var files = Files.walk(secrets.folder())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(Files.readString(file)).doesNotContain(token);
+      }
+    }
+  }
+
+  @Test
+  void aRunningProcessSeesTokensComeAndGo() throws IOException {
+    Tokens running = secrets.tokens();
+    Grant ledger = new Grant.Ledger("a");
+
+    String token = secrets.tokens().issue(ledger);
+    running.refresh();
+    assertThat(running.check(token)).contains(ledger);
+    assertThat(running.check(token + "x")).isEmpty();
+
+    assertThat(secrets.tokens().revoke(ledger)).isEqualTo(1);
+    running.refresh();
+    assertThat(running.check(token)).isEmpty();
+  }
+
+  @Test
+  void newIdentitiesComeFromTheSameAuthority() throws IOException {
+    Identity old = Identity.load(secrets, "a");
+
+    secrets.certify(PROCESSES.subList(0, 1));
+
+    Identity fresh = Identity.load(secrets, "a");
+    assertThat(fresh.authority()).isEqualTo(old.authority());
+    assertThat(fresh.certificate()).isNotEqualTo(old.certificate());
+  }
+
+  @Test
+  void aProcessDoesNotStartWithAnothersIdentity() throws IOException {
+    Files.move(secrets.identity("b"), secrets.identity("a"), StandardCopyOption.REPLACE_EXISTING);
+
+    assertThatThrownBy(() -> Identity.load(secrets, "a")).isInstanceOf(BadInput.class).hasMessageEndingWith("is the certificate of b");
+    assertThatThrownBy(() -> Identity.load(secrets, "b")).isInstanceOf(BadInput.class).hasMessageContaining("is missing");
+  }
+}
