@@ -42,7 +42,8 @@ class ApiTest {
 
     assertThat(cluster.post("a", batch).body()).isEqualTo(position);
     assertThat(cluster.post("a", batch).body()).isEqualTo(position);
-    assertThat(problem(cluster.post("a", batch.replace("1", "2")), 409).get("epoch").integer()).isEqualTo(1);
+    assertThat(problem(cluster.post("a", batch.replace("1", "2")), 409).get("epoch").integer())
+        .isEqualTo(1);
     problem(cluster.post("a", "{'node':'a','epoch':1}\n{'node':'a','epoch':3}"), 409);
 
     assertThat(cluster.get("a", "/v1/nodes/a/position").body()).isEqualTo(position);
@@ -58,7 +59,8 @@ class ApiTest {
             .trusting(cluster.secrets.authorityCertificate());
 
     try (Ledger ledger = Ledger.open(endpoints, "b")) {
-      assertThat(ledger.seal(List.of(ledger.event("reply").set("id", 1).build())).join().epoch()).isEqualTo(1);
+      assertThat(ledger.seal(List.of(ledger.event("reply").set("id", 1).build())).join().epoch())
+          .isEqualTo(1);
     }
   }
 
@@ -76,7 +78,10 @@ class ApiTest {
 
   @Test
   void badRequestsSayWhatIsWrong() {
-    assertThat(problem(cluster.post("c", "{'node':'c','epoch':0,'events':[{'type':'ask'}]}"), 400).get("detail").text())
+    assertThat(
+            problem(cluster.post("c", "{'node':'c','epoch':0,'events':[{'type':'ask'}]}"), 400)
+                .get("detail")
+                .text())
         .contains("events[0]");
     problem(cluster.post("c", ""), 400);
     problem(cluster.post("c", "{'node':'c','epoch':0}\n{'node':'a','epoch':0}"), 400);
@@ -93,7 +98,9 @@ class ApiTest {
 
   @Test
   void aBodyOfUnknownLengthIsLimitedToo() {
-    var endless = HttpRequest.BodyPublishers.ofInputStream(() -> new java.io.ByteArrayInputStream(new byte[17 << 20]));
+    var endless =
+        HttpRequest.BodyPublishers.ofInputStream(
+            () -> new java.io.ByteArrayInputStream(new byte[17 << 20]));
 
     problem(cluster.send(cluster.request("c", "/v1/batches", cluster.token).POST(endless)), 413);
   }
@@ -104,7 +111,8 @@ class ApiTest {
     String reader = cluster.secrets.tokens().issue(new Grant.Reader());
     String lost = "/v1/processes/a/lost";
 
-    for (String path : List.of("/v1/verdicts", "/v1/status", "/v1/process", "/metrics", "/v1/nodes/c/position")) {
+    for (String path :
+        List.of("/v1/verdicts", "/v1/status", "/v1/process", "/metrics", "/v1/nodes/c/position")) {
       problem(cluster.send(cluster.request("c", path, "guess")), 401);
       problem(cluster.send(cluster.request("c", path, ledger)), 403);
       assertThat(cluster.send(cluster.request("c", path, reader)).statusCode()).isEqualTo(200);
@@ -112,7 +120,9 @@ class ApiTest {
     problem(cluster.post("c", "{'node':'c','epoch':0}", "guess"), 401);
     problem(cluster.post("c", "{'node':'c','epoch':0}", ledger), 403);
     problem(cluster.post("c", "{'node':'c','epoch':0}", reader), 403);
-    problem(cluster.send(cluster.request("c", lost, reader).POST(HttpRequest.BodyPublishers.noBody())), 403);
+    problem(
+        cluster.send(cluster.request("c", lost, reader).POST(HttpRequest.BodyPublishers.noBody())),
+        403);
     problem(cluster.post("a", "{'node':'a','epoch':99}", ledger), 409);
     assertThat(cluster.send(cluster.request("c", "/healthz", "guess")).statusCode()).isEqualTo(200);
   }

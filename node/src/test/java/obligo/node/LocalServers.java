@@ -41,7 +41,8 @@ final class LocalServers implements AutoCloseable {
     Files.writeString(folder.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"c\"]}");
     Files.writeString(folder.resolve("rules.obl"), RULES);
     file = folder.resolve("deployment.json");
-    DeploymentFile.write(Placement.onThisMachine(".", List.of("a", "b", "c"), Set.of(), settings), file);
+    DeploymentFile.write(
+        Placement.onThisMachine(".", List.of("a", "b", "c"), Set.of(), settings), file);
     secrets = Secrets.of(deployment());
     secrets.certifyMissing(deployment().processes());
     token = secrets.tokens().issue(new Grant.Operator());
@@ -82,7 +83,8 @@ final class LocalServers implements AutoCloseable {
 
   HttpRequest.Builder request(String process, String path, String bearer) {
     Deployment deployment = deployment();
-    return HttpRequest.newBuilder(deployment.process(process).url(deployment.settings()).resolve(path))
+    return HttpRequest.newBuilder(
+            deployment.process(process).url(deployment.settings()).resolve(path))
         .header("Authorization", "Bearer " + bearer);
   }
 

@@ -44,7 +44,8 @@ class ServerTest {
   void aFollowerOfTheLogOutlivesItsLeaderAndAnyCursorResumesAnywhere() throws Exception {
     cluster.startAll();
     var request = cluster.request("c", "/v1/verdicts?follow=true", cluster.token).build();
-    Iterator<String> followed = cluster.http.send(request, HttpResponse.BodyHandlers.ofLines()).body().iterator();
+    Iterator<String> followed =
+        cluster.http.send(request, HttpResponse.BodyHandlers.ofLines()).body().iterator();
 
     save("a", "{'node':'a','epoch':0,'events':[{'type':'ask','id':1},{'type':'ask','id':2}]}");
     save("b", "{'node':'b','epoch':0,'events':[{'type':'reply','id':1},{'type':'ask','id':1}]}");
@@ -59,7 +60,8 @@ class ServerTest {
     assertThat(early).map(ServerTest::gist).containsExactlyInAnyOrder("a 0 met", "b 1 met");
     assertThat(gist(late)).isEqualTo("a 1 broken");
     assertThat(read("log-2", "")).containsExactlyInAnyOrder("a 0 met", "b 1 met", "a 1 broken");
-    assertThat(read("b", "after=" + cursor(early.getFirst()))).containsExactlyInAnyOrder(gist(early.getLast()), gist(late));
+    assertThat(read("b", "after=" + cursor(early.getFirst())))
+        .containsExactlyInAnyOrder(gist(early.getLast()), gist(late));
     assertThat(read("a", "after=" + cursor(late))).isEmpty();
     assertThat(read("a", "only=broken,undecided")).containsExactly("a 1 broken");
     assertThat(read("a", "node=b&rule=answered")).containsExactly("b 1 met");
@@ -74,16 +76,26 @@ class ServerTest {
     save("a", "{'node':'a','epoch':0}");
 
     cluster.stop("a");
-    Await.until("another serves a", () -> cluster.status("b").nodes().getFirst().position() != null);
-    save(Objects.requireNonNull(cluster.status("b").nodes().getFirst().servedBy()), "{'node':'a','epoch':1}");
+    Await.until(
+        "another serves a", () -> cluster.status("b").nodes().getFirst().position() != null);
+    save(
+        Objects.requireNonNull(cluster.status("b").nodes().getFirst().servedBy()),
+        "{'node':'a','epoch':1}");
     assertThat(cluster.status("b").processes().getFirst().up()).isFalse();
     var ports = PortPlan.free().next(Machine.LOCAL);
     DeploymentFile.write(
-        cluster.deployment().withProcesses(process -> process.name().equals("a") ? process.withPorts(ports).withData("elsewhere") : process),
+        cluster
+            .deployment()
+            .withProcesses(
+                process ->
+                    process.name().equals("a")
+                        ? process.withPorts(ports).withData("elsewhere")
+                        : process),
         cluster.file);
     cluster.start("a");
 
-    Await.until("a serves again", () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);
+    Await.until(
+        "a serves again", () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);
     assertThat(cluster.get("a", "/v1/nodes/a/position").body()).startsWith("{\"epoch\":2,");
   }
 
@@ -118,20 +130,27 @@ class ServerTest {
   void dataIsNotReadUnderOtherRules() throws IOException {
     cluster.start("a");
     cluster.stop("a");
-    Files.writeString(cluster.file.resolveSibling("rules.obl"), "rule new on epoch expect ask at a", StandardOpenOption.APPEND);
+    Files.writeString(
+        cluster.file.resolveSibling("rules.obl"),
+        "rule new on epoch expect ask at a",
+        StandardOpenOption.APPEND);
 
     assertRefused("with other rules");
   }
 
   private void assertRefused(String complaint) {
-    assertThatThrownBy(() -> cluster.start("a")).isInstanceOf(BadInput.class).hasMessageContaining(complaint);
+    assertThatThrownBy(() -> cluster.start("a"))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining(complaint);
   }
 
   /** Sends a batch until it is saved, following the node if it has moved. */
   private void save(String process, String batch) {
     Await.until(
         batch + " is saved",
-        () -> Stream.of(process, "b", "c").anyMatch(to -> cluster.post(to, batch).statusCode() == 200));
+        () ->
+            Stream.of(process, "b", "c")
+                .anyMatch(to -> cluster.post(to, batch).statusCode() == 200));
   }
 
   private List<String> read(String process, String query) {
@@ -142,7 +161,11 @@ class ServerTest {
 
   private static String gist(String line) {
     Json verdict = Json.parse(line);
-    return verdict.get("node").text() + " " + verdict.get("index").integer() + " " + verdict.get("verdict").text();
+    return verdict.get("node").text()
+        + " "
+        + verdict.get("index").integer()
+        + " "
+        + verdict.get("verdict").text();
   }
 
   private static String cursor(String line) {

@@ -28,7 +28,8 @@ class PlacementTest {
     Deployment deployment = plan(nodes, busy, machines, sites, Settings.DEFAULT);
 
     for (int participant = 0; participant < deployment.layout().participants(); participant++) {
-      List<ProcessSpec> seats = deployment.seats(participant).stream().map(deployment::process).toList();
+      List<ProcessSpec> seats =
+          deployment.seats(participant).stream().map(deployment::process).toList();
       String hub = deployment.seats(deployment.layout().hubOf(participant)).getFirst();
       assertThat(seats).extracting(ProcessSpec::machine).doesNotHaveDuplicates().hasSize(3);
       assertThat(seats).extracting(ProcessSpec::site).containsOnly(deployment.process(hub).site());
@@ -68,14 +69,17 @@ class PlacementTest {
 
   @Test
   void logProcessesKeepClearOfTheNamesOfNodes() {
-    Checks.check(Placement.onThisMachine("rules", List.of("log-0", "log-2"), Set.of(), Settings.DEFAULT));
+    Checks.check(
+        Placement.onThisMachine("rules", List.of("log-0", "log-2"), Set.of(), Settings.DEFAULT));
   }
 
-  private static Deployment plan(int nodes, int busy, int machineCount, int sites, Settings settings) {
+  private static Deployment plan(
+      int nodes, int busy, int machineCount, int sites, Settings settings) {
     List<String> names = IntStream.range(0, nodes).mapToObj(node -> "n" + node).toList();
     List<Machine> machines =
         IntStream.range(0, machineCount)
-            .mapToObj(machine -> new Machine("m" + machine, "site" + machine % sites, "host" + machine))
+            .mapToObj(
+                machine -> new Machine("m" + machine, "site" + machine % sites, "host" + machine))
             .toList();
     var homes = Placement.spread(names, Set.copyOf(names.subList(nodes - busy, nodes)), machines);
     Deployment deployment = Placement.plan("rules", homes, machines, settings, PortPlan.counting());

@@ -148,7 +148,9 @@ class MonitorThreadTest {
   }
 
   private Probe running(int number) {
-    Await.until("monitor " + number + " runs", () -> made.size() > number && made.get(number).steps.get() > 0);
+    Await.until(
+        "monitor " + number + " runs",
+        () -> made.size() > number && made.get(number).steps.get() > 0);
     return made.get(number);
   }
 }

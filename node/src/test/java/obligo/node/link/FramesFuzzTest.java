@@ -27,7 +27,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FramesFuzzTest {
   private static final int MAX_BODY_BYTES = 300;
   private static final Seats SEATS =
-      new Seats(Placement.onThisMachine("rules", List.of("a", "b", "c", "d"), Set.of(), Settings.DEFAULT));
+      new Seats(
+          Placement.onThisMachine(
+              "rules", List.of("a", "b", "c", "d"), Set.of(), Settings.DEFAULT));
 
   static Stream<byte[]> seeds() {
     return Stream.of(
@@ -79,7 +81,8 @@ class FramesFuzzTest {
     EmbeddedChannel channel = new EmbeddedChannel(new Frames(MAX_BODY_BYTES));
     try {
       for (int at = 0; at < stream.length; at += pieceBytes) {
-        channel.writeInbound(Unpooled.copiedBuffer(stream, at, Math.min(pieceBytes, stream.length - at)));
+        channel.writeInbound(
+            Unpooled.copiedBuffer(stream, at, Math.min(pieceBytes, stream.length - at)));
       }
     } catch (DecoderException refused) {
       assertThat(refused).hasCauseInstanceOf(BadInput.class);

@@ -32,7 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LinksTest {
   private static final Address A = new Address(0, 0);
   private static final Address B = new Address(1, 0);
-  private static final Calls.Service ECHO = (_, request) -> CompletableFuture.completedFuture(request);
+  private static final Calls.Service ECHO =
+      (_, request) -> CompletableFuture.completedFuture(request);
 
   private record Heard(Address from, Address to, String text) {}
 
@@ -76,7 +77,8 @@ class LinksTest {
     fromB.send(A, bytes("pong"));
 
     Await.until("both have heard", () -> heard.size() == 2);
-    Await.until("one is left", () -> a.traffic().connections() == 1 && b.traffic().connections() == 1);
+    Await.until(
+        "one is left", () -> a.traffic().connections() == 1 && b.traffic().connections() == 1);
   }
 
   @Test
@@ -125,7 +127,9 @@ class LinksTest {
   @Test
   void theServiceLearnsItsCallerAndTheCallerItsFailure() {
     Calls a = calls(network.links("a"), ECHO);
-    calls(network.links("b"), (caller, _) -> CompletableFuture.failedFuture(new BadInput("not for " + caller)));
+    calls(
+        network.links("b"),
+        (caller, _) -> CompletableFuture.failedFuture(new BadInput("not for " + caller)));
 
     assertThatThrownBy(a.call("b", 0, bytes("?"))::join).hasRootCauseMessage("b: not for a");
   }
@@ -180,7 +184,8 @@ class LinksTest {
   @Test
   void aCertificateOfAnotherAuthorityIsRefused(@TempDir Path elsewhere) {
     calls(network.links("b"), ECHO);
-    Calls stranger = calls(network.links("a", network.certified(elsewhere), Network.DIGEST, identity()), ECHO);
+    Calls stranger =
+        calls(network.links("a", network.certified(elsewhere), Network.DIGEST, identity()), ECHO);
 
     assertUnreachable(stranger.call("b", 0, bytes("?")));
   }
@@ -198,7 +203,8 @@ class LinksTest {
     context.init(null, managers.getTrustManagers(), null);
     var address = network.address("b");
 
-    try (Socket socket = context.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+    try (Socket socket =
+        context.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
       assertThatThrownBy(() -> new java.io.DataInputStream(socket.getInputStream()).readByte())
           .isInstanceOf(IOException.class);
     }
@@ -207,7 +213,11 @@ class LinksTest {
   @Test
   void aProcessCannotAnswerAsAnother() {
     calls(network.links("c"), ECHO);
-    Calls a = calls(network.links("a", network.secrets, Network.DIGEST, peer -> peer.equals("b") ? "c" : peer), ECHO);
+    Calls a =
+        calls(
+            network.links(
+                "a", network.secrets, Network.DIGEST, peer -> peer.equals("b") ? "c" : peer),
+            ECHO);
 
     assertUnreachable(a.call("b", 0, bytes("?")));
     assertThat(a.call("c", 0, bytes("?")).join()).isEqualTo(bytes("?"));
@@ -233,7 +243,9 @@ class LinksTest {
 
   private Packets packets(Links links) {
     return new Packets(
-        links, network.seats, (from, to, packet) -> heard.add(new Heard(from, to, new String(packet, UTF_8))));
+        links,
+        network.seats,
+        (from, to, packet) -> heard.add(new Heard(from, to, new String(packet, UTF_8))));
   }
 
   private static Calls calls(Links links, Calls.Service service) {

@@ -36,7 +36,8 @@ class SecretsTest {
 
     try (var files = Files.walk(secrets.folder())) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(Files.getPosixFilePermissions(file))
+            .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(Files.readString(file)).doesNotContain(token);
       }
     }
@@ -72,7 +73,11 @@ class SecretsTest {
   void aProcessDoesNotStartWithAnothersIdentity() throws IOException {
     Files.move(secrets.identity("b"), secrets.identity("a"), StandardCopyOption.REPLACE_EXISTING);
 
-    assertThatThrownBy(() -> Identity.load(secrets, "a")).isInstanceOf(BadInput.class).hasMessageEndingWith("is the certificate of b");
-    assertThatThrownBy(() -> Identity.load(secrets, "b")).isInstanceOf(BadInput.class).hasMessageContaining("is missing");
+    assertThatThrownBy(() -> Identity.load(secrets, "a"))
+        .isInstanceOf(BadInput.class)
+        .hasMessageEndingWith("is the certificate of b");
+    assertThatThrownBy(() -> Identity.load(secrets, "b"))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("is missing");
   }
 }

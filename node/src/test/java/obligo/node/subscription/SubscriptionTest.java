@@ -43,7 +43,9 @@ class SubscriptionTest {
     subscription.add(partition(1), List.of(replica(5, 99)), LONG);
 
     List<List<Long>> numbers = List.of(new ArrayList<>(), new ArrayList<>());
-    for (var frame = subscription.next(); !(frame instanceof VerdictFrame.End); frame = subscription.next()) {
+    for (var frame = subscription.next();
+        !(frame instanceof VerdictFrame.End);
+        frame = subscription.next()) {
       if (frame instanceof VerdictFrame.Verdicts verdicts) {
         numbers.get(verdicts.partition()).add(verdicts.first());
       }
@@ -81,10 +83,13 @@ class SubscriptionTest {
 
     Await.until(
         "the reader waits",
-        () -> reader.get() instanceof Thread thread && thread.getState() == Thread.State.TIMED_WAITING);
+        () ->
+            reader.get() instanceof Thread thread
+                && thread.getState() == Thread.State.TIMED_WAITING);
     assertThat(framesRead).hasValueLessThan(16);
     subscription.close();
-    Await.until("the reader has ended", () -> reader.get() instanceof Thread thread && !thread.isAlive());
+    Await.until(
+        "the reader has ended", () -> reader.get() instanceof Thread thread && !thread.isAlive());
   }
 
   private static VerdictQuery partition(int number) {
@@ -110,7 +115,9 @@ class SubscriptionTest {
         framesRead.incrementAndGet();
         VerdictBlock.Builder block = new VerdictBlock.Builder();
         block.accept(0, 0, number, 0, Verdict.MET, null);
-        return number == verdicts ? new VerdictFrame.End() : new VerdictFrame.Verdicts(partition, number, block.build());
+        return number == verdicts
+            ? new VerdictFrame.End()
+            : new VerdictFrame.Verdicts(partition, number, block.build());
       };
     };
   }
