@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.model.BadInput;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +163,8 @@ final class Account {
         report = codec.decode(in.readRaw(length));
         docket.check(report);
         from = in.position();
-      } catch (BadInput e) {
+      } catch (RuntimeException e) {
+        // Not only BadInput: what one replica cannot read, none can, and all would stop for good.
         // The docket is untouched, but the codec has lost step. A new lease starts a new one.
         restartStream("the log refused a record: " + e.getMessage());
         return;

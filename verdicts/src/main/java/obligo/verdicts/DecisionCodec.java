@@ -146,6 +146,8 @@ final class DecisionCodec {
       int first = page.firstInstance(entry);
       int end = first + rules.length;
       var hints = new Hints();
+      int least = Integer.MAX_VALUE;
+      int all = 0;
       for (int from = first; from < end; from += 64) {
         long given = Bits.read(decisions.decided, from, end);
         long coded = 0;
@@ -161,11 +163,13 @@ final class DecisionCodec {
           int bit = coder.bit(slots, context, (int) (given >>> place) & 1);
           hints.learn(kind, deadline, deadline <= age, bit);
           coded |= (long) bit << place;
+          least = Math.min(least, habit | -bit >>> 1);
+          all |= habit & (bit - 1);
         }
         Bits.set(decisions.decided, from, coded);
       }
       touched.set(entry);
-      outlooks[entry] = 0;
+      outlooks[entry] = outlookOf(least, all);
     }
 
     private int outlook(int entry) {
@@ -188,6 +192,11 @@ final class DecisionCodec {
           all |= habit;
         }
       }
+      return outlookOf(least, all);
+    }
+
+    /** Takes the least of the open instances' habits, and the union of their bits. */
+    private static int outlookOf(int least, int all) {
       return least == Integer.MAX_VALUE ? CLOSED : KNOWN | least << 1 | (all & Habit.AWAITS);
     }
 

@@ -1,5 +1,7 @@
 package obligo.verdicts;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ public final class Docket {
   private final Layout layout;
   private final int owner;
   private final Rulebook rulebook;
-  private final Map<Integer, Triggers> triggersByVersion = new HashMap<>();
+  private final Int2ObjectMap<Triggers> triggersByVersion = new Int2ObjectArrayMap<>();
 
   /** A skip list, so that a caller may decide pages while it goes through them. */
   private final NavigableMap<Long, Page> pages = new ConcurrentSkipListMap<>();
@@ -60,7 +62,7 @@ public final class Docket {
     }
     Triggers triggers = triggersAt(epoch);
     var builder = new Page.Builder();
-    IntList cells = new IntArrayList();
+    IntList cells = new IntArrayList(2 * events.size());
     int index = 0;
     for (Event event : events) {
       int[] rules = triggers.rulesOf(event);
@@ -162,9 +164,11 @@ public final class Docket {
 
   Triggers triggersAt(long epoch) {
     Rulebook.Edition edition = rulebook.inForceAt(Math.max(epoch, 0));
-    Triggers triggers =
-        triggersByVersion.computeIfAbsent(
-            edition.version(), _ -> new Triggers(layout, owner, rulebook, edition));
+    Triggers triggers = triggersByVersion.get(edition.version());
+    if (triggers == null) {
+      triggers = new Triggers(layout, owner, rulebook, edition);
+      triggersByVersion.put(edition.version(), triggers);
+    }
     triggers.expect(openEntries);
     return triggers;
   }

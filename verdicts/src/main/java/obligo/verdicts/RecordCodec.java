@@ -56,6 +56,8 @@ final class RecordCodec {
   RecordCodec(Docket docket) {
     this.docket = docket;
     next = docket.next();
+    // A record that was refused may have left outlooks that never came true.
+    docket.pages().forEach(page -> Arrays.fill(page.outlooks(), 0));
     entryCodec = new EntryCodec(docket.triggersAt(next));
     failureCodec = new FailureCodec(docket.rulebook().schema(), docket.nodes());
   }

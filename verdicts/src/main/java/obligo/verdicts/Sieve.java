@@ -16,6 +16,10 @@ final class Sieve {
   /** A rule that is already in this many sieves is checked directly, to bound the memory. */
   private static final int MAX_COPIES = 256;
 
+  private static final int SHORT_LIST = 32;
+  private static final Candidate[] NO_CANDIDATES = {};
+  private static final Split[] NO_SPLITS = {};
+
   /** The cells of one axis in which a rule is triggered. */
   record Condition(int axis, int[] edges) {}
 
@@ -30,9 +34,16 @@ final class Sieve {
    * The candidates whose first condition is on one axis.
    *
    * @param starts the first cell of each stretch in which none of these conditions changes
+   * @param stretches the stretch of each cell up to the last start, or empty if they are too many
    * @param sieves for each stretch, the sieves of the segments that cover it
    */
-  private record Split(int axis, int[] starts, Sieve[][] sieves) {}
+  private record Split(int axis, int[] starts, int[] stretches, Sieve[][] sieves) {
+    int stretch(int cell) {
+      return stretches.length == 0
+          ? stretchOf(starts, cell)
+          : stretches[Math.min(cell, stretches.length - 1)];
+    }
+  }
 
   private final int[] passed;
   private final Candidate[] checked;
@@ -53,11 +64,12 @@ final class Sieve {
       }
     }
     passed = done.toIntArray();
-    checked = crowded.toArray(Candidate[]::new);
+    checked = crowded.toArray(NO_CANDIDATES);
     splits =
         byAxis.entrySet().stream()
             .map(entry -> split(entry.getKey(), entry.getValue()))
-            .toArray(Split[]::new);
+            .toList()
+            .toArray(NO_SPLITS);
   }
 
   /**
@@ -65,16 +77,14 @@ final class Sieve {
    * they trigger the same rules as {@code cells}: they say less, and so take fewer bits.
    */
   void sift(int[] cells, int[] floors, IntArrayList found) {
-    for (int rule : passed) {
-      found.add(rule);
-    }
+    found.addElements(found.size(), passed);
     for (Candidate candidate : checked) {
       if (holds(candidate, cells, floors)) {
         found.add(candidate.rule);
       }
     }
     for (Split split : splits) {
-      int stretch = stretchOf(split.starts, cells[split.axis]);
+      int stretch = split.stretch(cells[split.axis]);
       floors[split.axis] = Math.max(floors[split.axis], split.starts[stretch]);
       for (Sieve sieve : split.sieves[stretch]) {
         sieve.sift(cells, floors, found);
@@ -123,15 +133,32 @@ final class Sieve {
     Sieve[][] paths = new Sieve[2 * starts.length][];
     paths[0] = new Sieve[0];
     for (int segment = 1; segment < paths.length; segment++) {
-      Sieve[] path = paths[segment / 2];
       List<Candidate> own = bySegment.get(segment);
-      if (own != null) {
-        path = Arrays.copyOf(path, path.length + 1);
-        path[path.length - 1] = new Sieve(own);
-      }
-      paths[segment] = path;
+      paths[segment] = own == null ? paths[segment / 2] : extend(paths[segment / 2], own);
     }
-    return new Split(axis, starts, Arrays.copyOfRange(paths, starts.length, paths.length));
+    int cells = starts[starts.length - 1] + 1;
+    int[] stretches = new int[cells <= 8 * starts.length ? cells : 0];
+    Arrays.setAll(stretches, cell -> stretchOf(starts, cell));
+    return new Split(
+        axis, starts, stretches, Arrays.copyOfRange(paths, starts.length, paths.length));
+  }
+
+  /** Adds a sieve to a path. Short lists of rules that have passed are joined, to save a visit. */
+  private static Sieve[] extend(Sieve[] path, List<Candidate> candidates) {
+    List<Candidate> joined = new ArrayList<>(candidates);
+    int kept = path.length;
+    if (kept > 0 && path[kept - 1].isShortList()) {
+      for (int rule : path[--kept].passed) {
+        joined.add(new Candidate(rule, List.of(), 1));
+      }
+    }
+    Sieve[] extended = Arrays.copyOf(path, kept + 1);
+    extended[kept] = new Sieve(joined);
+    return extended;
+  }
+
+  private boolean isShortList() {
+    return splits.length == 0 && checked.length == 0 && passed.length <= SHORT_LIST;
   }
 
   /** The fewest segments that together cover exactly the cells between the edges. */

@@ -17,6 +17,7 @@ import obligo.model.Layout;
 /** What starts the instances of one owner, under one edition. */
 final class Triggers {
   static final int[] NO_RULES = {};
+  private static final int FEW = 24;
   private static final int MAX_SHARED = 1 << 20;
 
   private final Rulebook.Edition edition;
@@ -128,13 +129,33 @@ final class Triggers {
   private int[] share() {
     int[] rules = found.elements();
     int count = found.size();
-    Arrays.sort(rules, 0, count);
-    int place = HashCommon.mix(found.hashCode()) & (shared.length - 1);
-    int[] known = shared[place];
-    if (known == null || !Arrays.equals(known, 0, known.length, rules, 0, count)) {
-      shared[place] = found.toIntArray();
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += HashCommon.mix(rules[i] + 1);
+    }
+    int place = sum & (shared.length - 1);
+    int[] sorted = sorted(rules, count);
+    if (!Arrays.equals(shared[place], sorted)) {
+      shared[place] = sorted;
     }
     return shared[place];
+  }
+
+  /** A few distinct numbers are sorted fastest by counting, which has no branch to mispredict. */
+  private static int[] sorted(int[] distinct, int count) {
+    int[] sorted = Arrays.copyOf(distinct, count);
+    if (count > FEW) {
+      Arrays.sort(sorted);
+      return sorted;
+    }
+    for (int i = 0; i < count; i++) {
+      int smaller = 0;
+      for (int j = 0; j < count; j++) {
+        smaller += (distinct[j] - distinct[i]) >>> 31;
+      }
+      sorted[smaller] = distinct[i];
+    }
+    return sorted;
   }
 
   private int[] owned(Layout layout, int owner, Predicate<Rule> wanted) {

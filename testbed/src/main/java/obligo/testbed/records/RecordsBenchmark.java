@@ -22,7 +22,7 @@ import obligo.verdicts.Reporter;
 public final class RecordsBenchmark implements Registrar.Listener {
   private static final int NODES = 400;
   private static final int WARM_UP_EPOCHS = 40;
-  private static final int ROUNDS = 4;
+  private static final int ROUNDS = Integer.getInteger("rounds", 4);
 
   private final Layout layout = new Layout(Collections.nCopies(NODES, 0), 1);
   private final Rulebook rulebook;
