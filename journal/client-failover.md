@@ -9,6 +9,16 @@ the other replicas for the node's position, which only a leader answers with 200
 gets each batch once (`LedgerTest.staysWithALeaderThatIsOnlySlow`). A subscriber does use a timeout: the server sends
 keep-alives, and starting again from a cursor is cheap.
 
+**Measured** on five real processes on one busy machine, with one ledger sealing an epoch every 100 ms. The node's leader
+was paused three times and killed three times, and the figure is the slowest acknowledgement of each round. This is ingest
+alone: the monitors did no work yet.
+
+| fault | slowest acknowledgement, ms |
+| --- | --- |
+| none | 18 |
+| SIGSTOP for 4.5 s | 901, 1,426, 1,032 |
+| SIGKILL | 1,266, 1,429, 1,756 |
+
 **CPU.** The JDK's HTTP client, against a server that only acknowledges, for 15 s after 20 s of warming up, whole process:
 
 | load | % of a core |
