@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -27,6 +28,8 @@ final class Cluster<R> implements AutoCloseable {
   interface Opener<R> {
     R open(Store store, Group group, Leadership leadership);
   }
+
+  static final class NotRunning extends RuntimeException {}
 
   private record Process<R>(Store store, R replica, AtomicLong termLed) {}
 
@@ -62,7 +65,7 @@ final class Cluster<R> implements AutoCloseable {
   }
 
   Cluster<R> startAll() {
-    seats().stream().filter(seat -> !running.containsKey(seat)).forEach(this::start);
+    seats().forEach(this::revive);
     return this;
   }
 
@@ -99,14 +102,20 @@ final class Cluster<R> implements AutoCloseable {
 
   void killAll() {
     cutOff.addAll(seats());
-    seats().forEach(this::kill);
+    try (var threads = Executors.newCachedThreadPool()) {
+      seats().forEach(seat -> threads.execute(() -> kill(seat)));
+    }
   }
 
   void cutOff(int seat) {
     cutOff.add(seat);
   }
 
-  void reconnect(int seat) {
+  /** Starts the process if it is dead, and lets it reach the others. */
+  void revive(int seat) {
+    if (!running.containsKey(seat)) {
+      start(seat);
+    }
     cutOff.remove(seat);
   }
 
@@ -193,7 +202,7 @@ final class Cluster<R> implements AutoCloseable {
   private Process<R> process(int seat) {
     Process<R> process = running.get(seat);
     if (process == null) {
-      throw new IllegalStateException("seat " + seat + " is not running");
+      throw new NotRunning();
     }
     return process;
   }

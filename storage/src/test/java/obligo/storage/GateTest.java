@@ -1,0 +1,130 @@
+package obligo.storage;
+
+import static obligo.storage.Cluster.await;
+import static obligo.storage.Journals.assertHolds;
+import static obligo.storage.Journals.feed;
+import static obligo.storage.Journals.position;
+import static obligo.storage.Journals.savedUpTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import obligo.storage.ReplicaStatus.Phase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GateTest {
+  @TempDir Path root;
+
+  @Test
+  void whatTwoSavedSurvivesWhenOneOfThemReturnsWithAnOldDisk() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      rollBackOneOfTheTwoThatSaved(cluster);
+      awaitPhase(cluster, 1, Phase.AT_GATE);
+      awaitPhase(cluster, 2, Phase.AT_GATE);
+      assertThat(cluster.at(1).position().join()).isInstanceOf(Outcome.Unavailable.class);
+      cluster.start(0);
+      assertThat(position(cluster)).isEqualTo(savedUpTo(6));
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 6));
+    }
+  }
+
+  @Test
+  void withoutTheGateItIsLost() throws IOException {
+    try (var cluster = Journals.cluster(root, 3)) {
+      cluster.gates = _ -> new Gate(List.of());
+      rollBackOneOfTheTwoThatSaved(cluster.startAll());
+      assertThat(position(cluster)).isEqualTo(savedUpTo(3));
+    }
+  }
+
+  /** Leaves seat 0 down, as the only one with epochs 3 to 5. */
+  private static void rollBackOneOfTheTwoThatSaved(Cluster<Journal> cluster) throws IOException {
+    feed(cluster, 0, 3);
+    cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
+    cluster.kill(1);
+    cluster.backUp(1);
+    cluster.start(1);
+    assertHolds(cluster, 1, 0, 3);
+    cluster.kill(2);
+    feed(cluster, 3, 6);
+    cluster.killAll();
+    cluster.rollBack(1);
+    cluster.start(1);
+    cluster.start(2);
+  }
+
+  @Test
+  void aLeaderSendsAgainWhatAFollowerAcknowledgedAndThenLost() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 10);
+      int follower = (cluster.leader() + 1) % 3;
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 10));
+      cluster.kill(follower);
+      cluster.wipe(follower);
+      cluster.start(follower);
+      assertHolds(cluster, follower, 0, 10);
+    }
+  }
+
+  @Test
+  void withOneDeadAndOneRestartedTheGroupWaitsForTheOperatorOrAReplacement() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 3);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
+      cluster.kill(0);
+      cluster.kill(1);
+      cluster.start(1);
+      awaitPhase(cluster, 1, Phase.AT_GATE);
+      cluster.store(1).giveUpOn("p0");
+      feed(cluster, 3, 6);
+
+      cluster.kill(1);
+      cluster.start(1);
+      awaitPhase(cluster, 1, Phase.AT_GATE);
+      cluster.wipe(0);
+      cluster.start(0);
+      feed(cluster, 6, 9);
+      assertHolds(cluster, 0, 0, 9);
+    }
+  }
+
+  @Test
+  void logsTornAtAllThreeAtOnceLoseOnlyWhatIsTorn() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 5);
+      cluster.killAll();
+      for (int seat : cluster.seats()) {
+        for (Path open : cluster.files(seat, "log_inprogress.*")) {
+          byte[] halfAnEntry = {40, 8, 1, 16};
+          Files.write(open, halfAnEntry, StandardOpenOption.APPEND);
+          Files.write(open, new byte[200], StandardOpenOption.APPEND);
+        }
+      }
+      assertThat(position(cluster.startAll())).isEqualTo(savedUpTo(5));
+    }
+  }
+
+  @Test
+  void theHigherOfTheTwoAnswersIsTheFloor() {
+    Gate gate = new Gate(List.of(1, 2));
+    TermIndex last = TermIndex.valueOf(4, 10);
+    gate.heard(1, new Standing(4, last, Phase.FOLLOWING, 10));
+    assertThat(gate.mayFollow(9)).isFalse();
+    assertThat(gate.mayBack(9, last, true)).isFalse();
+    gate.heard(2, new Standing(5, TermIndex.valueOf(3, 20), Phase.FOLLOWING, 8));
+    assertThat(gate.mayFollow(4)).isFalse();
+    assertThat(gate.mayFollow(5)).isTrue();
+    assertThat(gate.mayBack(5, last, false)).isFalse();
+    assertThat(gate.mayBack(6, last, false)).isTrue();
+    assertThat(gate.mayBack(6, TermIndex.valueOf(4, 9), false)).isFalse();
+  }
+
+  private static void awaitPhase(Cluster<Journal> cluster, int seat, Phase phase) {
+    await("seat " + seat + " is " + phase, () -> cluster.at(seat).status().phase() == phase);
+  }
+}

@@ -1,0 +1,102 @@
+package obligo.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import obligo.formats.VerdictBlock;
+import obligo.language.Rulebook;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+
+/** A partition for tests, whose verdict number n is of epoch n. */
+final class Partitions {
+  private Partitions() {}
+
+  /** Takes a number as its command, gives verdicts up to that number, and replies with its count. */
+  private static final class Counter implements Clerk {
+    private long next;
+
+    @Override
+    public byte[] apply(byte[] command, VerdictSink sink) {
+      for (long end = number(command); next < end; next++) {
+        sink.accept(0, 0, next, 0, Verdict.MET, null);
+      }
+      return save();
+    }
+
+    @Override
+    public byte[] save() {
+      return bytes(next);
+    }
+
+    @Override
+    public void load(byte[] state) {
+      next = number(state);
+    }
+  }
+
+  static Cluster<LogPartition> cluster(Path root) {
+    return new Cluster<>(
+        root,
+        3,
+        (store, group, host) ->
+            store.openPartition(group, Counter::new, () -> new Rulebook(List.of()), host));
+  }
+
+  static byte[] bytes(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  static long number(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).getLong();
+  }
+
+  /** Proposes, at whoever leads, until verdicts up to that number are logged. */
+  static void logUpTo(Cluster<LogPartition> cluster, long end) {
+    AtomicLong logged = new AtomicLong(-1);
+    while (logged.get() < end) {
+      int leader = cluster.leader();
+      long term = cluster.termLed(leader);
+      cluster.at(leader).proposer(term).propose(bytes(end), reply -> logged.set(number(reply)));
+      Cluster.await(
+          "the reply comes",
+          () -> logged.get() >= end || term == 0 || cluster.termLed(leader) != term);
+    }
+  }
+
+  static void assertHolds(LogPartition replica, long from, long to) {
+    assertThat(readPast(replica, from, to)).isEqualTo(to);
+  }
+
+  /** Reads and checks verdicts, waiting whenever the replica cannot serve them. Gives its end. */
+  static long readPast(LogPartition replica, long from, long to) {
+    long[] next = {from};
+    Cluster.await(
+        "the verdicts can be read",
+        () -> {
+          try {
+            for (StoredBlock block : replica.read(next[0], 40_000)) {
+              assertThat(next[0]).isBetween(block.first(), block.end() - 1);
+              next[0] = block.first();
+              new VerdictBlock(block.bytes())
+                  .replay((_, _, epoch, _, _, _) -> requireSame(epoch, next[0]++));
+              assertThat(next[0]).isEqualTo(block.end());
+            }
+          } catch (IOException e) {
+            return false;
+          }
+          return next[0] >= to;
+        });
+    return next[0];
+  }
+
+  private static void requireSame(long epoch, long number) {
+    if (epoch != number) {
+      throw new AssertionError("verdict " + number + " is of epoch " + epoch);
+    }
+  }
+}
