@@ -51,7 +51,8 @@ class AdmissionTest {
       }
       for (long e = batch.epoch(); batch.end() != End.MORE && e <= batch.through(); e++) {
         fits &= of(e).size() == (e == batch.epoch() ? index : 0);
-        fits &= e < ends.size() ? ends.get((int) e) == batch.end() : isOpen(e) && ends.add(batch.end());
+        fits &=
+            e < ends.size() ? ends.get((int) e) == batch.end() : isOpen(e) && ends.add(batch.end());
       }
       closed |= batch.close();
       return fits && (!batch.close() || batch.next().equals(next()));
@@ -140,9 +141,9 @@ class AdmissionTest {
     return new Batch(
         epoch,
         offset,
-        events(epoch * 100 + offset + salt, random.nextInt(2) * random.nextInt(4)),
+        events(epoch * 100 + offset + salt, random.nextLong(2) * random.nextLong(4)),
         end,
-        epoch + (end == End.MORE ? 0 : random.nextInt(2) * random.nextInt(4)),
+        epoch + (end == End.MORE ? 0 : random.nextLong(2) * random.nextLong(4)),
         random.nextInt(8) == 0,
         random.nextInt(25) == 0);
   }

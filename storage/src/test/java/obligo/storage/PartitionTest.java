@@ -60,7 +60,9 @@ class PartitionTest {
       }
       assertThat(stale.exceptionally(_ -> -1L).join()).isEqualTo(-1);
       cluster.revive(old);
-      await("it has an end", () -> cluster.at(old).committedEnd().exceptionally(_ -> -1L).join() == 90);
+      await(
+          "it has an end",
+          () -> cluster.at(old).committedEnd().exceptionally(_ -> -1L).join() == 90);
     }
   }
 

@@ -16,7 +16,9 @@ import obligo.model.VerdictSink;
 final class Partitions {
   private Partitions() {}
 
-  /** Takes a number as its command, gives verdicts up to that number, and replies with its count. */
+  /**
+   * Takes a number as its command, gives verdicts up to that number, and replies with its count.
+   */
   private static final class Counter implements Clerk {
     private long next;
 

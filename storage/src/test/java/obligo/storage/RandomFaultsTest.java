@@ -48,7 +48,9 @@ class RandomFaultsTest {
           seat -> await("it serves", () -> cluster.at(seat).status().serving()));
       long end = acknowledged.get() + 1;
       Journals.feed(cluster, end - 1, end);
-      cluster.seats().forEach(seat -> Journals.assertHolds(cluster, seat, Math.max(0, end - 40), end));
+      cluster
+          .seats()
+          .forEach(seat -> Journals.assertHolds(cluster, seat, Math.max(0, end - 40), end));
     } catch (AssertionError | ExecutionException e) {
       throw new AssertionError("seed " + seed + ", after " + story + ": " + e.getMessage(), e);
     }
@@ -60,7 +62,8 @@ class RandomFaultsTest {
       run(
           cluster,
           seat -> logVerdicts(cluster, seat),
-          seat -> Partitions.readPast(cluster.at(seat), 0, acknowledged.get() * VERDICTS_IN_A_STEP));
+          seat ->
+              Partitions.readPast(cluster.at(seat), 0, acknowledged.get() * VERDICTS_IN_A_STEP));
       long end = (acknowledged.get() + 1) * VERDICTS_IN_A_STEP;
       Partitions.logUpTo(cluster, end);
       cluster.seats().forEach(seat -> Partitions.assertHolds(cluster.at(seat), 0, end));
@@ -95,8 +98,7 @@ class RandomFaultsTest {
     }
   }
 
-  private void run(Cluster<?> cluster, IntConsumer step, IntConsumer awaitWhole)
-      throws Exception {
+  private void run(Cluster<?> cluster, IntConsumer step, IntConsumer awaitWhole) throws Exception {
     if (!Boolean.parseBoolean(System.getProperty("gate", "true"))) {
       cluster.gates = _ -> new Gate(List.of());
     }

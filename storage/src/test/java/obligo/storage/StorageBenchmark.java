@@ -127,7 +127,8 @@ final class StorageBenchmark {
       long start = System.nanoTime();
       group.start(2);
       Partitions.assertHolds(group.at(2), 29_000_000, 30_000_000);
-      System.out.printf("an empty replica caught up in %.1f s%n", (System.nanoTime() - start) / 1e9);
+      System.out.printf(
+          "an empty replica caught up in %.1f s%n", (System.nanoTime() - start) / 1e9);
     }
   }
 
