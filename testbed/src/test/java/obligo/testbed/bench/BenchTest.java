@@ -1,0 +1,47 @@
+package obligo.testbed.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import obligo.cli.Obligo;
+import obligo.cli.cluster.DataFolder;
+import obligo.formats.Json;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+  @TempDir Path folder;
+
+  @Test
+  void aSmallRunOnRealProcessesGetsEveryVerdictRight() throws IOException {
+    Path file = folder.resolve("report.json");
+    assertThat(run("bench --nodes 4 --rate 1000 --rules 100 --seconds 2 --report " + file))
+        .isZero();
+    Json report = Json.parse(Files.readString(file));
+    Json verdicts = report.get("verdicts");
+    assertThat(report.get("wrong").integer()).isZero();
+    assertThat(report.get("events").integer()).isBetween(1700L, 2300L);
+    assertThat(report.get("monitoring_bytes").integer()).isPositive();
+    assertThat(report.get("delay_ms").get("count").integer())
+        .isEqualTo(verdicts.get("expected").integer() - verdicts.get("undecided").integer())
+        .isGreaterThan(10_000);
+  }
+
+  @Test
+  void aPlanGivesSettlementNodesAndTheLogTheirOwnMachines() throws IOException {
+    String machines = " --machines m1 m2 m3 --settlement-machines s1 s2 --log-machines l1 l2 l3";
+    assertThat(run("bench plan " + folder + " --nodes 12" + machines)).isZero();
+    var deployment = new DataFolder(folder).deployment();
+    assertThat(deployment.processes())
+        .allMatch(it -> it.machine().charAt(0) == it.name().replace('r', 'm').charAt(0));
+    assertThat(deployment.settings().clientTls()).isTrue();
+    Plan plan = Documents.read(folder.resolve(PlanCommand.PLAN_FILE), Plan.class);
+    assertThat(plan.sizing().nodes()).isEqualTo(12);
+  }
+
+  private static int run(String line) {
+    return Obligo.commandLine().execute(line.split(" ", -1));
+  }
+}
