@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
  * map. It lies among the jars, so a new build drops it. Without it, processes only start slower.
  */
 final class AotCache {
-  /** With fewer processes than this, making the cache takes longer than it saves. */
-  private static final int WORTH_MAKING_FROM = 24;
+  /** With fewer processes to a core than this, making the cache takes longer than it saves. */
+  private static final int WORTH_MAKING_FROM = 8;
 
   private static final long TRAINING_LIMIT_S = 120;
 
@@ -32,7 +32,8 @@ final class AotCache {
     }
     try {
       Path cache = jars.getFirst().resolveSibling("process-" + key(jars) + ".aot");
-      if (!Files.exists(cache) && processes >= WORTH_MAKING_FROM) {
+      if (!Files.exists(cache)
+          && processes >= WORTH_MAKING_FROM * Runtime.getRuntime().availableProcessors()) {
         make(cache);
       }
       // Mapped at its own address, the file needs no patching, and so its pages stay shared.

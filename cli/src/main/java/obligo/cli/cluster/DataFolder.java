@@ -1,6 +1,7 @@
 package obligo.cli.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,7 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
  * deployment.json   secrets/   data/NAME/   logs/NAME.log
  * workload/         a copy of the topology and of the rules that the cluster began with
  * token             an operator's token, and
- * processes.json    the running processes: both appear once all serve
+ * processes.json    the running processes: both appear once all serve, and go when they are stopped
  * </pre>
  */
 public record DataFolder(Path path) {
@@ -60,7 +61,8 @@ public record DataFolder(Path path) {
 
   public String token() throws IOException {
     if (!Files.exists(tokenFile())) {
-      throw new BadInput(tokenFile() + " is not there; wait until ./obligo up has written it");
+      throw new BadInput(
+          tokenFile() + " is not there; ./obligo up writes it once the cluster serves");
     }
     return Files.readString(tokenFile());
   }
@@ -123,9 +125,14 @@ public record DataFolder(Path path) {
     Files.move(draft, processesFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  void withdraw() throws IOException {
-    Files.deleteIfExists(processesFile());
-    Files.deleteIfExists(tokenFile());
+  /** So that nobody takes the files of an earlier run for a sign that this one serves. */
+  void withdraw() {
+    try {
+      Files.deleteIfExists(processesFile());
+      Files.deleteIfExists(tokenFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void delete() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import obligo.node.Main;
 import obligo.node.deployment.ProcessSpec;
 
@@ -58,10 +59,17 @@ public final class JavaCommand {
     command.addAll(options);
     String more = System.getenv().getOrDefault("OBLIGO_PROCESS_OPTS", "");
     Pattern.compile("\\s+").splitAsStream(more).filter(it -> !it.isEmpty()).forEach(command::add);
-    List<String> entries = classPath().stream().map(Path::toString).toList();
-    command.addAll(List.of("-cp", String.join(File.pathSeparator, entries), main.getName()));
+    command.addAll(List.of("-cp", classPathArgument(), main.getName()));
     command.addAll(List.of(arguments));
     return List.copyOf(command);
+  }
+
+  /** The launcher's jars are one folder, and naming that keeps a hundred paths out of ps. */
+  private static String classPathArgument() {
+    String folder = System.getProperty("obligo.lib");
+    return folder != null
+        ? Path.of(folder, "*").toString()
+        : classPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
   }
 
   static List<Path> classPath() {

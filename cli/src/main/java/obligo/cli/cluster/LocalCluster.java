@@ -41,7 +41,9 @@ public final class LocalCluster implements AutoCloseable {
     folder.withdraw();
     this.processes =
         Processes.start(
-            folder.deploymentFile(), deployment.processes(), temporary ? folder::delete : () -> {});
+            folder.deploymentFile(),
+            deployment.processes(),
+            temporary ? folder::delete : folder::withdraw);
   }
 
   /**

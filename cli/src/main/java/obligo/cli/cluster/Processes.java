@@ -27,10 +27,11 @@ public final class Processes implements AutoCloseable {
   public record Child(ProcessSpec spec, List<String> command, Path log, Process process) {}
 
   private final List<Child> children = new ArrayList<>();
-  private final Thread stopOnExit = new Thread(this::stop, "stop-processes");
+  private final Thread stopOnExit = new Thread(this::stopAtExit, "stop-processes");
   private final Runnable cleanUp;
   private boolean stopped;
   private boolean failed;
+  private volatile boolean watched;
 
   private Processes(Runnable cleanUp) {
     this.cleanUp = cleanUp;
@@ -108,6 +109,7 @@ public final class Processes implements AutoCloseable {
   public void watch(boolean restart, AfterRestart afterRestart)
       throws IOException, InterruptedException {
     Set<Long> reported = new HashSet<>();
+    watched = true;
     while (look(restart, afterRestart, reported)) {
       Thread.sleep(BETWEEN_LOOKS);
     }
@@ -156,6 +158,16 @@ public final class Processes implements AutoCloseable {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
             .start();
     return new Child(spec, command, log, process);
+  }
+
+  /**
+   * An interruption is how watching is meant to end, so then the status is 0 and not the signal's.
+   */
+  private void stopAtExit() {
+    stop();
+    if (watched) {
+      Runtime.getRuntime().halt(0);
+    }
   }
 
   /** Killing loses nothing that was saved, so one that is slow to stop, or paused, is killed. */

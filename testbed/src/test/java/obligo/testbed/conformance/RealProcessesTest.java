@@ -62,10 +62,9 @@ class RealProcessesTest {
     run("feed", FOLDER, "--data", data.path(), "--node", "n0", "--node", "n1");
     List<Json> processes = processes(data);
     first.destroy();
-    first.waitFor();
+    assertThat(first.waitFor()).isZero();
     assertThat(processes).allMatch(process -> handle(process).isEmpty());
 
-    Files.delete(data.processesFile());
     up(data);
     Json victim = processes(data).getFirst();
     assertThat(victim.get("role").text()).isEqualTo("node");
