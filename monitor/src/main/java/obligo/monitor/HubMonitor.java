@@ -1,23 +1,193 @@
 package obligo.monitor;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import obligo.monitor.letters.Conversation;
+import obligo.monitor.letters.Conversations;
+import obligo.monitor.letters.Notices;
+import obligo.monitor.owner.GlobalOwner;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.post.Correspondent;
+import obligo.monitor.post.Post;
+import obligo.monitor.time.Pace;
 import obligo.verdicts.Partition;
+import obligo.verdicts.Registrar;
+import obligo.verdicts.Reporter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The monitor of a partition's leader: registrar, relay, and owner of rules that no event triggers.
  */
 public final class HubMonitor implements Monitor {
-  public HubMonitor(Seating seating, Partition partition, Wire wire) {}
+  /** Marks come in from every node at about the same time, and one pass serves them all. */
+  private static final int PROGRESS_EVERY_MS = 25;
+
+  /** How long an acknowledgement of a record may wait for a packet to ride on. */
+  private static final int ACKNOWLEDGE_MS = 300;
+
+  private record Saving(long newsStamp, Runnable whenSaved) {}
+
+  private final Seating seating;
+  private final int self;
+  private final Pace pace;
+  private final Plans plans;
+  private final Reporter reporter;
+  private final Registrar registrar;
+  private final Post post;
+  private final Conversations conversations;
+  private final Roster roster;
+  private final Checkpoints checkpoints;
+
+  /** The registrar speaks when the log replies, between steps, when the time is not known. */
+  private final Queue<Runnable> fromRegistrar = new ArrayDeque<>();
+
+  private @Nullable GlobalOwner owner;
+  private @Nullable Saving saving;
+  private boolean hasNews;
+  private long progressAtMs = Long.MIN_VALUE;
+
+  public HubMonitor(Seating seating, Partition partition, Wire wire) {
+    Tuning tuning = seating.tuning();
+    Desk desk = new Desk();
+    this.seating = seating;
+    self = seating.self().participant();
+    pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
+    plans = new Plans(seating.rulebook());
+    reporter = Reports.open(seating);
+    registrar =
+        new Registrar(seating.layout(), seating.layout().partitionOf(self), partition, desk);
+    post = new Post(seating.layout(), self, tuning.relay(), wire, pace, desk);
+    conversations = new Conversations(seating, plans, null, post, pace, desk);
+    roster = new Roster(seating.layout(), self, conversations);
+    checkpoints = new Checkpoints(tuning, pace, reporter);
+  }
 
   @Override
-  public void receive(Address from, byte[] packet) {}
+  public void receive(Address from, byte[] packet) {
+    post.receive(from, packet);
+  }
 
   @Override
   public long step(long nowMs) {
-    return nowMs + 100;
+    pace.tick(nowMs);
+    while (!fromRegistrar.isEmpty()) {
+      fromRegistrar.remove().run();
+    }
+    Reports.requireStanding(reporter);
+    if (owner == null && reporter.leased()) {
+      owner = recover();
+    }
+    post.deliver();
+    if (owner != null) {
+      work(owner);
+    }
+    if (reporter.hasNews() || reporter.retryAtMs() <= nowMs) {
+      reporter.drain(
+          nowMs, message -> registrar.receive(self, seating.self().seat(), message, nowMs));
+    }
+    long nextMs = Math.min(registrar.step(nowMs), Math.min(post.flush(), reporter.retryAtMs()));
+    return Math.min(
+        nextMs, hasNews ? Math.max(nowMs, progressAtMs) : nowMs + 10L * seating.tuning().epochMs());
   }
 
   @Override
   public MonitorStatus status() {
-    return new MonitorStatus(false, -1, 0, false, java.util.List.of());
+    return owner == null ? Reports.recovering() : Reports.status(reporter, owner.waits());
+  }
+
+  private GlobalOwner recover() {
+    plans.follow(reporter.rulebook());
+    post.open(reporter.incarnation());
+    for (int hub : roster.otherHubs()) {
+      post.hurry(hub, pace.soonMs());
+    }
+    return new GlobalOwner(
+        plans,
+        reporter.docket(),
+        rule -> seating.layout().ownerOfGlobalRule(rule.name()) == self,
+        node -> conversations.with(node).asker(),
+        reporter.checkpoint().orElse(null));
+  }
+
+  private void work(GlobalOwner owner) {
+    hasNews |= reporter.rulebook().editions().size() != plans.latestVersion();
+    plans.follow(reporter.rulebook());
+    if (hasNews && pace.nowMs() >= progressAtMs) {
+      progressAtMs = pace.nowMs() + PROGRESS_EVERY_MS;
+      hasNews = reporter.congested() || owner.progress();
+      pace.follow(reporter.docket().next() - 1);
+    }
+    checkpoints.step(owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
+    if (saving instanceof Saving(long newsStamp, Runnable whenSaved)
+        && reporter.logged(newsStamp)) {
+      saving = null;
+      whenSaved.run();
+    }
+  }
+
+  private void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
+    reporter.saveCheckpoint(checkpoint);
+    saving = new Saving(reporter.newsStamp(), whenSaved);
+  }
+
+  private void learn(Notices.Lease lease) {
+    roster.add(lease);
+    post.meet(lease.participant(), lease.incarnation(), lease.seat());
+  }
+
+  /** Where the post, the conversations and the registrar reach this monitor. */
+  private final class Desk implements Post.Office, Conversations.Listener, Registrar.Listener {
+    @Override
+    public Correspondent correspondent(int participant) {
+      return conversations.begin(participant);
+    }
+
+    @Override
+    public void logMessage(Address from, byte[] message) {
+      if (roster.isOwn(from.participant()) && from.participant() != self) {
+        registrar.receive(from.participant(), from.seat(), message, pace.nowMs());
+      }
+    }
+
+    @Override
+    public void enclose(int participant, Consumer<byte[]> logMessages) {}
+
+    @Override
+    public void answered() {
+      hasNews = true;
+    }
+
+    @Override
+    public void noticed(int peer, Notices notices) {
+      if (seating.layout().isHub(peer)) {
+        notices.leases().forEach(HubMonitor.this::learn);
+      }
+      if (notices.floor() != Notices.NO_FLOOR) {
+        roster.setFloor(peer, notices.floor());
+      }
+    }
+
+    @Override
+    public void restarted(Conversation conversation, int peer) {
+      roster.brief(conversation, peer);
+    }
+
+    @Override
+    public void send(int owner, int seat, byte[] message, boolean urgent) {
+      fromRegistrar.add(
+          owner == self
+              ? () -> reporter.receive(message, pace.nowMs())
+              : () ->
+                  post.sendLogMessage(
+                      new Address(owner, seat),
+                      message,
+                      pace.nowMs() + (urgent ? 0 : ACKNOWLEDGE_MS)));
+    }
+
+    @Override
+    public void leased(int owner, int seat, int incarnation) {
+      fromRegistrar.add(() -> learn(new Notices.Lease(owner, incarnation, seat)));
+    }
   }
 }

@@ -1,29 +1,247 @@
 package obligo.monitor;
 
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.model.SavedEpochs;
+import obligo.monitor.letters.Conversation;
+import obligo.monitor.letters.Conversations;
+import obligo.monitor.letters.Notices;
+import obligo.monitor.owner.EventOwner;
+import obligo.monitor.owner.LocalSource;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.post.Correspondent;
+import obligo.monitor.post.Post;
+import obligo.monitor.settler.Settler;
+import obligo.monitor.time.Pace;
+import obligo.verdicts.Reporter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger node's monitor: the owner of what its events trigger, and the settler of what they
  * prove.
  */
 public final class NodeMonitor implements Monitor {
-  public NodeMonitor(Seating seating, SavedEpochs journal, Wire wire) {}
+  /** Events and cases, roughly. It keeps a step to some tens of milliseconds. */
+  private static final int WORK_A_STEP = 20_000;
+
+  /** Even on the shelf an entry takes a few bytes, so in the end ingest must stop. */
+  private static final long MOST_SHELVED = 30_000_000;
+
+  private final Seating seating;
+  private final SavedEpochs journal;
+  private final int hub;
+  private final Pace pace;
+  private final Plans plans;
+  private final Reporter reporter;
+  private final Settler settler;
+  private final Post post;
+  private final Conversations conversations;
+  private final Checkpoints checkpoints;
+  private final @Nullable ByteReader checkpoint;
+  private @Nullable EventOwner owner;
+  private long reviewAtMs = Long.MIN_VALUE;
+  private long ownFloor = Notices.NO_FLOOR;
+  private long sharedFloor;
+  private volatile boolean overloaded;
+
+  public NodeMonitor(Seating seating, SavedEpochs journal, Wire wire) {
+    Tuning tuning = seating.tuning();
+    Desk desk = new Desk();
+    this.seating = seating;
+    this.journal = journal;
+    hub = seating.layout().hubOf(seating.self().participant());
+    pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
+    plans = new Plans(seating.rulebook());
+    reporter = Reports.open(seating);
+    settler = new Settler(journal, plans, tuning.segmentEpochs());
+    post =
+        new Post(seating.layout(), seating.self().participant(), tuning.relay(), wire, pace, desk);
+    conversations = new Conversations(seating, plans, settler, post, pace, desk);
+    checkpoints = new Checkpoints(tuning, pace, reporter);
+    checkpoint = journal.checkpoint().map(ByteReader::new).orElse(null);
+    if (checkpoint != null) {
+      settler.load(checkpoint);
+    }
+  }
 
   /** Whether ingest should be refused, because too many instances are open. Any thread may ask. */
   public boolean overloaded() {
-    return false;
+    return overloaded;
   }
 
   @Override
-  public void receive(Address from, byte[] packet) {}
+  public void receive(Address from, byte[] packet) {
+    post.receive(from, packet);
+  }
 
   @Override
   public long step(long nowMs) {
-    return nowMs + 100;
+    pace.tick(nowMs);
+    post.deliver();
+    Reports.requireStanding(reporter);
+    if (owner == null && reporter.leased()) {
+      owner = recover();
+      post.deliver();
+    }
+    boolean workIsLeft = owner != null && work(owner);
+    if (reporter.retryAtMs() <= nowMs) {
+      post.hurryEnclosure(hub, nowMs, true);
+    }
+    long postAtMs = post.flush();
+    if (workIsLeft) {
+      return nowMs;
+    }
+    return Math.min(
+        Math.min(postAtMs, reporter.retryAtMs()), owner == null ? Long.MAX_VALUE : reviewAtMs);
   }
 
   @Override
   public MonitorStatus status() {
-    return new MonitorStatus(false, -1, 0, false, java.util.List.of());
+    return owner == null ? Reports.recovering() : Reports.status(reporter, owner.waits());
+  }
+
+  private EventOwner recover() {
+    Tuning tuning = seating.tuning();
+    plans.follow(reporter.rulebook());
+    post.open(reporter.incarnation());
+    EventOwner recovered =
+        new EventOwner(
+            new LocalSource(seating.self().participant(), settler),
+            node -> conversations.with(node).asker(),
+            journal,
+            plans,
+            reporter.docket(),
+            new EventOwner.Limits(tuning.liveCases(), 2 * tuning.segmentEpochs()));
+    if (checkpoint != null) {
+      recovered.load(checkpoint);
+    }
+    return recovered;
+  }
+
+  /** New epochs come before old ones: a node that is catching up must not make others late. */
+  private boolean work(EventOwner owner) {
+    plans.follow(reporter.rulebook());
+    long settledBefore = settler.through();
+    long declaredBefore = reporter.docket().next();
+    long work = owner.progress();
+    boolean isLeft = repeat(() -> takeEpoch(owner), work);
+    isLeft |= repeat(conversations::admitOldestHeld, 0);
+    isLeft |= repeat(() -> mayOpenMore() ? owner.reopenSome() : 0, 0);
+    if (settler.through() != settledBefore || pace.nowMs() >= reviewAtMs) {
+      reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
+      conversations.review();
+    }
+    checkpoints.step(
+        out -> takeCheckpoint(owner, out), journal::saveCheckpoint, this::announceFloor);
+    long news = owner.takeEarliestNews();
+    if (reporter.hasNews()) {
+      post.hurryEnclosure(
+          hub, pace.deadlineMs(Pace.Leg.RECORD, Math.min(news, declaredBefore)), false);
+    }
+    overloaded = owner.shelved() > MOST_SHELVED;
+    return isLeft;
+  }
+
+  private long takeEpoch(EventOwner owner) {
+    long work = 0;
+    boolean mayDeclare = mayOpenMore();
+    if (reporter.docket().next() >= settler.next() || !mayDeclare) {
+      work = settler.advance();
+      pace.beat(settler.next() - 1);
+    }
+    if (reporter.docket().next() < settler.next() && mayDeclare) {
+      return work + owner.declareNext();
+    }
+    return work == 0 ? 0 : work + owner.progress();
+  }
+
+  private boolean mayOpenMore() {
+    return !reporter.congested() && !conversations.outpaceASettler();
+  }
+
+  /**
+   * Repeats a task until it has no more to do, or has had its share of the step. True if the
+   * latter.
+   */
+  private static boolean repeat(LongSupplier task, long workSoFar) {
+    long work = Math.min(workSoFar, WORK_A_STEP - 1);
+    while (work < WORK_A_STEP) {
+      long done = task.getAsLong();
+      if (done == 0) {
+        return false;
+      }
+      work += done + 16;
+    }
+    return true;
+  }
+
+  private long takeCheckpoint(EventOwner owner, ByteWriter out) {
+    settler.save(out);
+    long floor = owner.save(pace.epoch() - seating.tuning().checkpointEpochs(), out);
+    // The states are replayed from here, unless there is nothing more to come.
+    return settler.closed() ? floor : Math.min(floor, settler.next());
+  }
+
+  private void announceFloor(long floor) {
+    ownFloor = floor;
+    conversations.with(hub).tellFloor(floor);
+    release();
+  }
+
+  private void release() {
+    long floor = Math.min(Math.min(ownFloor, sharedFloor), settler.next());
+    if (floor > 0) {
+      journal.releaseBefore(floor);
+    }
+  }
+
+  /** Where the post and the conversations reach this monitor. */
+  private final class Desk implements Post.Office, Conversations.Listener {
+    @Override
+    public Correspondent correspondent(int participant) {
+      return conversations.begin(participant);
+    }
+
+    @Override
+    public void logMessage(Address from, byte[] message) {
+      if (from.participant() == hub) {
+        reporter.receive(message, pace.nowMs());
+      }
+    }
+
+    @Override
+    public void enclose(int participant, Consumer<byte[]> logMessages) {
+      if (participant == hub) {
+        reporter.drain(pace.nowMs(), logMessages);
+      }
+    }
+
+    @Override
+    public void answered() {}
+
+    @Override
+    public void noticed(int peer, Notices notices) {
+      if (peer == hub) {
+        notices
+            .leases()
+            .forEach(lease -> post.meet(lease.participant(), lease.incarnation(), lease.seat()));
+        if (notices.floor() != Notices.NO_FLOOR) {
+          sharedFloor = notices.floor();
+          release();
+        }
+      }
+    }
+
+    @Override
+    public void restarted(Conversation conversation, int peer) {
+      if (peer == hub) {
+        reporter.resendNow();
+        if (ownFloor != Notices.NO_FLOOR) {
+          conversation.tellFloor(ownFloor);
+        }
+      }
+    }
   }
 }

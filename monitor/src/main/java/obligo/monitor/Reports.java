@@ -1,0 +1,52 @@
+package obligo.monitor;
+
+import java.util.List;
+import obligo.model.BadInput;
+import obligo.monitor.owner.Waits;
+import obligo.verdicts.Reporter;
+
+/** What the two kinds of monitor do alike with their reporter. */
+final class Reports {
+  private Reports() {}
+
+  static Reporter open(Seating seating) {
+    Address self = seating.self();
+    return new Reporter(
+        seating.layout(),
+        self.participant(),
+        self.seat(),
+        seating.term(),
+        seating.nonce(),
+        seating.rulebook());
+  }
+
+  /** Ends a monitor that the log will take nothing more from. */
+  static void requireStanding(Reporter reporter) {
+    if (reporter.refusal().isPresent()) {
+      throw new BadInput(reporter.refusal().get());
+    }
+    if (reporter.deposedBecause().isPresent()) {
+      throw new Deposed(reporter.deposedBecause().get());
+    }
+  }
+
+  static MonitorStatus status(Reporter reporter, Waits waits) {
+    List<MonitorStatus.Wait> behind =
+        waits.bySource().entrySet().stream()
+            .map(
+                entry ->
+                    new MonitorStatus.Wait(
+                        entry.getKey().node(), entry.getKey().mark(), entry.getValue()))
+            .toList();
+    return new MonitorStatus(
+        true,
+        reporter.docket().next() - 1,
+        reporter.docket().openInstances(),
+        reporter.logged(reporter.newsStamp()),
+        behind);
+  }
+
+  static MonitorStatus recovering() {
+    return new MonitorStatus(false, -1, 0, false, List.of());
+  }
+}

@@ -1,0 +1,94 @@
+package obligo.monitor;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import obligo.model.Layout;
+import obligo.monitor.letters.Conversation;
+import obligo.monitor.letters.Conversations;
+import obligo.monitor.letters.Notices;
+
+/**
+ * What a hub passes on about owners: who serves each, so that a restart is noticed even by peers
+ * with nothing to say; and the floor, the first epoch that any of them can still ask about. A hub
+ * tells other hubs of its own owners, and its nodes of all.
+ */
+final class Roster {
+  private final Layout layout;
+  private final int self;
+  private final Conversations conversations;
+  private final int[] otherHubs;
+  private final int[] ownNodes;
+  private final Map<Integer, Notices.Lease> leases = new TreeMap<>();
+
+  /** By participant. One that has not been heard from may need everything. */
+  private final long[] floors;
+
+  private long partitionFloor;
+  private long sharedFloor;
+
+  Roster(Layout layout, int self, Conversations conversations) {
+    this.layout = layout;
+    this.self = self;
+    this.conversations = conversations;
+    otherHubs =
+        IntStream.range(layout.nodes(), layout.participants()).filter(hub -> hub != self).toArray();
+    ownNodes = IntStream.range(0, layout.nodes()).filter(this::isOwn).toArray();
+    floors = new long[layout.participants()];
+  }
+
+  int[] otherHubs() {
+    return otherHubs;
+  }
+
+  boolean isOwn(int participant) {
+    return layout.hubOf(participant) == self;
+  }
+
+  void add(Notices.Lease lease) {
+    Notices.Lease known = leases.get(lease.participant());
+    if (known != null && known.incarnation() >= lease.incarnation()) {
+      return;
+    }
+    leases.put(lease.participant(), lease);
+    for (int node : ownNodes) {
+      if (leases.containsKey(node)) {
+        conversations.with(node).tell(lease);
+      }
+    }
+    for (int hub : isOwn(lease.participant()) ? otherHubs : new int[0]) {
+      conversations.with(hub).tell(lease);
+    }
+  }
+
+  /** For another hub, this is the floor of its whole partition. */
+  void setFloor(int participant, long floor) {
+    floors[participant] = floor;
+    long own = Math.min(floors[self], lowest(ownNodes));
+    long shared = Math.min(own, lowest(otherHubs));
+    for (int hub : own != partitionFloor ? otherHubs : new int[0]) {
+      conversations.with(hub).tellFloor(own);
+    }
+    for (int node : shared != sharedFloor ? ownNodes : new int[0]) {
+      conversations.with(node).tellFloor(shared);
+    }
+    partitionFloor = own;
+    sharedFloor = shared;
+  }
+
+  /** Tells a new monitor all that it should know. */
+  void brief(Conversation conversation, int peer) {
+    if (isOwn(peer) || layout.isHub(peer)) {
+      leases.values().stream()
+          .filter(lease -> isOwn(peer) || isOwn(lease.participant()))
+          .forEach(conversation::tell);
+      conversation.tellFloor(isOwn(peer) ? sharedFloor : partitionFloor);
+    }
+  }
+
+  private long lowest(int[] participants) {
+    return IntStream.of(participants).mapToLong(each -> floors[each]).min().orElse(FOREVER);
+  }
+}

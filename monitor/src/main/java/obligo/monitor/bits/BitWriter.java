@@ -1,0 +1,69 @@
+package obligo.monitor.bits;
+
+import java.util.Arrays;
+
+/** Writes bits, the most significant first. */
+public final class BitWriter {
+  private byte[] bytes = new byte[32];
+  private int size;
+  private long pending;
+  private int pendingBits;
+
+  public void write(boolean bit) {
+    write(bit ? 1 : 0, 1);
+  }
+
+  /** The low {@code count} bits of a value, up to all 64. */
+  public void write(long value, int count) {
+    if (count > Integer.SIZE) {
+      write(value >>> Integer.SIZE, count - Integer.SIZE);
+      write(value, Integer.SIZE);
+      return;
+    }
+    if (size + Long.BYTES > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+    }
+    pending = pending << count | (value & ((1L << count) - 1));
+    for (pendingBits += count; pendingBits >= Byte.SIZE; pendingBits -= Byte.SIZE) {
+      bytes[size++] = (byte) (pending >>> (pendingBits - Byte.SIZE));
+    }
+  }
+
+  /** A number below 2^62 that is usually small: 0 takes one bit, 1 and 2 take three. */
+  public void writeSmall(long value) {
+    writeNear(value, 0);
+  }
+
+  /** A small number of either sign. */
+  public void writeSigned(long value) {
+    writeSmall(value > 0 ? 2 * value - 1 : -2 * value);
+  }
+
+  /** The exponential Golomb code, which suits numbers of about {@code bits} bits. */
+  public void writeNear(long value, int bits) {
+    long shifted = value + (1L << bits);
+    int length = Long.SIZE - Long.numberOfLeadingZeros(shifted);
+    write(0, length - bits - 1);
+    write(shifted, length);
+  }
+
+  /** Any long, shorter the nearer it is to 0. */
+  public void writeLong(long value) {
+    long zigzag = value << 1 ^ value >> 63;
+    int length = Long.SIZE - Long.numberOfLeadingZeros(zigzag);
+    writeNear(length, 4);
+    write(zigzag, Math.max(0, length - 1));
+  }
+
+  public void writeBytes(byte[] value) {
+    for (byte each : value) {
+      write(each, Byte.SIZE);
+    }
+  }
+
+  /** Fills up the last byte with zeros. */
+  public byte[] finish() {
+    write(0, -pendingBits & 7);
+    return Arrays.copyOf(bytes, size);
+  }
+}

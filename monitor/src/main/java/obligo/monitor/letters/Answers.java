@@ -1,0 +1,34 @@
+package obligo.monitor.letters;
+
+import java.util.List;
+import obligo.monitor.logic.EpochSet;
+
+/**
+ * One letter's answers. With them goes a progress mark: for the obligations of the first {@code
+ * heard} letters, nothing is left to say of the epochs up to {@code ended}.
+ *
+ * @param forgotten whether the settler has dropped all obligations, because their owner did not
+ *     take its answers
+ * @param rateBits the settler's events in an epoch, as a power of two
+ * @param gaps those that the owner has not been told
+ * @param digest of the whole keys behind the sightings of fingerprints, in order; empty if none
+ */
+record Answers(
+    long heard,
+    long ended,
+    boolean closed,
+    boolean forgotten,
+    int rateBits,
+    EpochSet gaps,
+    List<Run> runs,
+    byte[] digest) {
+
+  static final int UNKNOWN_RATE = -1;
+
+  /**
+   * Sightings that differ only in their obligation.
+   *
+   * @param ages for each, how many obligations were asked after it in the letters heard; ascending
+   */
+  record Run(long epoch, int slot, int amount, long[] ages) {}
+}

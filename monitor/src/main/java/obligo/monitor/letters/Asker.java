@@ -1,0 +1,311 @@
+package obligo.monitor.letters;
+
+import static obligo.model.Epochs.FOREVER;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import obligo.monitor.bits.BitReader;
+import obligo.monitor.bits.BitWriter;
+import obligo.monitor.logic.EpochSet;
+import obligo.monitor.owner.Obligation;
+import obligo.monitor.owner.Source;
+import obligo.monitor.time.Pace.Leg;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's half of a conversation. Most obligations end with a sighting, long before their
+ * deadline, so it wishes for progress marks only when a deadline draws near.
+ */
+public final class Asker extends Source {
+  private static final int WISH_AHEAD_EPOCHS = 3;
+  private static final int WISH_LENGTH_EPOCHS = 32;
+
+  /**
+   * However far off its deadlines, an obligation hears this often, so that journals can be trimmed.
+   */
+  private static final int REFRESH_EPOCHS = 256;
+
+  private static final int MOST_UNSENT = 50_000;
+  private static final Asks.Wish NO_WISH = new Asks.Wish(FOREVER, -1);
+
+  /** What the two monitors at the ends of one stream have said to each other. */
+  private static final class Session {
+    final AskCodec askCodec = new AskCodec();
+    final AnswerCodec answerCodec = new AnswerCodec();
+    final SentSlips sent = new SentSlips();
+    final LongArrayList withdrawn = new LongArrayList();
+
+    /** For each letter that is not known to be heard, how many serial numbers it brought us to. */
+    final LongArrayFIFOQueue unheard = new LongArrayFIFOQueue();
+
+    long heard;
+    long serialsHeard;
+    long mark = -1;
+    int rateBits = Answers.UNKNOWN_RATE;
+    Asks.Wish wished = NO_WISH;
+    long wishedIn = -1;
+
+    long written() {
+      return heard + unheard.size();
+    }
+  }
+
+  private final Line line;
+  private final UnsentSlips unsent;
+  private Session session = new Session();
+  private EpochSet gaps = EpochSet.NONE;
+  private long ended = -1;
+  private boolean following;
+  private long quietSince;
+  private long hurriedFor = Long.MAX_VALUE;
+
+  Asker(Line line, int fingerprintSetting) {
+    super(line.peer());
+    this.line = line;
+    this.unsent = new UnsentSlips(fingerprintSetting);
+  }
+
+  @Override
+  public long mark() {
+    return session.mark;
+  }
+
+  @Override
+  public EpochSet gaps() {
+    return gaps;
+  }
+
+  @Override
+  public long ended() {
+    return ended;
+  }
+
+  @Override
+  public boolean congested() {
+    return unsent.size() > MOST_UNSENT;
+  }
+
+  @Override
+  protected void follow() {
+    following = true;
+    review();
+  }
+
+  @Override
+  protected void ask(Obligation obligation) {
+    ask(obligation, false);
+  }
+
+  @Override
+  protected void withdraw(Obligation obligation) {
+    if (obligation.ticket() instanceof Slip slip) {
+      retire(slip);
+    }
+  }
+
+  @Override
+  protected void awaited(long epoch) {
+    if (epoch < hurriedFor && epoch <= line.pace().epoch() + WISH_AHEAD_EPOCHS) {
+      review();
+    }
+  }
+
+  long heard() {
+    return session.heard;
+  }
+
+  /** Looks whether a progress mark must be wished for by now. */
+  void review() {
+    Asks.Wish wish = wish(false);
+    if (wish != null) {
+      hurry(Math.max(wish.from(), unsent.size() > 0 ? line.pace().epoch() : 0));
+    } else if (!session.withdrawn.isEmpty() && session.sent.isEmpty()) {
+      hurry(line.pace().epoch());
+    }
+  }
+
+  boolean hasLetter() {
+    return unsent.size() > 0 || !session.withdrawn.isEmpty() || wish(false) != null;
+  }
+
+  /** The settler is a new monitor, so all that is open must be asked again. */
+  void restart() {
+    List<Obligation> open =
+        session.sent.live().stream().map(slip -> Objects.requireNonNull(slip.obligation)).toList();
+    open.forEach(Obligation::suspend);
+    session = new Session();
+    open.stream().filter(obligation -> obligation.through() < FOREVER).forEach(this::ask);
+  }
+
+  void write(BitWriter out) {
+    List<Asks.Group> groups = unsent.take(session.rateBits);
+    List<Slip> slips = new ArrayList<>();
+    groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
+    boolean dueSoon = false;
+    for (Slip slip : slips) {
+      slip.askedIn = session.written();
+      dueSoon |= isNear(Objects.requireNonNull(slip.obligation).due());
+    }
+    Asks.Wish wish = wish(dueSoon);
+    if (wish != null) {
+      session.wished = wish;
+      session.wishedIn = session.written();
+    }
+    if (wish != null || session.sent.isEmpty()) {
+      quietSince = line.pace().epoch();
+    }
+    session.withdrawn.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
+    session.askCodec.write(new Asks(groups, session.withdrawn.toLongArray(), wish), out);
+    session.withdrawn.clear();
+    session.sent.add(slips);
+    session.unheard.enqueue(session.sent.serials());
+    hurriedFor = Long.MAX_VALUE;
+  }
+
+  void read(BitReader in) {
+    Answers answers = session.answerCodec.read(in);
+    in.require(answers.heard() <= session.written());
+    long serials = session.serialsHeard;
+    for (long letter = session.heard; letter < answers.heard(); letter++) {
+      serials = session.unheard.dequeueLong();
+    }
+    // Until the sightings are taken, the old mark must stand for whatever has to be asked again.
+    List<Slip> doubted = answers.forgotten() ? session.sent.live() : doubted(answers, serials, in);
+    List<Obligation> again = new ArrayList<>();
+    for (Slip slip : doubted) {
+      if (slip.obligation instanceof Obligation obligation) {
+        again.add(obligation);
+        slip.obligation = null;
+        obligation.suspend();
+      }
+    }
+    session.heard = answers.heard();
+    session.serialsHeard = serials;
+    forEachSighting(
+        answers,
+        serials,
+        (slip, run) -> {
+          if (slip.obligation != null) {
+            slip.obligation.sight(run.epoch(), run.slot(), run.amount());
+          }
+        });
+    gaps = gaps.union(answers.gaps());
+    ended = Math.max(ended, answers.ended());
+    session.mark = answers.closed() ? FOREVER : answers.ended();
+    session.rateBits = answers.rateBits();
+    quietSince = line.pace().epoch();
+    for (Obligation obligation : again) {
+      if (obligation.through() < FOREVER) {
+        ask(obligation, !answers.forgotten());
+      }
+    }
+    doubted.forEach(this::forget);
+    session.sent.dropSpent();
+    wakeDue();
+    review();
+  }
+
+  /** No sighting of a fingerprint is believed unless the settler saw the very keys that we hold. */
+  private List<Slip> doubted(Answers answers, long serials, BitReader in) {
+    BitWriter keys = new BitWriter();
+    List<Slip> fingerprints = new ArrayList<>();
+    forEachSighting(
+        answers,
+        serials,
+        (slip, run) -> {
+          var question = Objects.requireNonNull(slip.asked).question();
+          in.require(run.slot() < question.probes().size());
+          if (slip.isFingerprint()) {
+            Values.write(slip.trigger(), question.strand().key(), keys);
+            fingerprints.add(slip);
+          }
+        });
+    if (fingerprints.isEmpty() || Arrays.equals(Values.digest(keys), answers.digest())) {
+      return List.of();
+    }
+    return fingerprints.stream().filter(slip -> slip.obligation != null).distinct().toList();
+  }
+
+  private void forEachSighting(
+      Answers answers, long serials, BiConsumer<Slip, Answers.Run> visitor) {
+    for (Answers.Run run : answers.runs()) {
+      for (long age : run.ages()) {
+        Slip slip = session.sent.get(serials - 1 - age);
+        if (slip != null) {
+          visitor.accept(slip, run);
+        }
+      }
+    }
+  }
+
+  private void ask(Obligation obligation, boolean needsWholeKey) {
+    Slip slip = new Slip(this, obligation, needsWholeKey);
+    obligation.issue(slip);
+    unsent.add(slip);
+    hurry(obligation.anchor());
+  }
+
+  private void retire(Slip slip) {
+    slip.obligation = null;
+    if (slip.asked == null) {
+      unsent.noteDropped();
+    } else {
+      forget(slip);
+    }
+  }
+
+  private void forget(Slip slip) {
+    if (Asks.isWithdrawable(Objects.requireNonNull(slip.asked)) && !slip.isSpent()) {
+      session.withdrawn.add(slip.serial);
+      slip.withdrawnIn = session.written();
+    }
+    session.sent.retire(slip);
+  }
+
+  private void hurry(long newsEpoch) {
+    if (newsEpoch < hurriedFor) {
+      hurriedFor = newsEpoch;
+      line.hurry(Leg.ASK, newsEpoch);
+    }
+  }
+
+  /**
+   * The wish that the next letter should carry.
+   *
+   * @param dueSoon whether that letter has obligations that are about to fall due, so that a mark
+   *     which is already on its way may not speak for them
+   */
+  private Asks.@Nullable Wish wish(boolean dueSoon) {
+    if (following) {
+      boolean settled = session.wished.through() == FOREVER && !dueSoon && unsent.size() == 0;
+      return settled ? null : new Asks.Wish(0, FOREVER);
+    }
+    long due = firstDue();
+    if (isNear(due) && (dueSoon || !isWishedFor(due))) {
+      return new Asks.Wish(due, lastDueWithin(WISH_LENGTH_EPOCHS));
+    }
+    boolean longQuiet = line.pace().epoch() - quietSince > REFRESH_EPOCHS;
+    return longQuiet && !session.sent.isEmpty()
+        ? new Asks.Wish(line.pace().epoch(), line.pace().epoch())
+        : null;
+  }
+
+  private boolean isNear(long due) {
+    return due < FOREVER
+        && (due <= line.pace().epoch() + WISH_AHEAD_EPOCHS || line.pace().stalled());
+  }
+
+  private boolean isWishedFor(long due) {
+    Asks.Wish wished = session.wished;
+    if (due <= session.mark) {
+      return session.wishedIn >= session.heard && wished.from() <= session.mark;
+    }
+    return wished.from() <= due && due <= wished.through();
+  }
+}

@@ -1,0 +1,198 @@
+package obligo.monitor.letters;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import obligo.monitor.bits.BitReader;
+import obligo.monitor.bits.BitWriter;
+import obligo.monitor.post.Correspondent;
+import obligo.monitor.settler.Settler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one monitor says to one peer, as an owner, as a settler, or in passing.
+ *
+ * <pre>
+ * letter = asks? [newest edition] answers? notices? | answers | notices | asks
+ * </pre>
+ */
+public final class Conversation implements Correspondent {
+  private final Conversations all;
+  private final Line line;
+  private @Nullable Asker asker;
+  private @Nullable Answerer answerer;
+  private final Map<Integer, Notices.Lease> leases = new LinkedHashMap<>();
+  private long floor = Notices.NO_FLOOR;
+
+  /** Obligations about epochs that must be read back from the journal wait their turn here. */
+  private @Nullable Asks held;
+
+  private boolean heldIsAdmitted;
+  private boolean awaitsEdition;
+
+  Conversation(Conversations all, Line line) {
+    this.all = all;
+    this.line = line;
+  }
+
+  public Asker asker() {
+    if (asker == null) {
+      asker = new Asker(line, all.fingerprintSetting());
+      all.activate(this);
+    }
+    return asker;
+  }
+
+  public void tell(Notices.Lease lease) {
+    leases.put(lease.participant(), lease);
+    line.hurry().accept(line.pace().nowMs() + line.pace().patientMs(20));
+  }
+
+  public void tellFloor(long epoch) {
+    floor = epoch;
+    line.hurry().accept(line.pace().nowMs() + line.pace().patientMs(500));
+  }
+
+  @Override
+  public boolean hasLetter() {
+    return hasAsks() || hasAnswers() || hasNotices();
+  }
+
+  @Override
+  public byte[] write() {
+    BitWriter out = new BitWriter();
+    boolean asks = hasAsks();
+    boolean answers = hasAnswers();
+    boolean notices = hasNotices();
+    out.write(asks);
+    if (asks) {
+      out.writeSmall(all.plans().latestVersion() - 1);
+    }
+    out.write(answers);
+    out.write(notices);
+    if (answerer != null && answers) {
+      answerer.write(out);
+    }
+    if (notices) {
+      new Notices(new ArrayList<>(leases.values()), floor).write(out);
+      leases.clear();
+      floor = Notices.NO_FLOOR;
+    }
+    if (asks) {
+      asker().write(out);
+    }
+    return out.finish();
+  }
+
+  @Override
+  public boolean read(byte[] letter) {
+    if (held != null) {
+      held = heldIsAdmitted ? null : held;
+      return heldIsAdmitted;
+    }
+    BitReader in = new BitReader(letter);
+    boolean asks = in.readBit();
+    awaitsEdition = asks && in.readSmall() >= all.plans().latestVersion();
+    if (awaitsEdition) {
+      all.activate(this);
+      return false;
+    }
+    boolean answers = in.readBit();
+    boolean notices = in.readBit();
+    if (answers) {
+      asker().read(in);
+      all.listener().answered();
+    }
+    if (notices) {
+      all.listener().noticed(line.peer(), Notices.read(all.participants(), in));
+    }
+    return !asks || take(answerer(in).read(all.plans(), in), in);
+  }
+
+  @Override
+  public void restart() {
+    if (asker != null) {
+      asker.restart();
+    }
+    if (answerer != null) {
+      answerer.forget();
+    }
+    answerer = null;
+    held = null;
+    all.listener().restarted(this, line.peer());
+  }
+
+  int peer() {
+    return line.peer();
+  }
+
+  boolean awaitsEdition() {
+    return awaitsEdition;
+  }
+
+  boolean isCongested() {
+    return asker != null && asker.congested();
+  }
+
+  void review(boolean peerIsResponsive) {
+    if (asker != null) {
+      asker.review();
+    }
+    if (answerer != null) {
+      answerer.review();
+      if (!peerIsResponsive) {
+        answerer.limitBacklog();
+      }
+    }
+  }
+
+  /** The first epoch of the obligations that it holds back, or {@code Long.MAX_VALUE}. */
+  long heldEpoch() {
+    return held == null || heldIsAdmitted
+        ? Long.MAX_VALUE
+        : held.groups().getFirst().asked().first();
+  }
+
+  /** Returns the work that it took. */
+  long admitHeld() {
+    heldIsAdmitted = true;
+    return held == null || answerer == null ? 0 : answerer.admit(held);
+  }
+
+  private boolean take(Asks asks, BitReader in) {
+    Settler settler = all.settler();
+    if (settler == null
+        || asks.groups().isEmpty()
+        || settler.isAtHand(asks.groups().getFirst().asked())) {
+      answerer(in).admit(asks);
+      return true;
+    }
+    held = asks;
+    heldIsAdmitted = false;
+    all.hold(this);
+    return false;
+  }
+
+  private Answerer answerer(BitReader in) {
+    if (answerer == null) {
+      Settler settler = all.settler();
+      in.require(settler != null);
+      answerer = new Answerer(line, Objects.requireNonNull(settler));
+      all.activate(this);
+    }
+    return answerer;
+  }
+
+  private boolean hasAsks() {
+    return asker != null && asker.hasLetter();
+  }
+
+  private boolean hasAnswers() {
+    return answerer != null && answerer.hasLetter();
+  }
+
+  private boolean hasNotices() {
+    return !leases.isEmpty() || floor != Notices.NO_FLOOR;
+  }
+}

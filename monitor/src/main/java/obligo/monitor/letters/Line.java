@@ -1,0 +1,11 @@
+package obligo.monitor.letters;
+
+import java.util.function.LongConsumer;
+import obligo.monitor.time.Pace;
+
+/** What either half of a conversation needs in order to have its next letter sent in time. */
+record Line(int peer, Pace pace, LongConsumer hurry) {
+  void hurry(Pace.Leg leg, long newsEpoch) {
+    hurry.accept(pace.deadlineMs(leg, newsEpoch));
+  }
+}

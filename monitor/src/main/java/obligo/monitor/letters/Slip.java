@@ -1,0 +1,62 @@
+package obligo.monitor.letters;
+
+import obligo.model.Event;
+import obligo.monitor.owner.Obligation;
+import obligo.monitor.settler.Watch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One asking of an obligation. A slip for a fingerprint outlives the owner's interest for as long
+ * as the settler may answer it, because its key is needed to check the digest.
+ */
+final class Slip implements Obligation.Ticket, Asks.Item {
+  static final long NEVER = Long.MAX_VALUE;
+
+  private final Asker asker;
+  private final Event trigger;
+  private final long keyHash;
+
+  /** Whether a fingerprint for it has met another key. */
+  final boolean needsWholeKey;
+
+  /** Null once its answers are of no use. */
+  @Nullable Obligation obligation;
+
+  Watch.@Nullable Asked asked;
+  long serial;
+  long askedIn = NEVER;
+  long withdrawnIn = NEVER;
+
+  Slip(Asker asker, Obligation obligation, boolean needsWholeKey) {
+    this.asker = asker;
+    this.obligation = obligation;
+    this.trigger = obligation.trigger();
+    this.keyHash = obligation.question().strand().keyHash(trigger);
+    this.needsWholeKey = needsWholeKey;
+  }
+
+  @Override
+  public boolean admitted() {
+    return askedIn < asker.heard();
+  }
+
+  @Override
+  public long keyHash() {
+    return keyHash;
+  }
+
+  @Override
+  public Event trigger() {
+    return trigger;
+  }
+
+  boolean isFingerprint() {
+    return asked != null && asked.fingerprintBits() != Watch.WHOLE;
+  }
+
+  /** Whether the settler has said all that it ever will of this. */
+  boolean isSpent() {
+    return withdrawnIn < asker.heard()
+        || (asked != null && admitted() && asked.last() <= asker.mark());
+  }
+}

@@ -1,0 +1,129 @@
+package obligo.monitor.letters;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import obligo.monitor.Tuning;
+import obligo.monitor.owner.Obligation;
+import obligo.monitor.plan.Question;
+import obligo.monitor.settler.Watch;
+
+/** The slips that wait for a letter, and how each letter's keys are to travel. */
+final class UnsentSlips {
+  /** A settler reads a letter's epochs back from its journal in one go, so they must lie close. */
+  private static final int EPOCHS_A_LETTER = 16;
+
+  private static final int SLIPS_A_LETTER = 1 << 14;
+
+  /** About one letter of answers in two to this power has a fingerprint that met another key. */
+  private static final int MARGIN_BITS = 8;
+
+  private static final int LONGEST_FINGERPRINT = 56;
+  private static final long LONGEST_EXPOSURE_EPOCHS = 1 << 16;
+
+  private record Kind(Question question, long anchor, long resume, boolean needsWholeKey) {}
+
+  private final int fingerprintSetting;
+  private final List<Slip> slips = new ArrayList<>();
+  private int dropped;
+
+  UnsentSlips(int fingerprintSetting) {
+    this.fingerprintSetting = fingerprintSetting;
+  }
+
+  int size() {
+    return slips.size() - dropped;
+  }
+
+  void add(Slip slip) {
+    slips.add(slip);
+  }
+
+  /** One of them has lost its obligation. */
+  void noteDropped() {
+    if (++dropped > slips.size() / 2) {
+      purge();
+    }
+  }
+
+  /** The groups of the next letter, oldest epochs first. */
+  List<Asks.Group> take(int rateBits) {
+    purge();
+    slips.sort(Comparator.comparingLong(UnsentSlips::epochOf));
+    int count = 0;
+    while (count < Math.min(slips.size(), SLIPS_A_LETTER)
+        && epochOf(slips.get(count)) < epochOf(slips.getFirst()) + EPOCHS_A_LETTER) {
+      count++;
+    }
+    Map<Kind, List<Slip>> kinds = new LinkedHashMap<>();
+    for (Slip slip : slips.subList(0, count)) {
+      Obligation obligation = Objects.requireNonNull(slip.obligation);
+      Kind kind =
+          new Kind(
+              obligation.question(),
+              obligation.anchor(),
+              Math.max(0, obligation.resume()),
+              slip.needsWholeKey);
+      kinds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(slip);
+    }
+    slips.subList(0, count).clear();
+    List<Asks.Group> groups = new ArrayList<>();
+    for (var entry : kinds.entrySet()) {
+      Kind kind = entry.getKey();
+      List<Slip> alike = entry.getValue();
+      int bits = fingerprintBits(kind, alike.getFirst(), count, rateBits);
+      Watch.Asked asked = new Watch.Asked(kind.question, kind.anchor, kind.resume, bits);
+      if (bits != Watch.WHOLE) {
+        alike.sort((left, right) -> Long.compareUnsigned(left.keyHash(), right.keyHash()));
+      }
+      alike.forEach(slip -> slip.asked = asked);
+      groups.add(new Asks.Group(asked, alike));
+    }
+    return groups;
+  }
+
+  /**
+   * A fingerprint must tell its key from all the settler's events in its window, and do so for
+   * every obligation in a letter. Sorting gives back the bits spent on the latter.
+   */
+  private int fingerprintBits(Kind kind, Slip sample, int inLetter, int rateBits) {
+    Question question = kind.question;
+    if (kind.needsWholeKey
+        || question.strand().key().isEmpty()
+        || fingerprintSetting == Tuning.WHOLE_KEYS) {
+      return Watch.WHOLE;
+    }
+    if (fingerprintSetting != Tuning.ADAPTIVE) {
+      return Math.min(fingerprintSetting, LONGEST_FINGERPRINT);
+    }
+    long window = Math.min(question.last() - question.first() + 1, LONGEST_EXPOSURE_EPOCHS);
+    int bits = rateBits + bitsOf(window * inLetter) + MARGIN_BITS;
+    long saved =
+        (long) inLetter
+            * (Values.bits(sample.trigger(), question.strand().key()) - bits + bitsOf(inLetter));
+    boolean worthADigest = saved > 3L * Byte.SIZE * Values.DIGEST_BYTES / 2;
+    return rateBits != Answers.UNKNOWN_RATE && worthADigest && bits <= LONGEST_FINGERPRINT
+        ? bits
+        : Watch.WHOLE;
+  }
+
+  private void purge() {
+    if (dropped > 0) {
+      slips.removeIf(slip -> slip.obligation == null);
+      dropped = 0;
+    }
+  }
+
+  /** The logarithm, rounded down. */
+  static int bitsOf(long number) {
+    return Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(number));
+  }
+
+  private static long epochOf(Slip slip) {
+    Obligation obligation = Objects.requireNonNull(slip.obligation);
+    return Math.max(obligation.anchor(), obligation.resume());
+  }
+}

@@ -1,0 +1,70 @@
+package obligo.monitor.letters;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.List;
+import obligo.model.Event;
+import obligo.model.Field;
+import obligo.monitor.bits.BitReader;
+import obligo.monitor.bits.BitWriter;
+
+/** The values of an event's fields, in full. */
+final class Values {
+  static final int DIGEST_BYTES = 16;
+
+  private Values() {}
+
+  static void write(Event event, List<Field> fields, BitWriter out) {
+    for (int i = 0; i < fields.size(); i++) {
+      int slot = fields.get(i).slot();
+      switch (fields.get(i).type()) {
+        case INT, NODE -> out.writeLong(event.words()[slot]);
+        case BOOL -> out.write(event.words()[slot], 1);
+        case UUID -> {
+          out.write(event.words()[slot], Long.SIZE);
+          out.write(event.words()[slot + 1], Long.SIZE);
+        }
+        case TEXT -> {
+          byte[] text = event.texts()[slot].getBytes(StandardCharsets.UTF_8);
+          out.writeSmall(text.length);
+          out.writeBytes(text);
+        }
+      }
+    }
+  }
+
+  /** Fills in these fields of a blank event. */
+  static void read(Event blank, List<Field> fields, BitReader in) {
+    for (int i = 0; i < fields.size(); i++) {
+      int slot = fields.get(i).slot();
+      switch (fields.get(i).type()) {
+        case INT, NODE -> blank.words()[slot] = in.readLong();
+        case BOOL -> blank.words()[slot] = in.read(1);
+        case UUID -> {
+          blank.words()[slot] = in.read(Long.SIZE);
+          blank.words()[slot + 1] = in.read(Long.SIZE);
+        }
+        case TEXT ->
+            blank.texts()[slot] = new String(in.readBytes(in.readCount()), StandardCharsets.UTF_8);
+      }
+    }
+  }
+
+  static int bits(Event event, List<Field> fields) {
+    BitWriter out = new BitWriter();
+    write(event, fields, out);
+    return Byte.SIZE * out.finish().length;
+  }
+
+  /** 128 bits of SHA-256 over a run of keys. No key's code is a prefix of another's. */
+  static byte[] digest(BitWriter keys) {
+    try {
+      return Arrays.copyOf(
+          MessageDigest.getInstance("SHA-256").digest(keys.finish()), DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java has SHA-256", e);
+    }
+  }
+}

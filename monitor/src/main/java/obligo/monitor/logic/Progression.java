@@ -1,0 +1,260 @@
+package obligo.monitor.logic;
+
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
+import static obligo.monitor.logic.Term.Truth.FALSE;
+import static obligo.monitor.logic.Term.Truth.TRUE;
+import static obligo.monitor.logic.Term.Truth.UNKNOWN;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.monitor.logic.Term.Count;
+import obligo.monitor.logic.Term.Truth;
+import obligo.monitor.logic.Term.Until;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites a residual against all that is known, however many epochs that covers and in whatever
+ * order the nodes have answered. It also says what the result waits for, so that nobody need look
+ * at it again before then.
+ */
+public final class Progression {
+  private final StepMemo memo = new StepMemo();
+  private final IntArrayList awaitedProbes = new IntArrayList();
+  private final LongArrayList awaitedEpochs = new LongArrayList();
+  private Knowledge knowledge = _ -> new Witness[0];
+  private long anchor;
+
+  /** Turns to the instances that are judged at {@code anchor}, and forgets what was awaited. */
+  public void begin(Knowledge knowledge, long anchor) {
+    this.knowledge = knowledge;
+    this.anchor = anchor;
+    forgetAwaitedFrom(0);
+  }
+
+  /** What is left to prove. A {@link Truth} is final. */
+  public Term progress(Term term) {
+    return switch (term) {
+      case Count count -> progressCount(count);
+      case Term.Or(var terms) -> progressAll(term, terms, FALSE);
+      case Term.And(var terms) -> progressAll(term, terms, TRUE);
+      case Term.Not(var claim) -> {
+        Term left = progress(claim);
+        yield left.equals(claim) ? term : Terms.not(left);
+      }
+      case Term.Nodes nodes -> progressNodes(nodes);
+      case Until until -> progressNested(until, until.operands());
+      case Term.Since since -> progressNested(since, since.operands());
+      case Truth truth -> truth;
+    };
+  }
+
+  /**
+   * How many things the residuals since {@link #begin} wait for. None of them can be decided before
+   * a new sighting, or before a witness of an {@link #awaitedProbe} reaches its {@link
+   * #awaitedEpoch}.
+   */
+  public int awaited() {
+    return awaitedProbes.size();
+  }
+
+  public int awaitedProbe(int i) {
+    return awaitedProbes.getInt(i);
+  }
+
+  public long awaitedEpoch(int i) {
+    return awaitedEpochs.getLong(i);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only spares building an equal term.
+  private Term progressAll(Term whole, List<Term> terms, Truth neutral) {
+    int awaitedBefore = awaited();
+    Truth decisive = neutral == TRUE ? FALSE : TRUE;
+    @Nullable List<Term> changed = null;
+    for (int i = 0; i < terms.size(); i++) {
+      Term left = progress(terms.get(i));
+      if (left == decisive) {
+        forgetAwaitedFrom(awaitedBefore);
+        return decisive;
+      }
+      if (changed == null && left != terms.get(i)) {
+        changed = new ArrayList<>(terms);
+      }
+      if (changed != null) {
+        changed.set(i, left);
+      }
+    }
+    return changed == null ? whole : Terms.join(changed, neutral);
+  }
+
+  private Term progressCount(Count count) {
+    long first = Math.max(0, anchor + count.from());
+    long last = plus(anchor, count.to());
+    if (last < 0) {
+      return FALSE;
+    }
+    Witness[] witnesses = knowledge.witnesses(count.probe());
+    if (seen(witnesses, count.probe(), first, last) >= count.least()) {
+      return TRUE;
+    }
+    long through = Math.min(last, through(witnesses));
+    Term rest = FALSE;
+    if (through < last) {
+      await(count.probe(), last);
+      if (through < first) {
+        return count;
+      }
+      long missing = count.least() - seen(witnesses, count.probe(), first, through);
+      rest = new Count(count.probe(), through + 1 - anchor, count.to(), missing);
+    }
+    for (Witness witness : witnesses) {
+      if (witness.gaps().meets(first, through)) {
+        return Terms.or(UNKNOWN, rest);
+      }
+    }
+    return rest;
+  }
+
+  private Term progressNodes(Term.Nodes nodes) {
+    Truth truth = new Timeline(knowledge).truthAt(nodes, anchor);
+    if (truth != UNKNOWN || through(knowledge.witnesses(nodes.probe())) >= anchor + nodes.at()) {
+      return truth;
+    }
+    await(nodes.probe(), anchor + nodes.at());
+    return nodes;
+  }
+
+  private Term progressNested(Term.Claim claim, Operands operands) {
+    StepMemo.Step step = memo.recall(claim, operands, knowledge, anchor);
+    if (step == null) {
+      long through = FOREVER;
+      for (int probe : operands.probes) {
+        through = Math.min(through, through(knowledge.witnesses(probe)));
+      }
+      Timeline timeline = new Timeline(knowledge);
+      Term left = timeline.truthAt(claim, anchor);
+      if (left == UNKNOWN && through < plus(anchor, Reach.of(claim).last())) {
+        left = claim;
+        if (claim instanceof Until until) {
+          Unfolding unfolding = new Unfolding(until, timeline, anchor, through);
+          if (unfolding.hasSettledEpochs()) {
+            return unfold(unfolding, operands, through);
+          }
+          left = unfolding.rest();
+        }
+      }
+      step =
+          new StepMemo.Step(
+              left, left instanceof Truth ? 0 : plus(due(left, operands, through), -anchor));
+      memo.remember(step);
+    }
+    if (!(step.residual() instanceof Truth)) {
+      awaitAll(operands, plus(step.due(), anchor));
+    }
+    return step.residual();
+  }
+
+  /** {@code f until g} is {@code g or (f and next (f until g))}, for each epoch that is over. */
+  private Term unfold(Unfolding unfolding, Operands operands, long through) {
+    List<Term> goals = new ArrayList<>();
+    List<Term> holds = new ArrayList<>();
+    for (; unfolding.hasSettledEpochs(); unfolding.advance()) {
+      goals.add(progress(unfolding.goalNow()));
+      holds.add(progress(unfolding.holdNow()));
+    }
+    Term left = unfolding.rest();
+    if (!(left instanceof Truth)) {
+      awaitAll(operands, due(left, operands, through));
+    }
+    for (int i = goals.size() - 1; i >= 0; i--) {
+      left = Terms.or(goals.get(i), Terms.and(holds.get(i), left));
+    }
+    return left;
+  }
+
+  /** The first epoch at which the claim would be decided or final, if nothing more were sighted. */
+  private long due(Term claim, Operands operands, long through) {
+    Reach reach = Reach.of(claim);
+    long latest =
+        reach.bounded() ? anchor + reach.last() : lastHeard(operands) + 2 * reach.span() + 1;
+    if (!decidedIfQuiet(claim, latest)) {
+      return plus(anchor, reach.last());
+    }
+    long earliest = through + 1;
+    while (earliest < latest) {
+      long middle = earliest + (latest - earliest) / 2;
+      if (decidedIfQuiet(claim, middle)) {
+        latest = middle;
+      } else {
+        earliest = middle + 1;
+      }
+    }
+    return latest;
+  }
+
+  private boolean decidedIfQuiet(Term claim, long quietThrough) {
+    return new Timeline(knowledge, quietThrough).truthAt(claim, anchor) != UNKNOWN;
+  }
+
+  /** An epoch after which nothing is known that would make one quiet epoch differ from the next. */
+  private long lastHeard(Operands operands) {
+    long last = anchor;
+    for (int probe : operands.probes) {
+      for (Witness witness : knowledge.witnesses(probe)) {
+        EpochSet gaps = witness.gaps();
+        last = Math.max(last, witness.through() < FOREVER ? witness.through() : anchor);
+        if (!gaps.isEmpty()) {
+          long end = gaps.end(gaps.runs() - 1);
+          last = Math.max(last, end < FOREVER ? end : gaps.start(gaps.runs() - 1));
+        }
+        Sightings sightings = witness.sightings();
+        for (int i = 0; i < sightings.size(); i++) {
+          last = Math.max(last, sightings.epoch(i));
+        }
+      }
+    }
+    return last;
+  }
+
+  private static long seen(Witness[] witnesses, int probe, long first, long last) {
+    long seen = 0;
+    for (Witness witness : witnesses) {
+      Sightings sightings = witness.sightings();
+      for (int i = 0; i < sightings.size(); i++) {
+        if (sightings.probe(i) == probe
+            && sightings.epoch(i) >= first
+            && sightings.epoch(i) <= last) {
+          seen += sightings.amount(i);
+        }
+      }
+    }
+    return seen;
+  }
+
+  /** The last epoch that all these witnesses have answered for. */
+  public static long through(Witness[] witnesses) {
+    long through = FOREVER;
+    for (Witness witness : witnesses) {
+      through = Math.min(through, witness.through());
+    }
+    return through;
+  }
+
+  private void awaitAll(Operands operands, long epoch) {
+    for (int probe : operands.probes) {
+      await(probe, epoch);
+    }
+  }
+
+  private void await(int probe, long epoch) {
+    awaitedProbes.add(probe);
+    awaitedEpochs.add(epoch);
+  }
+
+  private void forgetAwaitedFrom(int count) {
+    awaitedProbes.size(count);
+    awaitedEpochs.size(count);
+  }
+}

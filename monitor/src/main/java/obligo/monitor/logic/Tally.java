@@ -1,0 +1,69 @@
+package obligo.monitor.logic;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.Arrays;
+
+/** Sums of amounts, by epoch. */
+final class Tally {
+  private long[] epochs = new long[4];
+  private long[] amounts = new long[4];
+  private int size;
+
+  void add(long epoch, long amount) {
+    int at = Arrays.binarySearch(epochs, 0, size, epoch);
+    if (at >= 0) {
+      amounts[at] += amount;
+      return;
+    }
+    at = -at - 1;
+    if (size == epochs.length) {
+      epochs = Arrays.copyOf(epochs, 2 * size);
+      amounts = Arrays.copyOf(amounts, 2 * size);
+    }
+    System.arraycopy(epochs, at, epochs, at + 1, size - at);
+    System.arraycopy(amounts, at, amounts, at + 1, size - at);
+    epochs[at] = epoch;
+    amounts[at] = amount;
+    size++;
+  }
+
+  /** Raises the running total by one from {@code start}, and lowers it again at {@code end}. */
+  void cover(long start, long end) {
+    if (start < end) {
+      add(start, 1);
+      if (end < FOREVER) {
+        add(end, -1);
+      }
+    }
+  }
+
+  /** The epochs at which the running total is at least {@code least}, which is positive. */
+  EpochSet whereTotalReaches(long least) {
+    EpochSet.Builder out = new EpochSet.Builder();
+    long total = 0;
+    for (int i = 0; i < size; i++) {
+      total += amounts[i];
+      if (total >= least) {
+        out.add(epochs[i], i + 1 < size ? epochs[i + 1] : FOREVER);
+      }
+    }
+    return out.build();
+  }
+
+  /** The epochs t for which the amounts of t+from..t+to come to at least {@code least}. */
+  EpochSet whereWindowReaches(long from, long to, long least) {
+    EpochSet.Builder out = new EpochSet.Builder();
+    long sum = 0;
+    int next = 0;
+    for (int first = 0; first < size; sum -= amounts[first++]) {
+      while (sum < least && next < size) {
+        sum += amounts[next++];
+      }
+      if (sum >= least) {
+        out.add(epochs[next - 1] - to, epochs[first] - from + 1);
+      }
+    }
+    return out.build();
+  }
+}

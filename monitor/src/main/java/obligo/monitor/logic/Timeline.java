@@ -1,0 +1,143 @@
+package obligo.monitor.logic;
+
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
+
+import obligo.monitor.logic.Term.Truth;
+
+/**
+ * The truth of terms in all epochs at once. Kleene's three values come from asking twice: where a
+ * term holds {@link Mode#SURELY}, and where it holds {@link Mode#POSSIBLY}.
+ */
+public final class Timeline {
+  /** Which way to take what is unknown. */
+  public enum Mode {
+    SURELY,
+    POSSIBLY;
+
+    Mode opposite() {
+      return this == SURELY ? POSSIBLY : SURELY;
+    }
+  }
+
+  private final Knowledge knowledge;
+  private final long quietThrough;
+
+  public Timeline(Knowledge knowledge) {
+    this(knowledge, -1);
+  }
+
+  /** Supposes that every node goes on to seal all epochs up to this one, with nothing to report. */
+  Timeline(Knowledge knowledge, long quietThrough) {
+    this.knowledge = knowledge;
+    this.quietThrough = quietThrough;
+  }
+
+  /** {@code UNKNOWN} here only means that it is not known yet. */
+  Truth truthAt(Term term, long epoch) {
+    if (where(term, Mode.SURELY).contains(epoch)) {
+      return Truth.TRUE;
+    }
+    return where(term, Mode.POSSIBLY).contains(epoch) ? Truth.UNKNOWN : Truth.FALSE;
+  }
+
+  public EpochSet where(Term term, Mode mode) {
+    return switch (term) {
+      case Truth.TRUE -> EpochSet.ALL;
+      case Truth.FALSE -> EpochSet.NONE;
+      case Truth.UNKNOWN -> mode == Mode.SURELY ? EpochSet.NONE : EpochSet.ALL;
+      case Term.Count count -> whereCounted(count, mode);
+      case Term.Nodes nodes -> whereNodes(nodes, mode).seenWithin(nodes.at(), nodes.at());
+      case Term.Until(var operands, long at, long from, long to) ->
+          where(operands.hold(), mode)
+              .until(from - at, plus(to, -at), where(operands.goal(), mode))
+              .seenWithin(at, at);
+      case Term.Since(var operands, long at, long from, long to) ->
+          where(operands.hold(), mode)
+              .since(from, to, where(operands.goal(), mode))
+              .seenWithin(at, at);
+      case Term.Not(var claim) -> where(claim, mode.opposite()).complement();
+      case Term.And(var terms) -> {
+        EpochSet all = EpochSet.ALL;
+        for (Term each : terms) {
+          all = all.intersection(where(each, mode));
+        }
+        yield all;
+      }
+      case Term.Or(var terms) -> {
+        EpochSet any = EpochSet.NONE;
+        for (Term each : terms) {
+          any = any.union(where(each, mode));
+        }
+        yield any;
+      }
+    };
+  }
+
+  private EpochSet whereCounted(Term.Count count, Mode mode) {
+    Tally seen = new Tally();
+    EpochSet gaps = EpochSet.NONE;
+    long firstOpen = FOREVER;
+    for (Witness witness : knowledge.witnesses(count.probe())) {
+      tally(witness.sightings(), count.probe(), seen);
+      firstOpen = Math.min(firstOpen, firstOpen(witness));
+      gaps = gaps.union(witness.gaps());
+    }
+    EpochSet surely = seen.whereWindowReaches(count.from(), count.to(), count.least());
+    if (mode == Mode.SURELY) {
+      return surely;
+    }
+    EpochSet incomplete = gaps.union(EpochSet.of(firstOpen, FOREVER));
+    return surely.union(incomplete.seenWithin(count.from(), count.to()));
+  }
+
+  private EpochSet whereNodes(Term.Nodes nodes, Mode mode) {
+    Tally holding = new Tally();
+    for (Witness witness : knowledge.witnesses(nodes.probe())) {
+      if (mode == Mode.POSSIBLY) {
+        holding.cover(firstOpen(witness), FOREVER);
+      }
+      if (nodes.ofState()) {
+        coverState(witness, mode, holding);
+      } else {
+        coverEvents(witness, nodes.probe(), mode, holding);
+      }
+    }
+    return holding.whereTotalReaches(nodes.least());
+  }
+
+  private void coverState(Witness witness, Mode mode, Tally holding) {
+    Sightings changes = witness.sightings();
+    for (int i = 0; i < changes.size(); i++) {
+      int value = changes.amount(i);
+      if (value == Sightings.ON || (value == Sightings.UNKNOWN && mode == Mode.POSSIBLY)) {
+        long end = i + 1 < changes.size() ? changes.epoch(i + 1) : FOREVER;
+        holding.cover(changes.epoch(i), Math.min(end, firstOpen(witness)));
+      }
+    }
+  }
+
+  private void coverEvents(Witness witness, int probe, Mode mode, Tally holding) {
+    EpochSet holds = mode == Mode.POSSIBLY ? witness.gaps() : EpochSet.NONE;
+    if (witness.sightings().size() > 0) {
+      Tally seen = new Tally();
+      tally(witness.sightings(), probe, seen);
+      holds = holds.union(seen.whereWindowReaches(0, 0, 1));
+    }
+    for (int run = 0; run < holds.runs(); run++) {
+      holding.cover(holds.start(run), Math.min(holds.end(run), firstOpen(witness)));
+    }
+  }
+
+  private static void tally(Sightings sightings, int probe, Tally seen) {
+    for (int i = 0; i < sightings.size(); i++) {
+      if (sightings.probe(i) == probe) {
+        seen.add(sightings.epoch(i), sightings.amount(i));
+      }
+    }
+  }
+
+  private long firstOpen(Witness witness) {
+    return plus(Math.max(witness.through(), quietThrough), 1);
+  }
+}

@@ -1,0 +1,185 @@
+package obligo.monitor.owner;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.List;
+import obligo.model.Event;
+import obligo.monitor.logic.Knowledge;
+import obligo.monitor.logic.Progression;
+import obligo.monitor.logic.Reach;
+import obligo.monitor.logic.Term;
+import obligo.monitor.logic.Witness;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Strand;
+import obligo.verdicts.Page;
+import org.jspecify.annotations.Nullable;
+
+/** The open instances of one triggering event, and the obligations that they share. */
+final class Case implements Knowledge, Obligation.Reader {
+  private static final long NOT_AWAITED = Long.MAX_VALUE;
+  private static final int SIGHTINGS_WORTH_PRUNING = 32;
+
+  /** The cases of one epoch that are in memory, each at the place of its entry in the page. */
+  static final class Sheet {
+    final Page page;
+    final Plan plan;
+    final @Nullable Case[] cases;
+    final List<Case> woken;
+    int live;
+
+    Sheet(Page page, Plan plan, List<Case> woken) {
+      this.page = page;
+      this.plan = plan;
+      this.cases = new Case[page.size()];
+      this.woken = woken;
+    }
+  }
+
+  final Sheet sheet;
+  final int entry;
+  final Event trigger;
+
+  /** By slot; null once the instance has its verdict. */
+  final @Nullable Term[] residuals;
+
+  /** For each strand, one obligation for each node of its place. */
+  final Obligation[][] obligations;
+
+  /** Whether a checkpoint holds it, so that the journal may no longer have its event. */
+  boolean checkpointed;
+
+  /** The earliest epoch that it has been woken for; negative while it sleeps. */
+  private long newsEpoch = -1;
+
+  private boolean closed;
+
+  Case(Sheet sheet, int entry, Event trigger, @Nullable Term[] residuals, int strands) {
+    this.sheet = sheet;
+    this.entry = entry;
+    this.trigger = trigger;
+    this.residuals = residuals;
+    this.obligations = new Obligation[strands][];
+  }
+
+  long anchor() {
+    return sheet.page.epoch();
+  }
+
+  @Override
+  public Witness[] witnesses(int probe) {
+    return along(probe);
+  }
+
+  @Override
+  public void wake(long epoch) {
+    long news = Math.max(epoch, anchor());
+    if (newsEpoch < 0 && !closed) {
+      sheet.woken.add(this);
+    }
+    newsEpoch = newsEpoch < 0 ? news : Math.min(newsEpoch, news);
+  }
+
+  /** Puts it back to sleep, and says what it was woken for. */
+  long takeNews() {
+    long news = newsEpoch;
+    newsEpoch = -1;
+    return news;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Waits for what its residuals need, and lets go of the obligations that they no longer read. */
+  void await(Progression progression) {
+    for (Obligation[] strand : obligations) {
+      for (Obligation obligation : strand) {
+        obligation.awaited = NOT_AWAITED;
+      }
+    }
+    for (int i = 0; i < progression.awaited(); i++) {
+      for (Obligation obligation : along(progression.awaitedProbe(i))) {
+        obligation.awaited = Math.min(obligation.awaited, progression.awaitedEpoch(i));
+      }
+    }
+    for (Obligation[] strand : obligations) {
+      for (Obligation obligation : strand) {
+        await(obligation);
+      }
+    }
+  }
+
+  /** Leaves memory, whether or not its instances are all decided. */
+  void close() {
+    closed = true;
+    for (Obligation[] strand : obligations) {
+      for (Obligation obligation : strand) {
+        if (!obligation.isReleased()) {
+          obligation.release();
+        }
+      }
+    }
+  }
+
+  /** The first epoch that its residuals can still read. */
+  long firstRead() {
+    return firstRead(residuals, anchor());
+  }
+
+  static long firstRead(@Nullable Term[] residuals, long anchor) {
+    long first = FOREVER;
+    for (Term residual : residuals) {
+      if (residual != null) {
+        first = Math.min(first, anchor + Reach.of(residual).first());
+      }
+    }
+    return Math.max(0, first);
+  }
+
+  /** One of the obligations that it waits for, if all of them were due before this epoch. */
+  @Nullable Obligation overdue(long epoch) {
+    Obligation found = null;
+    for (Obligation[] strand : obligations) {
+      for (Obligation obligation : strand) {
+        if (obligation.isScheduled()) {
+          if (obligation.due() >= epoch || obligation.due() <= obligation.source().mark()) {
+            return null;
+          }
+          found = obligation;
+        }
+      }
+    }
+    return found;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
+  Obligation[] along(int probe) {
+    Strand strand = sheet.plan.probes().get(probe).strand();
+    for (Obligation[] each : obligations) {
+      if (each[0].question().strand() == strand) {
+        return each;
+      }
+    }
+    throw new IllegalStateException("no obligation for probe " + probe);
+  }
+
+  private void await(Obligation obligation) {
+    if (obligation.isReleased()) {
+      return;
+    }
+    long through = obligation.through();
+    if (obligation.awaited == NOT_AWAITED || through == FOREVER) {
+      if (!obligation.isShared()) {
+        obligation.release();
+      }
+      return;
+    }
+    long due = Math.clamp(obligation.awaited, through + 1, obligation.last());
+    if (obligation.isShared()) {
+      due = Math.min(due, obligation.due());
+    } else if (obligation.sightings().size() >= SIGHTINGS_WORTH_PRUNING) {
+      obligation.forgetBefore(firstRead());
+    }
+    obligation.source().await(obligation, due);
+  }
+}

@@ -1,0 +1,230 @@
+package obligo.monitor.owner;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import obligo.language.Literal;
+import obligo.language.Place;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Field;
+import obligo.model.Verdict;
+import obligo.monitor.logic.Progression;
+import obligo.monitor.logic.Term;
+import obligo.monitor.plan.Keys;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Question;
+import obligo.monitor.plan.Questions;
+import obligo.monitor.plan.RulePlan;
+import obligo.verdicts.Docket;
+import obligo.verdicts.Page;
+import org.jspecify.annotations.Nullable;
+
+/** The cases that are in memory: opens them, progresses those that are woken, and closes them. */
+final class Cases {
+  /** Events of one epoch that ask a node the very same thing share the obligation. */
+  private record Alike(
+      int node, Question question, long anchor, long resume, List<Literal> values) {}
+
+  private final int self;
+  private final Plans plans;
+  private final Docket docket;
+  private final IntFunction<Source> sources;
+  private final Progression progression = new Progression();
+  private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
+  private final List<Case> woken = new ArrayList<>();
+  private final Map<Alike, Obligation> justAsked = new HashMap<>();
+  private Questions questions;
+  private long earliestNews = Long.MAX_VALUE;
+  private int size;
+
+  Cases(int self, Plans plans, Docket docket, IntFunction<Source> sources) {
+    this.self = self;
+    this.plans = plans;
+    this.docket = docket;
+    this.sources = sources;
+    this.questions = new Questions(plans, plans.version(plans.latestVersion()));
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean holds(Page page, int entry) {
+    Case.Sheet sheet = sheets.get(page.epoch());
+    return sheet != null && sheet.cases[entry] != null;
+  }
+
+  Case.Sheet sheetOf(Page page) {
+    return sheets.computeIfAbsent(
+        page.epoch(), _ -> new Case.Sheet(page, plans.inForceAt(page.epoch()), woken));
+  }
+
+  /** Starts on an entry's open instances from the beginning. */
+  void open(Case.Sheet sheet, int entry, Event trigger) {
+    int[] rules = sheet.page.rules(entry);
+    @Nullable Term[] residuals = new Term[rules.length];
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (sheet.page.isOpen(entry, slot)) {
+        residuals[slot] = sheet.plan.rules().get(rules[slot]).term();
+      }
+    }
+    open(sheet, entry, trigger, residuals, 0);
+  }
+
+  /** Takes up residuals that read nothing before {@code resume}. */
+  Case open(Case.Sheet sheet, int entry, Event trigger, @Nullable Term[] residuals, long resume) {
+    if (questions.plan().version() != sheet.plan.version()) {
+      questions = new Questions(plans, sheet.plan);
+    }
+    int[] rules = sheet.page.rules(entry);
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (residuals[slot] != null) {
+        questions.add(sheet.plan.rules().get(rules[slot]));
+      }
+    }
+    Question[] asked = questions.take();
+    Case opened = new Case(sheet, entry, trigger, residuals, asked.length);
+    for (int i = 0; i < asked.length; i++) {
+      opened.obligations[i] = ask(asked[i], opened, resume);
+    }
+    sheet.cases[entry] = opened;
+    sheet.live++;
+    size++;
+    opened.wake(opened.anchor());
+    return opened;
+  }
+
+  /** Progresses every case that has been woken. Returns how many there were. */
+  int progressWoken(long epoch) {
+    justAsked.clear();
+    int count = woken.size();
+    for (int i = 0; i < count; i++) {
+      Case each = woken.get(i);
+      if (!each.isClosed()) {
+        progress(each, each.takeNews(), epoch);
+      }
+    }
+    woken.clear();
+    return count;
+  }
+
+  /** The earliest epoch that the verdicts since the last call were decidable at. */
+  long takeEarliestNews() {
+    long news = earliestNews;
+    earliestNews = Long.MAX_VALUE;
+    return news;
+  }
+
+  void close(Case done) {
+    done.close();
+    done.sheet.cases[done.entry] = null;
+    size--;
+    if (--done.sheet.live == 0) {
+      sheets.remove(done.anchor());
+    }
+  }
+
+  /**
+   * Visits the cases before an epoch, oldest first, until the visitor returns false. It may close
+   * them.
+   */
+  void visitBefore(long epoch, Predicate<Case> visitor) {
+    for (Case.Sheet sheet : new ArrayList<>(sheets.headMap(epoch).values())) {
+      for (Case each : sheet.cases) {
+        if (each != null && !visitor.test(each)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void progress(Case open, long newsEpoch, long epoch) {
+    Plan plan = open.sheet.plan;
+    int[] rules = open.sheet.page.rules(open.entry);
+    boolean superseded = plan.version() != plans.latestVersion();
+    boolean undecided = false;
+    progression.begin(open, open.anchor());
+    for (int slot = 0; slot < rules.length; slot++) {
+      Term residual = open.residuals[slot];
+      if (residual == null) {
+        continue;
+      }
+      RulePlan rule = plan.rules().get(rules[slot]);
+      Term left = progression.progress(residual);
+      if (left instanceof Term.Truth truth) {
+        String reason =
+            truth == Term.Truth.TRUE ? null : Reasons.of(plan, rule, open, open.anchor());
+        decide(open, slot, Reasons.verdictOf(truth), reason, newsEpoch);
+      } else if (superseded
+          && !rule.reach().bounded()
+          && plans.retirement(plan, rule.rule()) <= epoch) {
+        decide(open, slot, Verdict.UNDECIDED, Reasons.RETIRED, newsEpoch);
+      } else {
+        open.residuals[slot] = left;
+        undecided = true;
+      }
+    }
+    if (undecided) {
+      open.await(progression);
+    } else {
+      close(open);
+    }
+  }
+
+  private void decide(
+      Case open, int slot, Verdict verdict, @Nullable String reason, long newsEpoch) {
+    open.residuals[slot] = null;
+    earliestNews = Math.min(earliestNews, newsEpoch);
+    docket.decide(
+        open.sheet.page,
+        open.entry,
+        slot,
+        verdict,
+        reason == null ? null : new Evidence(open.trigger, reason));
+  }
+
+  private Obligation[] ask(Question question, Case asking, long resume) {
+    return switch (question.strand().place()) {
+      case Place.Here() -> new Obligation[] {ask(self, question, asking, resume)};
+      case Place.Addressed(Field field) ->
+          new Obligation[] {
+            ask((int) asking.trigger.words()[field.slot()], question, asking, resume)
+          };
+      case Place.Named named ->
+          named.members().stream()
+              .map(node -> ask(node, question, asking, resume))
+              .toArray(Obligation[]::new);
+    };
+  }
+
+  private Obligation ask(int node, Question question, Case asking, long resume) {
+    Alike alike = null;
+    boolean worthSharing = node != self || question.strand().key().isEmpty();
+    if (worthSharing && question.strand().keysRepeat()) {
+      List<Literal> values = new ArrayList<>();
+      question.strand().key().forEach(field -> values.add(Keys.valueOf(asking.trigger, field)));
+      question.parameters().forEach(field -> values.add(Keys.valueOf(asking.trigger, field)));
+      alike = new Alike(node, question, asking.anchor(), resume, values);
+      Obligation asked = justAsked.get(alike);
+      if (asked != null) {
+        asked.share(asking);
+        return asked;
+      }
+    }
+    Source source = sources.apply(node);
+    Obligation obligation =
+        new Obligation(source, question, asking.anchor(), resume, asking.trigger, asking);
+    source.ask(obligation);
+    if (alike != null) {
+      justAsked.put(alike, obligation);
+    }
+    return obligation;
+  }
+}

@@ -1,0 +1,175 @@
+package obligo.monitor.owner;
+
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
+
+import java.util.ArrayList;
+import java.util.List;
+import obligo.model.Event;
+import obligo.monitor.logic.EpochSet;
+import obligo.monitor.logic.Sightings;
+import obligo.monitor.logic.Witness;
+import obligo.monitor.plan.Question;
+import obligo.monitor.time.Agenda;
+import org.jspecify.annotations.Nullable;
+
+/** A question about one key, put to one node, with the answers so far. */
+public final class Obligation extends Agenda.Entry implements Witness {
+  /** Whoever progresses formulas against an obligation's answers. */
+  interface Reader {
+    /** There may be progress to make, because of news about this epoch. */
+    void wake(long newsEpoch);
+  }
+
+  /** How its source keeps track of it. */
+  public interface Ticket {
+    /** Whether the settler has it, so that the settler's progress mark speaks for it. */
+    boolean admitted();
+  }
+
+  private final Source source;
+  private final Question question;
+  private final long anchor;
+  private final long last;
+  private final Event trigger;
+  private final Reader firstReader;
+  private @Nullable List<Reader> moreReaders;
+  private int readers = 1;
+  private Sightings sightings = Sightings.NONE;
+  private @Nullable Ticket ticket;
+
+  /** How far it was answered before its present ticket, if it has one. */
+  private long answeredThrough;
+
+  /** Scratch for the one case that is being progressed. */
+  long awaited;
+
+  Obligation(
+      Source source, Question question, long anchor, long resume, Event trigger, Reader reader) {
+    this.source = source;
+    this.question = question;
+    this.anchor = anchor;
+    this.last = plus(anchor, question.last());
+    this.trigger = trigger;
+    this.firstReader = reader;
+    this.answeredThrough = Math.max(resume, anchor + question.first()) - 1;
+  }
+
+  public Question question() {
+    return question;
+  }
+
+  /** The epoch of the instances that ask. */
+  public long anchor() {
+    return anchor;
+  }
+
+  public long last() {
+    return last;
+  }
+
+  public Event trigger() {
+    return trigger;
+  }
+
+  public @Nullable Ticket ticket() {
+    return ticket;
+  }
+
+  /** Whether no instance needs it any more. */
+  public boolean isReleased() {
+    return readers == 0;
+  }
+
+  @Override
+  public long through() {
+    long through =
+        ticket != null && ticket.admitted()
+            ? Math.max(answeredThrough, source.mark())
+            : answeredThrough;
+    return through >= last ? FOREVER : through;
+  }
+
+  @Override
+  public EpochSet gaps() {
+    return source.gaps();
+  }
+
+  @Override
+  public Sightings sightings() {
+    return sightings;
+  }
+
+  /** The first epoch that has not been answered. */
+  public long resume() {
+    return plus(answeredThrough, 1);
+  }
+
+  public void issue(Ticket issued) {
+    ticket = issued;
+  }
+
+  /**
+   * Keeps the answers so far, and lets no later progress mark speak for it until it is asked again.
+   */
+  public void suspend() {
+    answeredThrough = through();
+    ticket = null;
+    if (question.ofState() && sightings.size() > 0) {
+      // A settler says nothing of a key that starts off.
+      sightings.setState(resume(), question.probes().getFirst().id(), Sightings.OFF);
+    }
+  }
+
+  /** Takes a count of events, or a state's new value, for the probe in this slot. */
+  public void sight(long epoch, int slot, int amount) {
+    int probe = question.probes().get(slot).id();
+    if (sightings.size() == 0) {
+      sightings = new Sightings();
+    }
+    if (question.ofState()) {
+      sightings.setState(epoch, probe, amount);
+    } else {
+      sightings.addEvents(epoch, probe, amount);
+    }
+    wake(epoch);
+  }
+
+  void wake(long newsEpoch) {
+    firstReader.wake(newsEpoch);
+    if (moreReaders != null) {
+      moreReaders.forEach(reader -> reader.wake(newsEpoch));
+    }
+  }
+
+  Source source() {
+    return source;
+  }
+
+  boolean isShared() {
+    return moreReaders != null;
+  }
+
+  void share(Reader reader) {
+    if (moreReaders == null) {
+      moreReaders = new ArrayList<>();
+    }
+    moreReaders.add(reader);
+    readers++;
+  }
+
+  /** One reader is done with it. Its answers can still be read. */
+  void release() {
+    if (--readers == 0) {
+      answeredThrough = through();
+      source.release(this);
+      ticket = null;
+    }
+  }
+
+  void forgetBefore(long epoch) {
+    if (sightings.size() > 0) {
+      sightings.forgetBefore(epoch, question.ofState());
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package obligo.monitor.owner;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import obligo.verdicts.Page;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Open entries that have left memory because the node that they wait for is away. Their events stay
+ * in the journal, and they start afresh when that node has come as far as they need.
+ */
+final class Shelf {
+  /** Entries of one page that wait for one node. */
+  static final class Bundle {
+    final Page page;
+    final IntArrayList entries = new IntArrayList();
+    long due = Long.MAX_VALUE;
+
+    Bundle(Page page) {
+      this.page = page;
+    }
+  }
+
+  private final Map<Source, TreeMap<Long, Bundle>> bySource = new LinkedHashMap<>();
+  private long size;
+
+  long size() {
+    return size;
+  }
+
+  Map<Source, TreeMap<Long, Bundle>> bySource() {
+    return bySource;
+  }
+
+  void put(Case leaving, Obligation awaited) {
+    var bundles = bySource.computeIfAbsent(awaited.source(), _ -> new TreeMap<>());
+    Bundle bundle = bundles.computeIfAbsent(leaving.anchor(), _ -> new Bundle(leaving.sheet.page));
+    bundle.entries.add(leaving.entry);
+    bundle.due = Math.min(bundle.due, awaited.due());
+    size++;
+    awaited.source().awaitForShelf(bundles.firstEntry().getValue().due);
+  }
+
+  /** A bundle whose node has caught up with it, oldest first. */
+  @Nullable Bundle takeReady() {
+    for (var entry : bySource.entrySet()) {
+      Source source = entry.getKey();
+      var bundles = entry.getValue();
+      if (!source.congested() && source.mark() >= bundles.firstEntry().getValue().due) {
+        Bundle ready = bundles.pollFirstEntry().getValue();
+        size -= ready.entries.size();
+        source.awaitForShelf(
+            bundles.isEmpty() ? Long.MAX_VALUE : bundles.firstEntry().getValue().due);
+        if (bundles.isEmpty()) {
+          bySource.remove(source);
+        }
+        return ready;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,91 @@
+package obligo.monitor.owner;
+
+import static obligo.model.Epochs.FOREVER;
+
+import obligo.monitor.logic.EpochSet;
+import obligo.monitor.time.Agenda;
+
+/** One node as an owner sees it: where obligations go, and how far they have been answered. */
+public abstract class Source {
+  private final int node;
+  private final Agenda<Obligation> agenda = new Agenda<>();
+
+  /** An epoch that is awaited for cases that have left memory. */
+  private long shelvedDue = Long.MAX_VALUE;
+
+  protected Source(int node) {
+    this.node = node;
+  }
+
+  public final int node() {
+    return node;
+  }
+
+  /** The node's progress mark, for the obligations that it has admitted. */
+  public abstract long mark();
+
+  public abstract EpochSet gaps();
+
+  /** The last epoch that the node is known to have ended, or -1. */
+  public abstract long ended();
+
+  /** Whether so many obligations wait to be sent that more would only fill the heap. */
+  public abstract boolean congested();
+
+  /** Asks the node to mark every epoch from now on, whatever is due. */
+  protected abstract void follow();
+
+  protected abstract void ask(Obligation obligation);
+
+  /** No instance needs it any more. */
+  protected abstract void withdraw(Obligation obligation);
+
+  /** Says that a progress mark for this epoch is awaited. */
+  protected abstract void awaited(long epoch);
+
+  /**
+   * The first epoch for which a progress mark is awaited; later than {@code FOREVER} if none is.
+   */
+  protected final long firstDue() {
+    return Math.min(shelvedDue, agenda.isEmpty() ? Long.MAX_VALUE : agenda.first());
+  }
+
+  /** The last awaited epoch that is at most this far after the first. */
+  protected final long lastDueWithin(long epochs) {
+    long first = firstDue();
+    long limit = Math.min(FOREVER, first + epochs);
+    return agenda.isEmpty() || agenda.first() > limit
+        ? first
+        : Math.max(first, agenda.lastBefore(limit + 1));
+  }
+
+  /** Wakes what was waiting for the present mark. */
+  protected final void wakeDue() {
+    agenda.forEachDueBy(
+        mark(),
+        obligation -> {
+          long due = obligation.due();
+          if (obligation.through() >= due) {
+            agenda.cancel(obligation);
+            obligation.wake(due);
+          }
+        });
+  }
+
+  final void await(Obligation obligation, long epoch) {
+    if (obligation.due() != epoch) {
+      agenda.schedule(obligation, epoch);
+      awaited(epoch);
+    }
+  }
+
+  final void awaitForShelf(long epoch) {
+    shelvedDue = epoch;
+    awaited(epoch);
+  }
+
+  final void release(Obligation obligation) {
+    agenda.cancel(obligation);
+    withdraw(obligation);
+  }
+}

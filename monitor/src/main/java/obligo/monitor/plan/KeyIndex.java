@@ -1,0 +1,11 @@
+package obligo.monitor.plan;
+
+import java.util.List;
+import obligo.model.Field;
+
+/**
+ * A way in which a settler finds events: those of one type, by the values of some fields.
+ *
+ * @param id small, and the same in all editions of one monitor; it never travels
+ */
+public record KeyIndex(int id, int eventType, List<Field> fields) {}

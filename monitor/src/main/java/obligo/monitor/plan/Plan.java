@@ -1,0 +1,29 @@
+package obligo.monitor.plan;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import obligo.language.Rulebook.Edition;
+import obligo.monitor.logic.Operands;
+
+/** One edition, compiled. Rules, probes and operands each sit at the place of their number. */
+public record Plan(
+    Edition edition,
+    List<RulePlan> rules,
+    List<Probe> probes,
+    List<Operands> operands,
+    Map<Operands, Integer> operandIds) {
+
+  public int version() {
+    return edition.version();
+  }
+
+  public int numberOf(Operands sides) {
+    return Objects.requireNonNull(operandIds.get(sides));
+  }
+
+  /** How many epochs before its own an instance can read. */
+  long lookBack() {
+    return rules.stream().mapToLong(rule -> Math.max(0, -rule.reach().first())).max().orElse(0);
+  }
+}

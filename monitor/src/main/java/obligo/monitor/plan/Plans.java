@@ -1,0 +1,109 @@
+package obligo.monitor.plan;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.language.Rule;
+import obligo.language.Rulebook;
+import obligo.model.Field;
+
+/** The plans of a rulebook's editions. Each is compiled when it is first needed. */
+public final class Plans {
+  private record IndexKey(int eventType, List<Field> fields) {}
+
+  private static final int MOST_SHARED_QUESTIONS = 1 << 14;
+
+  private final Map<Question, Question> questions = new HashMap<>();
+  private final Map<Integer, Plan> byVersion = new HashMap<>();
+  private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
+  private final Map<IndexKey, KeyIndex> indexes = new HashMap<>();
+  private final List<Plan> compiled = new ArrayList<>();
+  private Rulebook rulebook;
+  private long lookBack;
+
+  public Plans(Rulebook rulebook) {
+    this.rulebook = rulebook;
+    follow(rulebook);
+  }
+
+  public Rulebook rulebook() {
+    return rulebook;
+  }
+
+  /** Learns of the editions that the log has added. */
+  public void follow(Rulebook longer) {
+    rulebook = longer;
+    version(latestVersion());
+  }
+
+  public int latestVersion() {
+    return rulebook.editions().size();
+  }
+
+  public Plan inForceAt(long epoch) {
+    return version(rulebook.inForceAt(epoch).version());
+  }
+
+  public Plan version(int version) {
+    Plan plan = byVersion.get(version);
+    if (plan == null) {
+      plan = new Planner(this::index).plan(rulebook.editions().get(version - 1));
+      byVersion.put(version, plan);
+      compiled.add(plan);
+      lookBack = Math.max(lookBack, plan.lookBack());
+    }
+    return plan;
+  }
+
+  /** One object for equal questions, as long as there are not too many of them. */
+  public Question shared(Question question) {
+    if (questions.size() > MOST_SHARED_QUESTIONS) {
+      questions.clear();
+    }
+    return questions.computeIfAbsent(question, same -> same);
+  }
+
+  /** The plans compiled so far. The list only grows. */
+  public List<Plan> compiled() {
+    return compiled;
+  }
+
+  /** How many epochs before its own an instance of a plan compiled so far can read. */
+  public long lookBack() {
+    return lookBack;
+  }
+
+  /** The earliest epoch that an instance of this epoch, or of a later one, can read. */
+  public long firstReadFrom(long epoch) {
+    for (int version = rulebook.inForceAt(epoch).version(); version <= latestVersion(); version++) {
+      version(version);
+    }
+    return Math.max(0, epoch - lookBack);
+  }
+
+  /** The epoch from which a rule of this plan is changed or removed, or {@code FOREVER}. */
+  public long retirement(Plan plan, Rule rule) {
+    for (Rulebook.Edition later : rulebook.editions().subList(plan.version(), latestVersion())) {
+      Rule successor =
+          rulesByName.computeIfAbsent(later.version(), _ -> byName(later)).get(rule.name());
+      if (successor == null || !successor.meansTheSameAs(rule)) {
+        return later.start();
+      }
+    }
+    return FOREVER;
+  }
+
+  private static Map<String, Rule> byName(Rulebook.Edition edition) {
+    Map<String, Rule> rules = new HashMap<>();
+    edition.ruleSet().rules().forEach(rule -> rules.put(rule.name(), rule));
+    return rules;
+  }
+
+  private KeyIndex index(int eventType, List<Field> fields) {
+    return indexes.computeIfAbsent(
+        new IndexKey(eventType, fields), _ -> new KeyIndex(indexes.size(), eventType, fields));
+  }
+}

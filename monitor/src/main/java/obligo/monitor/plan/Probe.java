@@ -1,0 +1,75 @@
+package obligo.monitor.plan;
+
+import java.util.List;
+import obligo.language.Comparison;
+import obligo.language.FieldTest;
+import obligo.language.Literal;
+import obligo.language.State;
+import obligo.model.Event;
+
+/**
+ * An atom and the epochs in which some rules need its truth: the smallest thing that an owner can
+ * ask of a settler.
+ *
+ * @param name the event's or the state's, for people
+ */
+public record Probe(int id, String name, Strand strand, Target target, Need need) {
+
+  /** What a probe looks at. */
+  public sealed interface Target {}
+
+  /** Events, found by the fields of {@code keyTests}. */
+  public record Events(KeyIndex index, List<FieldTest> keyTests, List<FieldTest> otherTests)
+      implements Target {
+    public boolean keyMatches(Event event, Event trigger) {
+      return passes(keyTests, event, trigger);
+    }
+
+    public boolean restMatches(Event event, Event trigger) {
+      return passes(otherTests, event, trigger);
+    }
+  }
+
+  /** One key of a state. */
+  public record StateKey(State state, List<FieldTest> tests) implements Target {
+    public List<Literal> values(Event trigger) {
+      return tests.stream()
+          .map(
+              test ->
+                  switch (test) {
+                    case FieldTest.Constant constant -> constant.value();
+                    case FieldTest.Bound bound -> Keys.valueOf(trigger, bound.triggerField());
+                    case FieldTest.OneOf _ ->
+                        throw new IllegalStateException("a state's key is given with ==");
+                  })
+          .toList();
+    }
+  }
+
+  private static boolean passes(List<FieldTest> tests, Event event, Event trigger) {
+    for (int i = 0; i < tests.size(); i++) {
+      if (!passes(tests.get(i), event, trigger)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean passes(FieldTest test, Event event, Event trigger) {
+    return switch (test) {
+      case FieldTest.Bound(var field, var comparison, var other) ->
+          isEquality(comparison)
+              ? Keys.equal(event, field, trigger, other) == (comparison == Comparison.EQUAL)
+              : comparison.holds(event.words()[field.slot()], trigger.words()[other.slot()]);
+      case FieldTest.Constant(var field, var comparison, Literal.Word(long word)) ->
+          comparison.holds(event.words()[field.slot()], word);
+      case FieldTest.Constant(var field, var comparison, var value) ->
+          Keys.valueOf(event, field).equals(value) == (comparison == Comparison.EQUAL);
+      case FieldTest.OneOf(var field, var values) -> values.contains(Keys.valueOf(event, field));
+    };
+  }
+
+  private static boolean isEquality(Comparison comparison) {
+    return comparison == Comparison.EQUAL || comparison == Comparison.NOT_EQUAL;
+  }
+}

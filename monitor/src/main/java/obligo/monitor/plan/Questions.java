@@ -1,0 +1,87 @@
+package obligo.monitor.plan;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers what the rules of one triggering event need into one question for each strand. Events
+ * differ far more in their rules than in their probes, so the result is nearly always at hand.
+ */
+public final class Questions {
+  private static final int SLOTS = 1 << 12;
+
+  private record Gathered(int[] probes, Question[] questions) {}
+
+  private final Plans plans;
+  private final Plan plan;
+  private final @Nullable Gathered[] recent = new Gathered[SLOTS];
+  private final IntArrayList wanted = new IntArrayList();
+  private final boolean[] isWanted;
+  private int hash;
+
+  public Questions(Plans plans, Plan plan) {
+    this.plans = plans;
+    this.plan = plan;
+    this.isWanted = new boolean[plan.probes().size()];
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  public void add(RulePlan rule) {
+    for (int probe : rule.probes()) {
+      if (!isWanted[probe]) {
+        isWanted[probe] = true;
+        wanted.add(probe);
+        hash += HashCommon.murmurHash3(probe + 1);
+      }
+    }
+  }
+
+  /** The questions for the rules added since the last call. Nobody changes the array. */
+  public Question[] take() {
+    int slot = hash & (SLOTS - 1);
+    Gathered gathered = recent[slot];
+    if (gathered == null || !isAllThatIsWanted(gathered.probes)) {
+      gathered = gather();
+      recent[slot] = gathered;
+    }
+    for (int probe : gathered.probes) {
+      isWanted[probe] = false;
+    }
+    wanted.clear();
+    hash = 0;
+    return gathered.questions;
+  }
+
+  private boolean isAllThatIsWanted(int[] probes) {
+    for (int probe : probes) {
+      if (!isWanted[probe]) {
+        return false;
+      }
+    }
+    return probes.length == wanted.size();
+  }
+
+  private Gathered gather() {
+    int[] probes = wanted.toIntArray();
+    Arrays.sort(probes);
+    Map<Strand, List<Probe>> byStrand = new LinkedHashMap<>();
+    for (int id : probes) {
+      Probe probe = plan.probes().get(id);
+      byStrand.computeIfAbsent(probe.strand(), _ -> new ArrayList<>()).add(probe);
+    }
+    return new Gathered(
+        probes,
+        byStrand.values().stream()
+            .map(alike -> plans.shared(new Question(plan.version(), alike)))
+            .toArray(Question[]::new));
+  }
+}

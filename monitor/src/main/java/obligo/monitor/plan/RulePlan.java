@@ -1,0 +1,13 @@
+package obligo.monitor.plan;
+
+import obligo.language.Rule;
+import obligo.monitor.logic.Reach;
+import obligo.monitor.logic.Term;
+
+/**
+ * One rule, compiled.
+ *
+ * @param term shared by all rules with the same formula
+ * @param probes the numbers of the probes that the term reads
+ */
+public record RulePlan(Rule rule, Term term, Reach reach, int[] probes) {}

@@ -1,0 +1,145 @@
+package obligo.monitor.settler;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.SavedEpochs;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Probe;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's past events, in segments of epochs. Those that a punctual owner can ask about stay in
+ * memory; for an owner that is catching up, older ones are read back from the journal.
+ */
+final class History {
+  private static final int SEGMENTS_IN_LOOK_BACK = 4;
+  private static final int COLD_SEGMENTS = SEGMENTS_IN_LOOK_BACK + 4;
+  private static final long NOT_PROBED = -1;
+
+  private final SavedEpochs journal;
+  private final long span;
+
+  /** For each type, how many epochs stay in memory. */
+  private final long[] keptEpochs;
+
+  private final List<Long2ObjectLinkedOpenHashMap<Column>> warm = new ArrayList<>();
+  private final Long2ObjectLinkedOpenHashMap<@Nullable Column[]> cold =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final long firstWarmSegment;
+  private long next;
+  private long eventsReadBack;
+
+  /** Starts at {@code next}, for the probes of these plans. */
+  History(SavedEpochs journal, List<Plan> plans, int segmentEpochs, long next) {
+    this.journal = journal;
+    this.next = next;
+    keptEpochs = new long[plans.getFirst().edition().ruleSet().schema().types().size()];
+    Arrays.fill(keptEpochs, NOT_PROBED);
+    long lookBack = 0;
+    for (Plan plan : plans) {
+      for (Probe probe : plan.probes()) {
+        if (probe.target() instanceof Probe.Events events) {
+          long back = Math.max(0, -probe.need().first());
+          int type = events.index().eventType();
+          keptEpochs[type] = Math.max(keptEpochs[type], back + segmentEpochs);
+          lookBack = Math.max(lookBack, back);
+        }
+      }
+    }
+    span = Math.max(segmentEpochs, lookBack / SEGMENTS_IN_LOOK_BACK);
+    firstWarmSegment = segmentOf(next);
+    for (Column column : readBack(firstWarmSegment)) {
+      warm.add(new Long2ObjectLinkedOpenHashMap<>());
+      if (column != null) {
+        warm.getLast().put(firstWarmSegment, column);
+      }
+    }
+  }
+
+  void append(Batch epoch) {
+    long segment = segmentOf(epoch.epoch());
+    @Nullable Column[] columns = new Column[keptEpochs.length];
+    for (int type = 0; type < columns.length; type++) {
+      columns[type] = warm.get(type).get(segment);
+    }
+    sort(epoch, columns);
+    next = epoch.through() + 1;
+    for (int type = 0; type < columns.length; type++) {
+      var segments = warm.get(type);
+      if (columns[type] != null) {
+        segments.put(segment, columns[type]);
+      }
+      while (!segments.isEmpty() && !isWarm(type, segments.firstLongKey())) {
+        segments.removeFirst();
+      }
+    }
+    if (segment != segmentOf(next) && !cold.isEmpty()) {
+      cold.removeFirst(); // So that memory comes back once everybody has caught up.
+    }
+  }
+
+  long segmentOf(long epoch) {
+    return epoch / span;
+  }
+
+  boolean overlaps(long segment, long first, long last) {
+    return first < (segment + 1) * span && last >= segment * span;
+  }
+
+  private boolean isWarm(int type, long segment) {
+    return segment >= firstWarmSegment && (segment + 1) * span + keptEpochs[type] > next;
+  }
+
+  /** Null if the segment has no event of this type. */
+  @Nullable Column column(int type, long segment) {
+    if (isWarm(type, segment)) {
+      return warm.get(type).get(segment);
+    }
+    @Nullable Column[] columns = cold.getAndMoveToLast(segment);
+    if (columns == null) {
+      columns = readBack(segment);
+      cold.put(segment, columns);
+      if (cold.size() > COLD_SEGMENTS) {
+        cold.removeFirst();
+      }
+    }
+    return columns[type];
+  }
+
+  /** How many events have been read from the journal since the last call. */
+  long takeEventsReadBack() {
+    long events = eventsReadBack;
+    eventsReadBack = 0;
+    return events;
+  }
+
+  private @Nullable Column[] readBack(long segment) {
+    @Nullable Column[] columns = new Column[keptEpochs.length];
+    long epoch = Math.max(segment * span, journal.first());
+    while (epoch < Math.min((segment + 1) * span, next)) {
+      Batch batch = journal.read(epoch);
+      sort(batch, columns);
+      eventsReadBack += batch.events().size();
+      epoch = batch.through() + 1;
+    }
+    return columns;
+  }
+
+  private void sort(Batch epoch, @Nullable Column[] columns) {
+    for (Event event : epoch.events()) {
+      int type = event.type();
+      if (type >= 0 && keptEpochs[type] != NOT_PROBED) {
+        Column column = columns[type];
+        if (column == null) {
+          column = new Column();
+          columns[type] = column;
+        }
+        column.add(epoch.epoch(), event);
+      }
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package obligo.monitor.settler;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.SavedEpochs;
+import obligo.monitor.logic.EpochSet;
+import obligo.monitor.plan.KeyIndex;
+import obligo.monitor.plan.Keys;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Probe;
+import obligo.monitor.time.Agenda;
+
+/**
+ * Settles obligations against one node's journal. After any call, every watch has been told all
+ * that it needs of the epochs up to {@link #through}: that is what makes silence about them a
+ * proof.
+ */
+public final class Settler {
+  private final SavedEpochs journal;
+  private final Plans plans;
+  private final int segmentEpochs;
+  private final States states;
+  private final StateWatches stateWatches;
+  private final WatchTable eventWatches = new WatchTable();
+  private final Agenda<Watch> expiries = new Agenda<>();
+  private final List<Watch> candidates = new ArrayList<>();
+
+  /** For each event type, the indexes that some watch has used. */
+  private final List<List<KeyIndex>> watchedIndexes = new ArrayList<>();
+
+  private History history;
+  private int plansInHistory;
+  private EpochSet gaps = EpochSet.NONE;
+  private long next;
+  private long ended = -1;
+  private boolean closed;
+  private double eventsAnEpoch;
+
+  public Settler(SavedEpochs journal, Plans plans, int segmentEpochs) {
+    this.journal = journal;
+    this.plans = plans;
+    this.segmentEpochs = segmentEpochs;
+    this.states = new States(plans.rulebook().editions().getFirst().ruleSet().states());
+    this.stateWatches = new StateWatches(states);
+    plans.rulebook().schema().types().forEach(_ -> watchedIndexes.add(new ArrayList<>()));
+    this.history = newHistory();
+  }
+
+  /** The last epoch that a batch has ended, or -1. */
+  public long ended() {
+    return ended;
+  }
+
+  public boolean closed() {
+    return closed;
+  }
+
+  /** The progress mark. */
+  public long through() {
+    return closed ? FOREVER : next - 1;
+  }
+
+  /** The epoch after the last one that it has seen. */
+  public long next() {
+    return next;
+  }
+
+  public EpochSet gaps() {
+    return gaps;
+  }
+
+  /** A recent mean, from which owners choose the length of their fingerprints. */
+  public double eventsAnEpoch() {
+    return eventsAnEpoch;
+  }
+
+  /**
+   * Takes the next epoch from the journal, or the close. Returns its work, or 0 if there was none.
+   */
+  public long advance() {
+    boolean closing = journal.closed();
+    if (next < journal.next()) {
+      Batch epoch = journal.read(next);
+      take(epoch);
+      return 1L + epoch.events().size();
+    }
+    if (closing && !closed) {
+      closed = true;
+      declareGap(next, FOREVER);
+      expiries.forEachDueBy(FOREVER, this::finish);
+      return 1;
+    }
+    return 0;
+  }
+
+  /** Whether admitting this watch needs nothing but memory. */
+  public boolean isAtHand(Watch.Asked asked) {
+    return asked.anchor() >= next - segmentEpochs || asked.resume() >= next - segmentEpochs;
+  }
+
+  /** Answers these watches for the past, and keeps them for what is to come. Returns its work. */
+  public long admit(List<? extends Watch> watches) {
+    if (plansInHistory != plans.compiled().size()) {
+      history = newHistory();
+    }
+    new Recall(history).recall(watches, journal.first(), next - 1);
+    for (Watch watch : watches) {
+      boolean over = watch.asked.last() <= through() || watch.satisfied();
+      if (watch.asked.question().ofState()) {
+        stateWatches.add(watch, closed ? next : next - 1);
+      } else if (over) {
+        watch.finished();
+        continue;
+      } else {
+        noteIndexes(watch);
+        eventWatches.add(watch);
+      }
+      expiries.schedule(watch, watch.asked.last());
+      if (over) {
+        finish(watch);
+      }
+    }
+    return watches.size() + history.takeEventsReadBack();
+  }
+
+  public void withdraw(Watch watch) {
+    if (watch.isScheduled()) {
+      expiries.cancel(watch);
+      if (watch.asked.question().ofState()) {
+        stateWatches.remove(watch);
+      } else {
+        eventWatches.remove(watch);
+      }
+    }
+  }
+
+  /** Saves what cannot be recomputed from the epochs that the journal retains. */
+  public void save(ByteWriter out) {
+    states.forgetBefore(Math.min(journal.first(), next));
+    gaps = states.gaps();
+    out.writeVarint(next);
+    out.writeVarint(ended + 1);
+    states.save(out);
+  }
+
+  /** Takes up from a checkpoint, before any watch is admitted. */
+  public void load(ByteReader in) {
+    next = in.readVarint();
+    ended = in.readVarint() - 1;
+    states.load(in);
+    gaps = states.gaps();
+    history = newHistory();
+  }
+
+  private History newHistory() {
+    plansInHistory = plans.compiled().size();
+    return new History(journal, plans.compiled(), segmentEpochs, next);
+  }
+
+  private void take(Batch epoch) {
+    history.append(epoch);
+    if (!eventWatches.isEmpty()) {
+      for (Event event : epoch.events()) {
+        if (event.type() >= 0) {
+          match(event, epoch.epoch());
+        }
+      }
+    }
+    if (epoch.end() == Batch.End.SEAL) {
+      Set<States.Key> touched = states.apply(epoch);
+      stateWatches.review(epoch.restate() ? stateWatches.keys() : touched, epoch.epoch());
+    } else {
+      declareGap(epoch.epoch(), epoch.through() + 1);
+    }
+    next = epoch.through() + 1;
+    ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
+    eventsAnEpoch += (epoch.events().size() - eventsAnEpoch) / Math.min(next, 8);
+    expiries.forEachDueBy(next - 1, this::finish);
+  }
+
+  private void declareGap(long start, long end) {
+    states.addGap(start, end);
+    gaps = states.gaps();
+    stateWatches.review(stateWatches.keys(), start);
+  }
+
+  private void match(Event event, long epoch) {
+    List<KeyIndex> indexes = watchedIndexes.get(event.type());
+    for (int i = 0; i < indexes.size(); i++) {
+      KeyIndex index = indexes.get(i);
+      eventWatches.find(Keys.hash(event, index.fields()), candidates);
+      for (int j = 0; j < candidates.size(); j++) {
+        offer(candidates.get(j), index, event, epoch);
+      }
+      candidates.clear();
+    }
+  }
+
+  private void offer(Watch watch, KeyIndex index, Event event, long epoch) {
+    List<Probe> probes = watch.asked.question().probes();
+    for (int slot = 0; slot < probes.size(); slot++) {
+      Probe probe = probes.get(slot);
+      if (probe.target() instanceof Probe.Events target
+          && target.index().id() == index.id()
+          && watch.first(probe) <= epoch
+          && epoch <= watch.last(probe)
+          && watch.matches(target, event)
+          && watch.take(slot, epoch, false)) {
+        watch.sighted(epoch, slot, event);
+      }
+    }
+    if (watch.satisfied()) {
+      finish(watch);
+    }
+  }
+
+  private void noteIndexes(Watch watch) {
+    List<Probe> probes = watch.asked.question().probes();
+    for (int slot = 0; slot < probes.size(); slot++) {
+      KeyIndex index = ((Probe.Events) probes.get(slot).target()).index();
+      List<KeyIndex> ofType = watchedIndexes.get(index.eventType());
+      if (!ofType.contains(index)) {
+        ofType.add(index);
+      }
+    }
+  }
+
+  private void finish(Watch watch) {
+    withdraw(watch);
+    watch.finished();
+  }
+}

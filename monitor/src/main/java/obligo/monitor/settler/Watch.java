@@ -1,0 +1,130 @@
+package obligo.monitor.settler;
+
+import static obligo.model.Epochs.plus;
+
+import java.util.Arrays;
+import java.util.List;
+import obligo.model.Event;
+import obligo.monitor.plan.Need;
+import obligo.monitor.plan.Need.Order;
+import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.Question;
+import obligo.monitor.time.Agenda;
+import org.jspecify.annotations.Nullable;
+
+/** An obligation as its settler holds it: for each probe, how many sightings it still lacks. */
+public abstract class Watch extends Agenda.Entry {
+  /** The length of a fingerprint when the whole key is known. */
+  public static final int WHOLE = Long.SIZE;
+
+  /**
+   * What was asked.
+   *
+   * @param anchor the epoch of the instances that ask
+   * @param resume the first epoch that the owner has no answer for
+   * @param fingerprintBits how many leading bits of the key's hash are known
+   */
+  public record Asked(Question question, long anchor, long resume, int fingerprintBits) {
+    public long first() {
+      return Math.max(resume, anchor + question.first());
+    }
+
+    public long last() {
+      return plus(anchor, question.last());
+    }
+  }
+
+  final Asked asked;
+  final long keyHash;
+
+  /** Holds the question's parameters, and its key unless that is a fingerprint. */
+  final Event trigger;
+
+  /** For each probe, the matches so far; then for each, those in the epoch {@code takenIn}. */
+  private int @Nullable [] taken;
+
+  private long takenIn = -1;
+
+  @Nullable Watch nextInBucket;
+  @Nullable Watch previousInBucket;
+
+  protected Watch(Asked asked, long keyHash, Event trigger) {
+    this.asked = asked;
+    this.keyHash = keyHash;
+    this.trigger = trigger;
+  }
+
+  /** One more event matches the probe in this slot of the question. */
+  protected abstract void sighted(long epoch, int slot, Event event);
+
+  /** From this epoch on, the state has this value. A later word on one epoch overrides. */
+  protected abstract void changed(long epoch, int value);
+
+  /** The settler has nothing more to say. */
+  protected abstract void finished();
+
+  public final Asked asked() {
+    return asked;
+  }
+
+  public final boolean hasWholeKey() {
+    return asked.fingerprintBits == WHOLE;
+  }
+
+  final boolean mayHaveKey(long hash) {
+    return (hash ^ keyHash) >>> (WHOLE - asked.fingerprintBits) == 0;
+  }
+
+  final long first(Probe probe) {
+    return Math.max(asked.resume, asked.anchor + probe.need().first());
+  }
+
+  final long last(Probe probe) {
+    return plus(asked.anchor, probe.need().last());
+  }
+
+  final boolean matches(Probe.Events target, Event event) {
+    return target.restMatches(event, trigger)
+        && (!hasWholeKey() || target.keyMatches(event, trigger));
+  }
+
+  /**
+   * Counts a match against what the probe in this slot needs. False if it has had enough.
+   *
+   * @param recalled whether the event is from the history, which is searched from the near end
+   */
+  final boolean take(int slot, long epoch, boolean recalled) {
+    int slots = asked.question.probes().size();
+    Need need = asked.question.probes().get(slot).need();
+    if (taken == null) {
+      taken = new int[2 * slots];
+    }
+    if (epoch != takenIn) {
+      Arrays.fill(taken, slots, 2 * slots, 0);
+      takenIn = epoch;
+    }
+    boolean inAll = need.order() == Order.EARLIEST || (recalled && need.order() == Order.LATEST);
+    int counter = inAll ? slot : slots + slot;
+    if (taken[counter] >= need.enough()) {
+      return false;
+    }
+    taken[counter]++;
+    return true;
+  }
+
+  /** Whether searching the history further could add nothing for the probe in this slot. */
+  final boolean hasEnough(int slot) {
+    return taken != null && taken[slot] >= asked.question.probes().get(slot).need().enough();
+  }
+
+  /** Whether no event to come could add anything. */
+  final boolean satisfied() {
+    List<Probe> probes = asked.question.probes();
+    for (int slot = 0; slot < probes.size(); slot++) {
+      if (!hasEnough(slot) || probes.get(slot).need().order() != Order.EARLIEST) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

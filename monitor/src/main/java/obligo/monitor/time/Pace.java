@@ -1,0 +1,97 @@
+package obligo.monitor.time;
+
+/**
+ * Shares the five epochs of the promise among the legs of a verdict's journey. Each leg's deadline
+ * counts from the end of the epoch that the news is about, not from when the news arrived, so a leg
+ * that ran late takes time from the next instead of adding to it.
+ */
+public final class Pace {
+  /** Even late news waits this long, so that a burst of it shares a packet. */
+  private static final int LEAST_WAIT_MS = 4;
+
+  /** A leg, with its deadline in hundredths of an epoch. */
+  public enum Leg {
+    ASK(150),
+    ANSWER(250),
+    RECORD(350);
+
+    private final int hundredths;
+
+    Leg(int hundredths) {
+      this.hundredths = hundredths;
+    }
+  }
+
+  private final int epochMs;
+  private final int patiencePercent;
+  private long nowMs;
+  private long epoch = -1;
+  private long epochEndMs;
+  private boolean onBeat;
+
+  public Pace(int epochMs, int patiencePercent) {
+    this.epochMs = epochMs;
+    this.patiencePercent = patiencePercent;
+  }
+
+  public void tick(long nowMs) {
+    this.nowMs = nowMs;
+    onBeat = false;
+    if (epoch < 0) {
+      epochEndMs = nowMs;
+    }
+  }
+
+  /** Notes that this epoch has just ended. Epochs are global, so it has ended elsewhere too. */
+  public void beat(long ended) {
+    if (ended > epoch) {
+      epoch = ended;
+      epochEndMs = nowMs;
+      onBeat = true;
+    }
+  }
+
+  /** Notes that this epoch ended a while ago, as a hub learns from progress marks. */
+  public void follow(long ended) {
+    beat(ended);
+    onBeat = false;
+  }
+
+  public long nowMs() {
+    return nowMs;
+  }
+
+  /** The last epoch that has ended here. */
+  public long epoch() {
+    return epoch;
+  }
+
+  /** Whether epochs have stopped ending here, so that they say nothing of the time elsewhere. */
+  public boolean stalled() {
+    return epoch < 0 || nowMs - epochEndMs > 2L * epochMs;
+  }
+
+  /** When news of an epoch must leave on this leg. */
+  public long deadlineMs(Leg leg, long newsEpoch) {
+    long epochsAgo = Math.clamp(epoch - newsEpoch, -1000, 1000);
+    long endedMs = Math.min(nowMs, epochEndMs - epochsAgo * epochMs);
+    return Math.max(soonMs(), endedMs + patientMs(leg.hundredths));
+  }
+
+  public long soonMs() {
+    return nowMs + LEAST_WAIT_MS;
+  }
+
+  /** So many hundredths of an epoch, cut down by the patience setting. */
+  public long patientMs(int hundredths) {
+    return (long) epochMs * hundredths * patiencePercent / 10_000;
+  }
+
+  /**
+   * What is due by this time leaves now. When an epoch has just ended, nothing new will come before
+   * the next one does, so there is no point in waiting for a deadline before that.
+   */
+  public long horizonMs() {
+    return onBeat ? nowMs + epochMs : nowMs;
+  }
+}
