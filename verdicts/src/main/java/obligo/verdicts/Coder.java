@@ -122,7 +122,7 @@ final class Coder {
   }
 
   private int code(int chance, int given) {
-    long middle = low + ((high - low) * chance >>> Odds.CHANCE_BITS);
+    long middle = low + (((high - low) * chance) >>> Odds.CHANCE_BITS);
     int bit = reading ? (int) ((seen - middle - 1) >>> 63) : given;
     // A one takes the lower part. Masks choose it, because a branch here could not be predicted.
     long one = -bit;

@@ -117,7 +117,7 @@ final class DecisionCodec {
           int situation = situation(outlook);
           int past = history[situation];
           int bit = coder.bit(entries, situation * HISTORIES + past, touched.get(entry) ? 1 : 0);
-          history[situation] = (byte) ((past << 1 | bit) & 7 | (past >= 4 ? 8 : 0));
+          history[situation] = (byte) (((past << 1 | bit) & 7) | (past >= 4 ? 8 : 0));
           if (bit == 1) {
             slots(entry);
           }
@@ -163,8 +163,8 @@ final class DecisionCodec {
           int bit = coder.bit(slots, context, (int) (given >>> place) & 1);
           hints.learn(kind, deadline, deadline <= age, bit);
           coded |= (long) bit << place;
-          least = Math.min(least, habit | -bit >>> 1);
-          all |= habit & (bit - 1);
+          least = Math.min(least, bit == 0 ? habit : Integer.MAX_VALUE);
+          all |= bit == 0 ? habit : 0;
         }
         Bits.set(decisions.decided, from, coded);
       }
@@ -231,17 +231,17 @@ final class DecisionCodec {
     /** Deadlines pass in order. Before its deadline, a rule goes with the others of its kind. */
     int about(int kind, int deadline, boolean due) {
       if (!byDeadline(kind, due)) {
-        return byKind >>> 2 * kind & 3;
+        return (byKind >>> (2 * kind)) & 3;
       }
       return deadline <= latestDecided ? 2 : deadline >= earliestWaiting ? 1 : 0;
     }
 
     void learn(int kind, int deadline, boolean due, int bit) {
       anyDecided |= bit;
-      byKind = byKind & ~(3 << 2 * kind) | (bit + 1) << 2 * kind;
+      byKind = (byKind & ~(3 << (2 * kind))) | ((bit + 1) << (2 * kind));
       if (byDeadline(kind, due)) {
-        latestDecided = Math.max(latestDecided, deadline | (bit - 1));
-        earliestWaiting = Math.min(earliestWaiting, deadline | -bit >>> 1);
+        latestDecided = Math.max(latestDecided, bit == 1 ? deadline : -1);
+        earliestWaiting = Math.min(earliestWaiting, bit == 0 ? deadline : Integer.MAX_VALUE);
       }
     }
 

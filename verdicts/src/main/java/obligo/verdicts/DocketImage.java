@@ -22,6 +22,7 @@ import obligo.model.Epochs;
 final class DocketImage {
   private DocketImage() {}
 
+  @SuppressWarnings("UndefinedEquals") // The map is given a strategy that compares contents.
   static void write(Docket docket, ByteWriter out) {
     out.writeVarint(docket.next());
     out.writeBool(docket.started());

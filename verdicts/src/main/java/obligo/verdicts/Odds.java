@@ -32,7 +32,8 @@ final class Odds {
     int state = states[context];
     int count = state & MAX_COUNT;
     int lean = state >> 8;
-    lean += (int) ((long) ((2 * bit - 1) * SUREST - lean) * STEPS[count] >> 16);
+    long miss = (2L * bit - 1) * SUREST - lean;
+    lean += (int) ((miss * STEPS[count]) >> 16);
     states[context] = lean << 8 | Math.min(count + 1, MAX_COUNT);
   }
 

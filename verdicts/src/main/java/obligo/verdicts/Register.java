@@ -105,8 +105,12 @@ public final class Register {
       }
       case Message.Request request ->
           accounts.computeIfAbsent(owner, this::newAccount).request(seat, request, reply);
-      case Message.Segment segment when accounts.get(owner) instanceof Account account ->
+      case Message.Segment segment -> {
+        Account account = accounts.get(owner);
+        if (account != null) {
           reply.accept(new Envelope(owner, seat, account.append(segment, sink)));
+        }
+      }
       default -> {}
     }
   }

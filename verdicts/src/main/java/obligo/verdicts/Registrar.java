@@ -87,12 +87,13 @@ public final class Registrar {
   }
 
   private boolean needsTheLog(int owner, int seat, Message.Request request) {
-    if (transfers.get(owner) instanceof Message.Grant grant && grant.nonce() == request.nonce()) {
+    Message.Grant grant = transfers.get(owner);
+    if (grant != null && grant.nonce() == request.nonce()) {
       sendChunk(owner, seat, grant, request.offset());
       return false;
     }
-    return !(asked.put(owner, request) instanceof Message.Request before
-        && before.nonce() == request.nonce());
+    Message.Request before = asked.put(owner, request);
+    return before == null || before.nonce() != request.nonce();
   }
 
   private void propose() {

@@ -33,8 +33,8 @@ final class TriggerIndex {
     axes =
         byKey.values().stream()
             .sorted(
-                Comparator.comparing((Axis axis) -> axis instanceof Axis.Bands)
-                    .thenComparing(axis -> -axis.cells()))
+                Comparator.comparingInt((Axis axis) -> axis instanceof Axis.Bands ? 1 : 0)
+                    .thenComparingInt(axis -> -axis.cells()))
             .toList();
     Map<String, List<Integer>> members = new HashMap<>();
     Map<String, List<Sieve.Candidate>> candidates = new TreeMap<>();

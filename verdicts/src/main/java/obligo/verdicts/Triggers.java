@@ -50,7 +50,7 @@ final class Triggers {
       }
     }
     Predicate<Rule> carriedOver =
-        rule -> before.get(rule.name()) instanceof Rule old && old.meansTheSameAs(rule);
+        rule -> before.containsKey(rule.name()) && rule.meansTheSameAs(before.get(rule.name()));
     onEpoch = owned(layout, owner, rule -> rule.trigger() instanceof Trigger.OnEpoch);
     onStart =
         owned(
