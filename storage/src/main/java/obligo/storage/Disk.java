@@ -61,17 +61,17 @@ final class Disk {
     return incoming.resolve(first + ".chunk");
   }
 
-  /** The last snapshot that was saved. */
+  /** The last snapshot that was saved, without its state. */
   Snapshot snapshot() {
     return snapshot;
   }
 
-  long freeBytes() throws IOException {
+  long freeBytes() {
     return root.toFile().getUsableSpace();
   }
 
-  /** Leaves only what is intact. To the gate, the result is just an old disk. */
-  void recover() throws IOException {
+  /** Leaves only what is intact, and gives the snapshot. To the gate this is just an old disk. */
+  Snapshot recover() throws IOException {
     for (Path directory : List.of(archive, incoming, log)) {
       Files.createDirectories(directory);
     }
@@ -79,7 +79,8 @@ final class Disk {
       throw new IOException("the disk under " + root + " is full");
     }
     Damaged damaged = new Damaged();
-    snapshot = load(damaged);
+    Snapshot loaded = load(damaged);
+    snapshot = loaded.withoutState();
     new Salvage(log, snapshot.last(), damaged).run();
     Set<Path> sealed = new HashSet<>();
     snapshot.chunks().forEach(chunk -> sealed.add(chunkFile(chunk.first())));
@@ -88,11 +89,10 @@ final class Disk {
         Files.delete(file);
       }
     }
-    for (Path up = log;
-        up != null && up.startsWith(root.resolve("..").normalize());
-        up = up.getParent()) {
-      sync(up);
+    for (Path directory : List.of(log, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
+      sync(directory);
     }
+    return loaded;
   }
 
   private Snapshot load(Damaged damaged) throws IOException {
@@ -102,8 +102,8 @@ final class Disk {
     try {
       return Snapshot.decode(Files.readAllBytes(snapshotFile()));
     } catch (BadInput e) {
-      damaged.setAside(archive);
       damaged.setAside(snapshotFile());
+      damaged.setAside(archive);
       Files.createDirectories(archive);
       return Snapshot.NONE;
     }
@@ -119,7 +119,7 @@ final class Disk {
     }
     sync(archive);
     replace(snapshotFile(), next.encode());
-    snapshot = next;
+    snapshot = next.withoutState();
     for (Chunk dropped : old) {
       if (next.chunks().stream().noneMatch(chunk -> chunk.first() == dropped.first())) {
         Files.deleteIfExists(chunkFile(dropped.first()));

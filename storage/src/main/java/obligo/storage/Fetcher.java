@@ -32,6 +32,7 @@ final class Fetcher {
   private final AtomicReference<@Nullable Chunk> suspect = new AtomicReference<>();
   private long scrubbedNanos = System.nanoTime();
   private int scrubbed;
+  private int preferredSeat;
 
   Fetcher(Peers peers, Disk disk, BooleanSupplier closing) {
     this.peers = peers;
@@ -49,6 +50,7 @@ final class Fetcher {
 
   /** Gets a seat's snapshot, and those of its chunks that are not here yet. */
   Snapshot fetch(int seat) throws IOException {
+    preferredSeat = seat;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     download(seat, Peers.Call.SNAPSHOT, _ -> {}, bytes);
     Snapshot snapshot;
@@ -100,7 +102,8 @@ final class Fetcher {
 
   private void fetchChunk(Chunk chunk) throws IOException {
     Path file = disk.incomingFile(chunk.first());
-    for (int seat : peers.others()) {
+    List<Integer> seats = peers.others();
+    for (int seat : seats.indexOf(preferredSeat) > 0 ? seats.reversed() : seats) {
       try (OutputStream out = Files.newOutputStream(file)) {
         download(seat, Peers.Call.CHUNK, request -> request.writeVarint(chunk.first()), out);
       } catch (IOException e) {

@@ -24,7 +24,7 @@ final class Keeper implements Archive.Repairs, AutoCloseable {
   /** Starts a member on the disk as it is. */
   @FunctionalInterface
   interface Members {
-    Member create(Gate gate) throws IOException;
+    Member create(Snapshot snapshot, Gate gate) throws IOException;
   }
 
   private final Settings settings;
@@ -93,11 +93,12 @@ final class Keeper implements Archive.Repairs, AutoCloseable {
 
   private void keep(Members members, Gate gate) throws IOException {
     while (!isClosing()) {
-      disk.recover();
       Optional<Snapshot> fetched;
-      try (Member started = members.create(gate)) {
+      try (Member started = members.create(disk.recover(), gate)) {
         started.server().start();
+        measureRoom();
         member = started;
+        started.begin();
         fetched = tend(started);
       } finally {
         member = null;
@@ -113,7 +114,7 @@ final class Keeper implements Archive.Repairs, AutoCloseable {
   private Optional<Snapshot> tend(Member running) throws IOException {
     while (!isClosing()) {
       running.checkHealth();
-      roomy = disk.freeBytes() >= settings.reserveBytes();
+      measureRoom();
       askAround(running);
       succession.review(running);
       cut(running);
@@ -125,6 +126,10 @@ final class Keeper implements Archive.Repairs, AutoCloseable {
       pause(settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT);
     }
     return Optional.empty();
+  }
+
+  private void measureRoom() {
+    roomy = disk.freeBytes() >= settings.reserveBytes();
   }
 
   private void askAround(Member running) {

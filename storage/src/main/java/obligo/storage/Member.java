@@ -41,6 +41,7 @@ final class Member implements AutoCloseable {
   private volatile boolean closed;
   private volatile long atGateNanos = System.nanoTime();
   private volatile @Nullable Tenure tenure;
+  private boolean begun;
   private long lastTermLed;
 
   Member(
@@ -48,6 +49,7 @@ final class Member implements AutoCloseable {
       Peers peers,
       Disk disk,
       Gate gate,
+      Snapshot snapshot,
       Machine.Factory machines,
       Leadership leadership)
       throws IOException {
@@ -56,7 +58,7 @@ final class Member implements AutoCloseable {
     this.gate = gate;
     this.leadership = leadership;
     this.timeoutNanos = settings.electionTimeout().toNanos();
-    this.machine = machines.restore(disk.snapshot(), this::readCommand);
+    this.machine = machines.restore(snapshot, this::readCommand);
     this.applier = new Applier(this, machine, disk);
     this.server =
         RaftServer.newBuilder()
@@ -149,6 +151,11 @@ final class Member implements AutoCloseable {
     return tenure().filter(held -> held.term() == term);
   }
 
+  /** Lets it lead, now that whoever hears of that can find this member. */
+  synchronized void begin() {
+    begun = true;
+  }
+
   /** Brings the tenure, and what the host has been told, into line with Ratis. */
   synchronized void reviewLeadership() {
     DivisionInfo info = division.getInfo();
@@ -161,7 +168,7 @@ final class Member implements AutoCloseable {
       held.end();
       leadership.lost();
     }
-    if (leads && term > lastTermLed) {
+    if (leads && begun && term > lastTermLed) {
       lastTermLed = term;
       tenure = new Tenure(division, term);
       leadership.gained(term);

@@ -23,6 +23,10 @@ record Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
     return last.getIndex() < 0;
   }
 
+  Snapshot withoutState() {
+    return new Snapshot(last, chunks, NONE.state);
+  }
+
   byte[] encode() {
     ByteWriter body = new ByteWriter(state.length + 256);
     Standing.writeEntry(last, body);

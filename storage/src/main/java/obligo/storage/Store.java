@@ -87,7 +87,8 @@ public final class Store implements AutoCloseable {
     replica
         .keeper()
         .start(
-            gate -> new Member(settings, peers, replica.disk(), gate, machines, leadership),
+            (snapshot, gate) ->
+                new Member(settings, peers, replica.disk(), gate, snapshot, machines, leadership),
             () -> gates.apply(peers.others()));
     return machines;
   }

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface Transport {
   /** No request and no reply is longer. */
-  int MAX_MESSAGE_BYTES = 20 << 20;
+  int MAX_MESSAGE_BYTES = 2 << 20;
 
   /**
    * Hands the request to {@link Store#serve} at that process, and gives its reply. Never blocks.
