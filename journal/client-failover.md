@@ -19,6 +19,10 @@ alone: the monitors did no work yet.
 | SIGSTOP for 4.5 s | 901, 1,426, 1,032 |
 | SIGKILL | 1,266, 1,429, 1,756 |
 
+In one more run, with the monitors at work and the machine overloaded, a subscriber followed the log while one log process was
+paused for 5 s and the two others were killed in turn. It got each of 25,002 verdicts once, in the order of a later reading.
+Its longest wait between two verdicts was 2.8 s.
+
 **CPU.** The JDK's HTTP client, against a server that only acknowledges, for 15 s after 20 s of warming up, whole process:
 
 | load | % of a core |
