@@ -10,11 +10,9 @@ final class Reports {
   private Reports() {}
 
   static Reporter open(Seating seating) {
-    Address self = seating.self();
     return new Reporter(
         seating.layout(),
-        self.participant(),
-        self.seat(),
+        seating.self().participant(),
         seating.term(),
         seating.nonce(),
         seating.rulebook());

@@ -39,8 +39,7 @@ public final class Reporter {
    * @param term never below that of the owner's earlier monitors, or the lease is denied
    * @param nonce different for each monitor
    */
-  @SuppressWarnings("UnusedVariable")
-  public Reporter(Layout layout, int owner, int seat, long term, long nonce, Rulebook rulebook) {
+  public Reporter(Layout layout, int owner, long term, long nonce, Rulebook rulebook) {
     this.layout = layout;
     this.owner = owner;
     this.term = term;

@@ -110,7 +110,7 @@ class ExactlyOnceTest {
 
     private void start(int owner) {
       int seat = random.nextInt(3);
-      var reporter = new Reporter(Samples.LAYOUT, owner, seat, term, random.nextLong(), rulebook);
+      var reporter = new Reporter(Samples.LAYOUT, owner, term, random.nextLong(), rulebook);
       monitors.add(new Running(owner, seat, reporter));
       latest.put(owner, monitors.getLast());
     }

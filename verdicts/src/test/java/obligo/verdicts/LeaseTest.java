@@ -53,15 +53,15 @@ class LeaseTest {
     Rulebook same = Rulebook.of(Samples.compile(RULE.formatted(5)));
     var wider = new Layout(List.of(0, 0, 1), 2);
 
-    assertThat(log.serve(0, new Reporter(Samples.LAYOUT, 0, 0, 1, 1, other)).refusal()).isPresent();
-    assertThat(log.serve(0, new Reporter(wider, 0, 0, 1, 2, rulebook)).refusal()).isPresent();
-    assertThat(log.serve(0, new Reporter(Samples.LAYOUT, 0, 0, 1, 3, same)).leased()).isTrue();
+    assertThat(log.serve(0, new Reporter(Samples.LAYOUT, 0, 1, 1, other)).refusal()).isPresent();
+    assertThat(log.serve(0, new Reporter(wider, 0, 1, 2, rulebook)).refusal()).isPresent();
+    assertThat(log.serve(0, new Reporter(Samples.LAYOUT, 0, 1, 3, same)).leased()).isTrue();
   }
 
   @Test
   void anEpochDeclaredUnderTheWrongEditionIsRefused() {
     var ahead = new Log(rulebook.extend(1, Samples.compile(RULE.formatted(6))));
-    Reporter behind = ahead.serve(0, new Reporter(Samples.LAYOUT, 0, 0, 1, 1, rulebook));
+    Reporter behind = ahead.serve(0, new Reporter(Samples.LAYOUT, 0, 1, 1, rulebook));
     declareOne(behind);
     assertThat(ahead.serve(0, behind).deposed()).isFalse();
     declareOne(behind);

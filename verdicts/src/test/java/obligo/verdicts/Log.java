@@ -94,6 +94,6 @@ final class Log {
   }
 
   Reporter lease(int owner, long term, long nonce) {
-    return serve(owner, new Reporter(Samples.LAYOUT, owner, 0, term, nonce, rulebook));
+    return serve(owner, new Reporter(Samples.LAYOUT, owner, term, nonce, rulebook));
   }
 }

@@ -69,7 +69,7 @@ public final class RecordsBenchmark implements Registrar.Listener {
             },
             this);
     for (int node = 0; node < NODES; node++) {
-      reporters.add(new Reporter(layout, node, 0, 0, node, rulebook));
+      reporters.add(new Reporter(layout, node, 0, node, rulebook));
       report(node);
     }
   }
