@@ -3,10 +3,13 @@ package obligo.testbed.bench;
 import static obligo.model.VerdictSink.NONE;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import obligo.language.Rule;
 import obligo.model.Verdict;
 import obligo.testbed.workload.GlobalOracle;
 import obligo.testbed.workload.Meridian;
@@ -20,7 +23,9 @@ import org.HdrHistogram.Histogram;
  */
 public final class Scorecard {
   private static final Verdict[] VERDICTS = Verdict.values();
+  private static final long PROMISED_MS = 500;
 
+  private final List<Rule> rules;
   private final Plan plan;
   private final GlobalOracle globalOracle;
   private final List<NodeOracle> oracles;
@@ -34,22 +39,39 @@ public final class Scorecard {
     final LongArrayList unchecked = new LongArrayList();
     final Delays delays = new Delays(plan);
     final Checker checker;
+    final String name;
     long arrivedAtMs;
+    long delayMs;
+    long late;
+    long longestMs;
+    String slowest = "";
 
     Owner(String name) {
-      checker = new Checker(name, plan, e -> arrivedAtMs - endOfEpochMs.applyAsLong(e), delays);
+      this.name = name;
+      this.checker = new Checker(name, plan, this::delaySince, delays);
+    }
+
+    private long delaySince(long decidable) {
+      delayMs = arrivedAtMs - endOfEpochMs.applyAsLong(decidable);
+      return delayMs;
     }
 
     void check() {
       for (int i = 0; i < unchecked.size(); i += 3) {
-        long ruleAndIndex = unchecked.getLong(i);
-        long epochAndVerdict = unchecked.getLong(i + 1);
+        int rule = (int) unchecked.getLong(i);
+        int index = (int) (unchecked.getLong(i) >> 32);
+        long epoch = unchecked.getLong(i + 1) >> 2;
+        Verdict verdict = VERDICTS[(int) unchecked.getLong(i + 1) & 3];
         arrivedAtMs = unchecked.getLong(i + 2);
-        checker.check(
-            (int) ruleAndIndex,
-            epochAndVerdict >> 2,
-            (int) (ruleAndIndex >> 32),
-            VERDICTS[(int) epochAndVerdict & 3]);
+        delayMs = 0;
+        checker.check(rule, epoch, index, verdict);
+        late += delayMs > PROMISED_MS ? 1 : 0;
+        if (delayMs > longestMs) {
+          longestMs = delayMs;
+          slowest =
+              "%s at %s, epoch %d, index %d, %s"
+                  .formatted(rules.get(rule).name(), name, epoch, index, verdict);
+        }
       }
       unchecked.clear();
     }
@@ -57,6 +79,7 @@ public final class Scorecard {
 
   public Scorecard(Meridian workload, int warmupEpochs, LongUnaryOperator endOfEpochMs) {
     List<String> nodes = workload.topology().nodes();
+    this.rules = workload.rules().rules();
     this.plan = new Plan(workload.sizing(), warmupEpochs);
     this.globalOracle = workload.globalOracle();
     this.oracles = nodes.stream().map(_ -> workload.oracle()).toList();
@@ -118,7 +141,13 @@ public final class Scorecard {
                 wrong(),
                 findings.examples().stream().limit(5).toList()),
         "delay:    " + percentiles(histograms.sum(Delays.Measure.DELAY)),
-        "  broken: " + percentiles(histograms.sum(Delays.Measure.DELAY, Verdict.BROKEN)));
+        "  broken: " + percentiles(histograms.sum(Delays.Measure.DELAY, Verdict.BROKEN)),
+        "  over %d ms: %,d; the slowest is %s"
+            .formatted(
+                PROMISED_MS,
+                owners.stream().mapToLong(owner -> owner.late).sum(),
+                Collections.max(owners, Comparator.comparingLong(owner -> owner.longestMs))
+                    .slowest));
   }
 
   private Findings findings() {
