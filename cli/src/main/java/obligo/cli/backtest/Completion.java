@@ -65,7 +65,7 @@ public final class Completion {
                 switch (trigger) {
                   case Trigger.OnEvent _ -> -1;
                   case Trigger.OnEpoch _ -> lastEnded;
-                  case Trigger.OnStart _ -> 0;
+                  case Trigger.OnStart _ -> -1; // It is open from the start.
                 })
         .max()
         .orElse(-1);

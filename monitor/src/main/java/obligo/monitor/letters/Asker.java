@@ -63,7 +63,9 @@ public final class Asker extends Source {
   private long ended = -1;
   private boolean following;
   private long quietSince;
-  private long hurriedFor = Long.MAX_VALUE;
+
+  /** How many open obligations need a progress mark in every epoch. */
+  private int markHungry;
 
   Asker(Line line, int fingerprintSetting) {
     super(line.peer());
@@ -99,11 +101,13 @@ public final class Asker extends Source {
 
   @Override
   protected void ask(Obligation obligation) {
+    markHungry += obligation.question().needsEveryMark() ? 1 : 0;
     ask(obligation, false);
   }
 
   @Override
   protected void withdraw(Obligation obligation) {
+    markHungry -= obligation.question().needsEveryMark() ? 1 : 0;
     if (obligation.ticket() instanceof Slip slip) {
       retire(slip);
     }
@@ -111,7 +115,7 @@ public final class Asker extends Source {
 
   @Override
   protected void awaited(long epoch) {
-    if (epoch < hurriedFor && epoch <= line.pace().epoch() + WISH_AHEAD_EPOCHS) {
+    if (isNear(epoch) && !isWishedFor(epoch)) {
       review();
     }
   }
@@ -140,7 +144,9 @@ public final class Asker extends Source {
         session.sent.live().stream().map(slip -> Objects.requireNonNull(slip.obligation)).toList();
     open.forEach(Obligation::suspend);
     session = new Session();
-    open.stream().filter(obligation -> obligation.through() < FOREVER).forEach(this::ask);
+    open.stream()
+        .filter(obligation -> obligation.through() < FOREVER)
+        .forEach(obligation -> ask(obligation, false));
   }
 
   void write(BitWriter out) {
@@ -150,7 +156,8 @@ public final class Asker extends Source {
     boolean dueSoon = false;
     for (Slip slip : slips) {
       slip.askedIn = session.written();
-      dueSoon |= isNear(Objects.requireNonNull(slip.obligation).due());
+      Obligation obligation = Objects.requireNonNull(slip.obligation);
+      dueSoon |= isNear(obligation.due()) || obligation.question().needsEveryMark();
     }
     Asks.Wish wish = wish(dueSoon);
     if (wish != null) {
@@ -165,7 +172,6 @@ public final class Asker extends Source {
     session.withdrawn.clear();
     session.sent.add(slips);
     session.unheard.enqueue(session.sent.serials());
-    hurriedFor = Long.MAX_VALUE;
   }
 
   void read(BitReader in) {
@@ -269,10 +275,7 @@ public final class Asker extends Source {
   }
 
   private void hurry(long newsEpoch) {
-    if (newsEpoch < hurriedFor) {
-      hurriedFor = newsEpoch;
-      line.hurry(Leg.ASK, newsEpoch);
-    }
+    line.hurry(Leg.ASK, newsEpoch);
   }
 
   /**
@@ -287,6 +290,15 @@ public final class Asker extends Source {
       return settled ? null : new Asks.Wish(0, FOREVER);
     }
     long due = firstDue();
+    long epoch = Math.max(line.pace().epoch(), session.mark);
+    if (markHungry > 0 && session.mark < FOREVER) {
+      long from =
+          Math.min(due, Math.max(session.mark + 1, line.pace().epoch() - WISH_LENGTH_EPOCHS));
+      boolean wished = isWishedFor(from) && session.wished.through() > epoch + WISH_AHEAD_EPOCHS;
+      return wished && !dueSoon
+          ? null
+          : new Asks.Wish(dueSoon ? Math.min(from, epoch) : from, epoch + WISH_LENGTH_EPOCHS);
+    }
     if (isNear(due) && (dueSoon || !isWishedFor(due))) {
       return new Asks.Wish(due, lastDueWithin(WISH_LENGTH_EPOCHS));
     }

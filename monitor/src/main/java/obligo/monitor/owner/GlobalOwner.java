@@ -97,7 +97,10 @@ public final class GlobalOwner {
       }
     }
     askForNewRules();
-    for (GlobalRule each : rules.values()) {
+    // Even an instance that is true whatever happens is not judged before its own epoch is over.
+    boolean begun =
+        docket.next() > 0 || followed.stream().anyMatch(source -> source.mark() == FOREVER);
+    for (GlobalRule each : begun ? rules.values() : List.<GlobalRule>of()) {
       each.progress(
           !each.rule.reach().bounded()
               && plans.retirement(each.plan, each.rule.rule()) < docket.next());

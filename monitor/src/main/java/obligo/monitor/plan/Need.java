@@ -7,8 +7,9 @@ import static obligo.model.Epochs.FOREVER;
  *
  * @param first the first epoch that it reads, counted from the instance's own
  * @param enough how many sightings settle it; for {@link Order#EACH_EPOCH}, how many in one epoch
+ * @param everyMark whether it needs a progress mark in every epoch, and not just at its deadlines
  */
-public record Need(long first, long last, Order order, int enough) {
+public record Need(long first, long last, Order order, int enough, boolean everyMark) {
   /** Windows up to this long are cheap to watch, even for longer than some rule needs. */
   private static final int SHORT_EPOCHS = 128;
 
@@ -39,7 +40,8 @@ public record Need(long first, long last, Order order, int enough) {
         Math.min(first, other.first),
         Math.max(last, other.last),
         alike ? order : Order.EACH_EPOCH,
-        Math.max(enough, other.enough));
+        Math.max(enough, other.enough),
+        everyMark || other.everyMark);
   }
 
   private long nearEnd() {

@@ -35,9 +35,20 @@ final class Planner {
 
   /** The epochs at which a part of a formula is judged, counted from the instance's own. */
   private record Scope(
-      Lowering atoms, @Nullable EventType trigger, long first, long last, boolean outermost) {
-    Scope nested(long from, long to) {
-      return new Scope(atoms, trigger, first + from, plus(last, to), false);
+      Lowering atoms,
+      @Nullable EventType trigger,
+      long first,
+      long last,
+      boolean outermost,
+      boolean everyMark) {
+    Scope within(Term.Claim claim, long from, long to) {
+      return new Scope(
+          atoms,
+          trigger,
+          first + from,
+          plus(last, to),
+          false,
+          everyMark || Interplay.needsEveryMark(claim, atoms));
     }
   }
 
@@ -66,7 +77,9 @@ final class Planner {
             _ -> {
               Lowering lowering = new Lowering();
               Term term =
-                  place(lowering.lower(rule.formula()), new Scope(lowering, trigger, 0, 0, true));
+                  place(
+                      lowering.lower(rule.formula()),
+                      new Scope(lowering, trigger, 0, 0, true, false));
               IntStream.Builder read = IntStream.builder();
               Reach.probes(term, read);
               return new RulePlan(rule, term, Reach.of(term), read.build().distinct().toArray());
@@ -85,9 +98,9 @@ final class Planner {
               case Term.Nodes(int atom, boolean ofState, long at, long least) ->
                   new Term.Nodes(probe(atom, scope, at, at, 1), ofState, at, least);
               case Term.Until(var sides, long at, long from, long to) ->
-                  new Term.Until(place(sides, scope.nested(at, to)), at, from, to);
+                  new Term.Until(place(sides, scope.within(claim, at, to)), at, from, to);
               case Term.Since(var sides, long at, long from, long to) ->
-                  new Term.Since(place(sides, scope.nested(at - to, at)), at, from, to);
+                  new Term.Since(place(sides, scope.within(claim, at - to, at)), at, from, to);
             });
   }
 
@@ -104,11 +117,17 @@ final class Planner {
     int enough = (int) Math.min(least, Integer.MAX_VALUE);
     Need need;
     if (scope.trigger() == null) {
-      need = new Need(0, FOREVER, Order.EACH_EPOCH, enough);
+      need = new Need(0, FOREVER, Order.EACH_EPOCH, enough, scope.everyMark());
     } else if (scope.outermost()) {
-      need = new Need(from, to, from < 0 && to <= 0 ? Order.LATEST : Order.EARLIEST, enough);
+      need = new Need(from, to, from < 0 && to <= 0 ? Order.LATEST : Order.EARLIEST, enough, false);
     } else {
-      need = new Need(scope.first() + from, plus(scope.last(), to), Order.EACH_EPOCH, enough);
+      need =
+          new Need(
+              scope.first() + from,
+              plus(scope.last(), to),
+              Order.EACH_EPOCH,
+              enough,
+              scope.everyMark());
     }
     return switch (scope.atoms().atom(atomNumber)) {
       case Formula.EventAtom atom -> eventProbe(atom, scope.trigger(), need);

@@ -13,6 +13,7 @@ public final class Question {
   private final List<Field> parameters;
   private final long first;
   private final long last;
+  private final boolean everyMark;
   private final int hash;
 
   /** Takes probes of one strand in the edition {@code version}, in ascending order. */
@@ -28,6 +29,7 @@ public final class Question {
             .toList();
     this.first = probes.stream().mapToLong(probe -> probe.need().first()).min().orElseThrow();
     this.last = probes.stream().mapToLong(probe -> probe.need().last()).max().orElseThrow();
+    this.everyMark = probes.stream().anyMatch(probe -> probe.need().everyMark());
     this.hash = probes.stream().mapToInt(Probe::id).reduce(version, (sum, id) -> 1009 * sum + id);
   }
 
@@ -67,6 +69,11 @@ public final class Question {
 
   public long last() {
     return last;
+  }
+
+  /** See {@link Need#everyMark}. */
+  public boolean needsEveryMark() {
+    return everyMark;
   }
 
   @Override

@@ -64,8 +64,11 @@ final class Peer {
     return timeouts > 1 || incarnation == 0;
   }
 
-  void hurry(long deadlineMs) {
+  /** True if the deadline is sooner than the one that it had. */
+  boolean hurry(long deadlineMs) {
+    boolean sooner = deadlineMs < letterDueMs;
     letterDueMs = Math.min(letterDueMs, deadlineMs);
+    return sooner;
   }
 
   void restart(int newIncarnation) {

@@ -141,8 +141,9 @@ public final class Post {
   /** This peer's correspondent has a letter, which must leave by the deadline. */
   public void hurry(int participant, long deadlineMs) {
     Peer peer = peer(participant);
-    peer.hurry(deadlineMs);
-    watch(peer);
+    if (peer.hurry(deadlineMs)) {
+      watch(peer);
+    }
   }
 
   /** There is something for {@link Office#enclose}, which must leave by the deadline. */
