@@ -48,10 +48,10 @@ public final class Server implements AutoCloseable {
     Tokens tokens = secrets.tokens();
     Host host = new Host(identity, Cluster.of(deployment), directory);
     try {
-      var address = HttpPort.addressOf(process, deployment.settings());
+
       host.open();
       Api api = new Api(host, directory, identity, tokens);
-      HttpPort http = new HttpPort(address, deployment.settings(), identity, api);
+      HttpPort http = new HttpPort(process.httpPort(), deployment.settings(), identity, api);
       LOG.info("{} listens at {}", name, directory.url(name));
       return new Server(host, http);
     } catch (RuntimeException e) {

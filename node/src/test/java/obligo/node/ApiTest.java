@@ -2,6 +2,7 @@ package obligo.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -100,7 +101,7 @@ class ApiTest {
   void aBodyOfUnknownLengthIsLimitedToo() {
     var endless =
         HttpRequest.BodyPublishers.ofInputStream(
-            () -> new java.io.ByteArrayInputStream(new byte[17 << 20]));
+            () -> new ByteArrayInputStream(new byte[17 << 20]));
 
     problem(cluster.send(cluster.request("c", "/v1/batches", cluster.token).POST(endless)), 413);
   }

@@ -7,12 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Locale;
 import obligo.model.BadInput;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
@@ -22,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class DeploymentFile {
   private static final JsonMapper JSON =
       JsonMapper.builder()
-          .propertyNamingStrategy(tools.jackson.databind.PropertyNamingStrategies.SNAKE_CASE)
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -100,7 +102,7 @@ public final class DeploymentFile {
               " is not a known field; those here are " + unknown.getKnownPropertyIds();
           case InvalidFormatException bad when bad.getTargetType().isEnum() ->
               " must be one of "
-                  + java.util.Arrays.toString(bad.getTargetType().getEnumConstants())
+                  + Arrays.toString(bad.getTargetType().getEnumConstants())
                       .toLowerCase(Locale.ROOT);
           default -> " is missing, or is of the wrong type";
         };

@@ -1,11 +1,9 @@
 package obligo.node.deployment;
 
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import obligo.model.BadInput;
 
@@ -30,10 +28,8 @@ public final class Directory {
     return deployment.process(process).url(deployment.settings());
   }
 
-  /** One of a process's ports, with its host not yet looked up. */
-  public InetSocketAddress address(String process, ToIntFunction<ProcessSpec.Ports> kind) {
-    ProcessSpec spec = deployment.process(process);
-    return InetSocketAddress.createUnresolved(spec.host(), kind.applyAsInt(spec.ports()));
+  public ProcessSpec process(String name) {
+    return deployment.process(name);
   }
 
   /**

@@ -48,8 +48,8 @@ final class Journals {
             .thenComparing(other -> !other.site().equals(node.site()))
             .thenComparing(other -> other.role() != Role.NODE)
             .thenComparing(other -> other.busy() != node.busy())
-            .thenComparing(other -> replicas.getOrDefault(other.name(), 0))
-            .thenComparing(other -> -unseatedOnMachine.getOrDefault(other.machine(), 0));
+            .thenComparingInt(other -> replicas.getOrDefault(other.name(), 0))
+            .thenComparingInt(other -> -unseatedOnMachine.getOrDefault(other.machine(), 0));
     while (company.size() < size) {
       company.add(
           processes.stream().filter(other -> !company.contains(other)).min(best).orElseThrow());

@@ -1,6 +1,7 @@
 package obligo.node.deployment;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -123,9 +124,9 @@ public final class Placement {
       Machine machine =
           Collections.min(
               machines,
-              comparing((Machine candidate) -> Collections.frequency(taken, candidate))
+              comparingInt((Machine candidate) -> Collections.frequency(taken, candidate))
                   .thenComparing(candidate -> !candidate.site().equals(site))
-                  .thenComparing(candidate -> load.getOrDefault(candidate, 0)));
+                  .thenComparingInt(candidate -> load.getOrDefault(candidate, 0)));
       taken.add(machine);
       names.add(unusedLogName());
       add(names.getLast(), Role.LOG, machine, busy);

@@ -22,6 +22,18 @@ public record ProcessSpec(
   /** Each kind of traffic has its own port, so that the kernel can count and filter it. */
   public record Ports(int http, int monitoring, int copy) {}
 
+  public Port httpPort() {
+    return new Port("HTTP", host, ports.http());
+  }
+
+  public Port monitoringPort() {
+    return new Port("monitoring", host, ports.monitoring());
+  }
+
+  public Port copyPort() {
+    return new Port("copy", host, ports.copy());
+  }
+
   /** Where its HTTP API is, with no path. */
   public URI url(Settings settings) {
     String authority = (host.contains(":") ? "[" + host + "]" : host) + ":" + ports.http();

@@ -1,6 +1,7 @@
 package obligo.node.host;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -17,7 +18,7 @@ final class DataFolder {
     try {
       String found =
           Files.exists(file)
-              ? new String(Files.readAllBytes(file), java.nio.charset.StandardCharsets.ISO_8859_1)
+              ? new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1)
               : "";
       if (!found.matches("obligo \\p{XDigit}{16} [\\w-]+\n")) {
         // A damaged label is no reason to stay down: the other processes check the digest too.

@@ -14,7 +14,6 @@ import obligo.monitor.Tuning;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
-import obligo.node.deployment.ProcessSpec.Ports;
 import obligo.node.link.Calls;
 import obligo.node.link.Credentials;
 import obligo.node.link.Links;
@@ -50,9 +49,8 @@ public final class Host implements AutoCloseable {
     this.cluster = cluster;
     this.directory = directory;
     Credentials credentials = new Credentials(identity, cluster.digest());
-    monitoring =
-        new Links("monitoring", credentials, peer -> directory.address(peer, Ports::monitoring));
-    copy = new Links("copy", credentials, peer -> directory.address(peer, Ports::copy));
+    monitoring = new Links(credentials, process -> directory.process(process).monitoringPort());
+    copy = new Links(credentials, process -> directory.process(process).copyPort());
   }
 
   /** Listens, and starts the replicas. It does not wait for other processes. */

@@ -190,7 +190,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
         }
       }
     } catch (Deposed deposed) {
-      LOG.info("Another monitor has taken over {}", name);
+      LOG.info("Another monitor has taken over {}: {}", name, deposed.getMessage());
+    } catch (BadInput refusal) {
+      failures.increment();
+      LOG.error("The monitor of {} cannot work: {}", name, refusal.getMessage());
     } catch (RuntimeException | Error failure) {
       // Once the lead has gone, the journal may well refuse to be read.
       if (changes == change) {

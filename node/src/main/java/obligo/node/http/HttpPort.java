@@ -7,10 +7,8 @@ import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
-import obligo.model.BadInput;
-import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Port;
 import obligo.node.deployment.Settings;
-import obligo.node.link.Links;
 import obligo.node.security.Identity;
 
 /** The listening socket of the HTTP API, with or without TLS. */
@@ -34,35 +32,27 @@ public final class HttpPort implements AutoCloseable {
   private final HttpServer server;
 
   /** Starts serving. */
-  public HttpPort(
-      InetSocketAddress address, Settings settings, Identity identity, HttpHandler api) {
+  public HttpPort(Port port, Settings settings, Identity identity, HttpHandler api) {
+    InetSocketAddress address = safeAddress(port, settings);
     try {
       server =
           settings.clientTls() ? https(address, identity) : HttpServer.create(address, BACKLOG);
     } catch (IOException e) {
-      throw Links.cannotListen("HTTP", address, e);
+      throw port.cannotListen(e);
     }
     server.createContext("/", api);
     server.setExecutor(Thread::startVirtualThread);
     server.start();
   }
 
-  /** Where a process is to listen, if it is safe to listen there. */
-  public static InetSocketAddress addressOf(ProcessSpec process, Settings settings) {
-    InetSocketAddress address = new InetSocketAddress(process.host(), process.ports().http());
-    if (address.isUnresolved()) {
-      throw new BadInput(
-          "the host of " + process.name() + ", " + process.host() + ", is not known");
-    }
+  private static InetSocketAddress safeAddress(Port port, Settings settings) {
+    InetSocketAddress address = port.listenAddress();
     if (!address.getAddress().isLoopbackAddress()
         && !settings.clientTls()
         && !settings.insecure()) {
-      throw new BadInput(
-          process.name()
-              + " would take tokens in the clear on "
-              + process.host()
-              + ". In the deployment's settings, set \"client_tls\": true, or \"insecure\": true if"
-              + " you mean it");
+      throw port.refusal(
+          "tokens would cross the network in the clear. In the deployment's settings, set"
+              + " \"client_tls\": true, or \"insecure\": true if you mean it");
     }
     return address;
   }

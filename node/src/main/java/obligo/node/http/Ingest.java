@@ -1,5 +1,6 @@
 package obligo.node.http;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -7,6 +8,7 @@ import obligo.formats.BatchJson;
 import obligo.formats.BatchRequest;
 import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
+import obligo.model.BadInput;
 import obligo.model.Position;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
@@ -79,7 +81,7 @@ final class Ingest {
       return request.header("Content-Type").orElse("").startsWith(BatchRequest.CONTENT_TYPE)
           ? binary.read(body)
           : json.read(body);
-    } catch (obligo.model.BadInput bad) {
+    } catch (BadInput bad) {
       throw Problem.badRequest(String.valueOf(bad.getMessage()));
     }
   }
@@ -133,7 +135,7 @@ final class Ingest {
     byte[] read(Request request) throws IOException {
       long declared = request.header("Content-Length").map(Long::parseLong).orElse(0L);
       requireSmall(declared);
-      var body = new java.io.ByteArrayOutputStream();
+      var body = new ByteArrayOutputStream();
       byte[] piece;
       do {
         // Room is taken as bytes come, so a sender that stalls holds only what it has sent.

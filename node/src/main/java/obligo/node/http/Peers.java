@@ -18,6 +18,7 @@ import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
 import obligo.node.subscription.Source;
+import tools.jackson.core.JacksonException;
 
 /**
  * Asks the HTTP API of other processes, with the token of the client that is being served: a
@@ -31,6 +32,11 @@ final class Peers {
   private static final int CONNECT_MS = 1000;
   private static final int SILENCE_MS = 6 * VerdictFrame.KEEP_ALIVE_MILLIS;
   private static final int REPORT_MS = 2500;
+
+  static {
+    // Without this, every look at the status would shake hands with every process anew.
+    System.getProperties().putIfAbsent("http.keepAlive.time.server", "120");
+  }
 
   private final Directory directory;
   private final Optional<SSLSocketFactory> tls;
@@ -49,7 +55,7 @@ final class Peers {
       return Optional.of(
               ReportJson.read(new String(body.readAllBytes(), UTF_8), ProcessReport.class))
           .filter(report -> report.name().equals(process));
-    } catch (IOException | tools.jackson.core.JacksonException down) {
+    } catch (IOException | JacksonException down) {
       return Optional.empty();
     }
   }

@@ -28,6 +28,7 @@ final class Verdicts {
   /** A read that follows starts without the partitions that are away, and they join it later. */
   private static final Duration HEAD_START = Duration.ofMillis(VerdictFrame.KEEP_ALIVE_MILLIS);
 
+  private static final Duration PROBE_AFTER = Duration.ofMinutes(1);
   private static final int MAX_READS = Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 32, 1024);
 
   private final Host host;
@@ -53,8 +54,8 @@ final class Verdicts {
       throw Problem.busy(
           "this process has " + MAX_READS + " subscribers; any other will do as well");
     }
-    try (Subscription subscription = new Subscription()) {
-      open(subscription, request, query.after(start));
+    try (Subscription subscription = new Subscription(start.partitions())) {
+      open(subscription, request, query);
       if (request.header("Accept").orElse("").contains(VerdictFrame.CONTENT_TYPE)) {
         sendFrames(subscription, request.stream(VerdictFrame.CONTENT_TYPE));
       } else {
@@ -122,11 +123,14 @@ final class Verdicts {
     out.write(frame.encode());
   }
 
+  // It yields because virtual threads are not preempted, and ledgers share their carriers.
+  @SuppressWarnings("ThreadPriorityCheck")
   private void sendLines(Subscription subscription, Cursor start, OutputStream out)
       throws IOException, InterruptedException {
     Editions editions = new Editions();
     VerdictJson lines = new VerdictJson(cluster.vocabulary(), editions, out);
     Cursor cursor = start;
+    long wroteNanos = System.nanoTime();
     out.flush();
     for (var frame = subscription.next();
         !(frame instanceof VerdictFrame.End);
@@ -135,16 +139,17 @@ final class Verdicts {
         editions.add(edition);
       } else if (frame instanceof VerdictFrame.Verdicts verdicts) {
         cursor = lines.write(verdicts, cursor);
+        wroteNanos = verdicts.block().count() > 0 ? System.nanoTime() : wroteNanos;
       }
       if (!subscription.hasVerdictsReady()) {
         lines.flush();
       }
-      if (reads.availablePermits() < MAX_READS / 4 && frame instanceof VerdictFrame.KeepAlive) {
+      if (System.nanoTime() - wroteNanos > PROBE_AFTER.toNanos()) {
         // Only a write shows that a subscriber has gone, and JSON allows a space before a line.
         out.write(' ');
         out.flush();
+        wroteNanos = System.nanoTime();
       }
-      // Virtual threads are not preempted, and ledgers share their carriers.
       Thread.yield();
     }
     lines.flush();

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final int VERSION = 1;
+  private static final long GREETING_SECONDS = 15;
 
   private final Links links;
   private final Channel channel;
@@ -71,6 +72,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       send(new Frame(VERSION, links.credentials().clusterDigest()));
+      var _ =
+          channel.eventLoop().schedule(this::requireGreeting, GREETING_SECONDS, TimeUnit.SECONDS);
     } else if (event instanceof ChannelInputShutdownEvent) {
       close();
     }
@@ -84,6 +87,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (channel.isActive()) {
       link = admit((Frame) message);
       link.established(this);
+    }
+  }
+
+  private void requireGreeting() {
+    if (link == null) {
+      close();
     }
   }
 

@@ -11,11 +11,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import obligo.model.BadInput;
+import obligo.node.deployment.Port;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,11 +24,15 @@ import org.slf4j.LoggerFactory;
 /** One port, and its links to the same port of other processes. One thread owns all of it. */
 public final class Links implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
+
+  /** How many connections may be open beyond one for each known peer. */
+  private static final int MAX_STRANGERS = 1024;
+
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final String kind;
+  private final Port own;
   private final Credentials credentials;
-  private final Function<String, InetSocketAddress> addresses;
+  private final Function<String, Port> ports;
   private final EventLoopGroup thread;
   private final Map<String, Link> links = new HashMap<>();
   private final Meter meter = new Meter();
@@ -37,39 +42,28 @@ public final class Links implements AutoCloseable {
   /**
    * Makes the thread, but does not yet listen.
    *
-   * @param addresses where a process has this port now, unresolved; throws {@link BadInput} for a
+   * @param ports where a process has this port now; throws {@link obligo.model.BadInput} for a
    *     process that does not belong
    */
-  public Links(
-      String kind, Credentials credentials, Function<String, InetSocketAddress> addresses) {
-    this.kind = kind;
+  public Links(Credentials credentials, Function<String, Port> ports) {
+    this.own = ports.apply(credentials.process());
     this.credentials = credentials;
-    this.addresses = addresses;
-    this.thread = Sockets.oneThread(kind);
+    this.ports = ports;
+    this.thread = Sockets.oneThread(own.kind());
     // A connection that fails while writing is gone before the meter can see it again.
     var _ = thread.scheduleWithFixedDelay(meter::read, 5, 5, TimeUnit.SECONDS);
   }
 
   void listen(Protocol spoken) {
     protocol = spoken;
-    InetSocketAddress own = resolve(addresses.apply(credentials.process()));
     ChannelFuture bound =
-        Sockets.listener(thread).childHandler(pipeline(null)).bind(own).awaitUninterruptibly();
+        Sockets.listener(thread)
+            .childHandler(pipeline(null))
+            .bind(own.listenAddress())
+            .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      throw cannotListen(kind, own, bound.cause());
+      throw own.cannotListen(bound.cause());
     }
-  }
-
-  /** The complaint for a port that cannot be had. */
-  public static BadInput cannotListen(String kind, InetSocketAddress address, Throwable cause) {
-    String why =
-        String.valueOf(cause.getMessage()).contains("in use")
-            ? "it is in use; stop what holds it, or choose another in the deployment"
-            : "is that host this machine? (" + cause.getMessage() + ")";
-    return new BadInput(
-        "cannot listen on the %s port, %s:%d: %s"
-            .formatted(kind, address.getHostString(), address.getPort(), why),
-        cause);
   }
 
   public Traffic traffic() {
@@ -103,7 +97,7 @@ public final class Links implements AutoCloseable {
   Link to(String peer) {
     Link link = links.get(peer);
     if (link == null) {
-      var _ = addresses.apply(peer);
+      var _ = ports.apply(peer);
       link = new Link(this, peer);
       links.put(peer, link);
     }
@@ -111,11 +105,11 @@ public final class Links implements AutoCloseable {
   }
 
   void dial(Link link) {
-    InetSocketAddress address = addresses.apply(link.peer());
+    Port port = ports.apply(link.peer());
     // Looking up a name can take seconds, which the other links must not wait for.
     Thread.startVirtualThread(
         () -> {
-          InetSocketAddress resolved = resolve(address);
+          InetSocketAddress resolved = port.resolve();
           run(resolved.isUnresolved() ? link::dialFailed : () -> connect(link, resolved));
         });
   }
@@ -133,14 +127,14 @@ public final class Links implements AutoCloseable {
                 });
   }
 
-  private static InetSocketAddress resolve(InetSocketAddress address) {
-    return new InetSocketAddress(address.getHostString(), address.getPort());
-  }
-
   private ChannelHandler pipeline(@Nullable Link dialledFor) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        if (dialledFor == null && meter.connections() >= links.size() + MAX_STRANGERS) {
+          var _ = channel.close();
+          return;
+        }
         int maxBodyBytes = protocol().maxBodyBytes();
         Sockets.configure(channel);
         channel
@@ -170,12 +164,12 @@ public final class Links implements AutoCloseable {
           problem instanceof DecoderException && problem.getCause() != null
               ? problem.getCause()
               : problem;
-      LOG.warn("Closed the {} connection with {}: {}", kind, peer, cause.toString());
+      LOG.warn("Closed the {} connection with {}: {}", own.kind(), peer, cause.toString());
     }
   }
 
   Protocol protocol() {
-    return java.util.Objects.requireNonNull(protocol, "not listening yet");
+    return Objects.requireNonNull(protocol, "not listening yet");
   }
 
   Credentials credentials() {

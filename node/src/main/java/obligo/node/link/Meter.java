@@ -41,6 +41,10 @@ final class Meter {
     dropped += count;
   }
 
+  int connections() {
+    return taps.size();
+  }
+
   Traffic read() {
     taps.forEach(Tap::sample);
     return new Traffic(messages, segments, bytes, dropped, taps.size());

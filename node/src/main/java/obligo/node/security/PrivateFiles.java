@@ -1,6 +1,7 @@
 package obligo.node.security;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,7 +18,7 @@ public final class PrivateFiles {
     Path draft = Files.createTempFile(folder, ".", ".new");
     Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    try (var entries = java.nio.channels.FileChannel.open(folder)) {
+    try (var entries = FileChannel.open(folder)) {
       entries.force(true);
     }
   }

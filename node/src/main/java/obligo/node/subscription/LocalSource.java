@@ -31,8 +31,8 @@ public record LocalSource(Cluster cluster, PartitionReplica replica) implements 
   @Override
   public Frames open(VerdictQuery query) throws IOException {
     requireLead();
-    long from = query.start(cluster.layout().partitions()).count(replica.number());
     LogPartition log = replica.log();
+    long from = query.after().map(cursor -> cursor.count(replica.number())).orElseGet(log::first);
     if (from < log.first()) {
       throw new BadInput(
           "the cursor is older than the verdicts that " + replica.name() + " still keeps");

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Subscription implements AutoCloseable {
   private static final int QUEUED_FRAMES = 8;
 
+  private final int partitions;
   private final BlockingQueue<VerdictFrame> queue = new ArrayBlockingQueue<>(QUEUED_FRAMES);
   private final List<Tail> tails = new ArrayList<>();
   private final Set<VerdictFrame.Edition> editions = new HashSet<>();
@@ -32,10 +33,15 @@ public final class Subscription implements AutoCloseable {
   private volatile boolean closed;
   private int ended;
 
+  /** Of a log with that many partitions. */
+  public Subscription(int partitions) {
+    this.partitions = partitions;
+  }
+
   /**
    * Starts reading one more partition.
    *
-   * @param query has a partition and a cursor
+   * @param query names the partition. With no cursor, it begins at the oldest verdict that is kept
    * @param replicas tried in turn, for as long as {@code patience} after the last sign of life
    */
   public void add(VerdictQuery query, List<Source> replicas, Duration patience) {
@@ -81,6 +87,10 @@ public final class Subscription implements AutoCloseable {
   public void close() {
     closed = true;
     queue.clear();
+  }
+
+  int partitions() {
+    return partitions;
   }
 
   boolean closed() {

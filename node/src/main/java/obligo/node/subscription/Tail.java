@@ -16,9 +16,12 @@ final class Tail implements Runnable {
   private final int partition;
   private final List<Source> replicas;
   private final Duration patience;
-  private final VerdictQuery query;
+  private final Cursor start;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
-  private Cursor cursor;
+
+  /** Has no cursor until the first verdicts come, if the subscriber gave none. */
+  private VerdictQuery query;
+
   private long heardNanos = System.nanoTime();
 
   /** Gives up when no replica has served it for as long as its patience. */
@@ -26,7 +29,7 @@ final class Tail implements Runnable {
     this.subscription = subscription;
     this.query = query;
     this.partition = query.partition().orElseThrow();
-    this.cursor = query.after().orElseThrow();
+    this.start = Cursor.start(subscription.partitions());
     this.replicas = replicas;
     this.patience = patience;
   }
@@ -55,14 +58,17 @@ final class Tail implements Runnable {
 
   /** Returns whether there is no more to do. */
   private boolean copyFrom(Source replica) throws IOException, InterruptedException {
-    try (Source.Frames frames = replica.open(query.after(cursor))) {
+    try (Source.Frames frames = replica.open(query)) {
       opened.complete(null);
       while (!subscription.closed()) {
         VerdictFrame frame = frames.next();
+        if (frame instanceof VerdictFrame.Start) {
+          continue;
+        }
         if (frame instanceof VerdictFrame.Verdicts verdicts) {
           advance(verdicts);
         }
-        if (!(frame instanceof VerdictFrame.KeepAlive || frame instanceof VerdictFrame.Start)) {
+        if (!(frame instanceof VerdictFrame.KeepAlive)) {
           subscription.put(frame);
         }
         heardNanos = System.nanoTime();
@@ -81,10 +87,11 @@ final class Tail implements Runnable {
   }
 
   private void advance(VerdictFrame.Verdicts verdicts) {
-    if (verdicts.partition() != partition || verdicts.first() != cursor.count(partition)) {
+    long expected = query.after().map(cursor -> cursor.count(partition)).orElse(verdicts.first());
+    if (verdicts.partition() != partition || verdicts.first() != expected) {
       throw new IllegalStateException(
           "a replica of partition " + partition + " skipped or repeated verdicts");
     }
-    cursor = cursor.with(partition, verdicts.next());
+    query = query.after(start.with(partition, verdicts.next()));
   }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -17,10 +19,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.Wire;
 import obligo.node.Await;
+import obligo.node.security.Identity;
 import obligo.storage.Transport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -193,19 +198,19 @@ class LinksTest {
   @Test
   void aClientWithNoCertificateIsRefused() throws Exception {
     calls(network.links("b"), ECHO);
-    var trust = obligo.node.security.Identity.load(network.secrets, "a").authority();
-    var store = java.security.KeyStore.getInstance("JKS");
+    var trust = Identity.load(network.secrets, "a").authority();
+    var store = KeyStore.getInstance("JKS");
     store.load(null, null);
     store.setCertificateEntry("authority", trust);
-    var managers = javax.net.ssl.TrustManagerFactory.getInstance("PKIX");
+    var managers = TrustManagerFactory.getInstance("PKIX");
     managers.init(store);
-    var context = javax.net.ssl.SSLContext.getInstance("TLSv1.3");
+    var context = SSLContext.getInstance("TLSv1.3");
     context.init(null, managers.getTrustManagers(), null);
     var address = network.address("b");
 
     try (Socket socket =
         context.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
-      assertThatThrownBy(() -> new java.io.DataInputStream(socket.getInputStream()).readByte())
+      assertThatThrownBy(() -> new DataInputStream(socket.getInputStream()).readByte())
           .isInstanceOf(IOException.class);
     }
   }

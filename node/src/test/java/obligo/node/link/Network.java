@@ -46,12 +46,13 @@ final class Network implements AutoCloseable {
   /** The links of a process that looks for each peer at the address of {@code whereIs} it. */
   Links links(String process, Secrets from, byte[] digest, UnaryOperator<String> whereIs) {
     Credentials credentials = new Credentials(Identity.load(from, process), digest);
-    opened.add(new Links("test", credentials, peer -> address(whereIs.apply(peer))));
+    opened.add(
+        new Links(credentials, peer -> deployment.process(whereIs.apply(peer)).monitoringPort()));
     return opened.getLast();
   }
 
   InetSocketAddress address(String process) {
-    return new InetSocketAddress("127.0.0.1", deployment.process(process).ports().monitoring());
+    return deployment.process(process).monitoringPort().resolve();
   }
 
   @Override

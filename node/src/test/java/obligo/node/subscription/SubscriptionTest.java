@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import obligo.formats.Cursor;
 import obligo.formats.VerdictBlock;
@@ -28,9 +28,9 @@ class SubscriptionTest {
         throw new IOException("down");
       };
 
-  private final Subscription subscription = new Subscription();
+  private final Subscription subscription = new Subscription(2);
   private final AtomicInteger framesRead = new AtomicInteger();
-  private final AtomicReference<Thread> reader = new AtomicReference<>();
+  private final CompletableFuture<Thread> reader = new CompletableFuture<>();
 
   @AfterEach
   void close() {
@@ -42,16 +42,16 @@ class SubscriptionTest {
     subscription.add(partition(0), List.of(DOWN, replica(20, 3), replica(20, 2)), LONG);
     subscription.add(partition(1), List.of(replica(5, 99)), LONG);
 
-    List<List<Long>> numbers = List.of(new ArrayList<>(), new ArrayList<>());
-    for (var frame = subscription.next();
-        !(frame instanceof VerdictFrame.End);
-        frame = subscription.next()) {
-      if (frame instanceof VerdictFrame.Verdicts verdicts) {
-        numbers.get(verdicts.partition()).add(verdicts.first());
-      }
-    }
+    assertThat(numbersByPartition()).containsExactly(upTo(20), upTo(5));
+  }
 
-    assertThat(numbers).containsExactly(upTo(20), upTo(5));
+  @Test
+  void withNoCursorItBeginsAtTheOldestThatIsKept() throws Exception {
+    Source trimmed =
+        query -> replica(9, 1).open(query.after(query.after().orElse(Cursor.of(7, 0))));
+    subscription.add(VerdictQuery.ALL.withPartition(0), List.of(trimmed), LONG);
+
+    assertThat(numbersByPartition().getFirst()).containsExactly(7L, 8L);
   }
 
   @Test
@@ -81,15 +81,22 @@ class SubscriptionTest {
   void aSubscriberThatStopsReadingStopsTheReadingOfTheLog() {
     subscription.add(partition(0), List.of(replica(1_000_000, 1_000_000)), LONG);
 
-    Await.until(
-        "the reader waits",
-        () ->
-            reader.get() instanceof Thread thread
-                && thread.getState() == Thread.State.TIMED_WAITING);
+    Await.until("the reader waits", () -> reader.join().getState() == Thread.State.TIMED_WAITING);
     assertThat(framesRead).hasValueLessThan(16);
     subscription.close();
-    Await.until(
-        "the reader has ended", () -> reader.get() instanceof Thread thread && !thread.isAlive());
+    Await.until("the reader has ended", () -> !reader.join().isAlive());
+  }
+
+  private List<List<Long>> numbersByPartition() throws Exception {
+    List<List<Long>> numbers = List.of(new ArrayList<>(), new ArrayList<>());
+    for (var frame = subscription.next();
+        !(frame instanceof VerdictFrame.End);
+        frame = subscription.next()) {
+      if (frame instanceof VerdictFrame.Verdicts verdicts) {
+        numbers.get(verdicts.partition()).add(verdicts.first());
+      }
+    }
+    return numbers;
   }
 
   private static VerdictQuery partition(int number) {
@@ -103,7 +110,7 @@ class SubscriptionTest {
   /** Holds that many verdicts, one to a frame, and fails after serving so many at one go. */
   private Source replica(long verdicts, int failsAfter) {
     return query -> {
-      reader.set(Thread.currentThread());
+      reader.complete(Thread.currentThread());
       int partition = query.partition().orElseThrow();
       long from = query.after().orElseThrow().count(partition);
       AtomicInteger served = new AtomicInteger();

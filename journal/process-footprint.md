@@ -1,0 +1,33 @@
+# The HTTP server, and what an idle process costs
+
+**Problem.** 400 processes run four to a two-core machine, each in under 400 MiB. A test cluster starts a dozen on two cores.
+
+**The server.** A JVM with Netty already listening, and a server that reads a body and says "ok". C1 only, two runs each, on a busy machine.
+
+| | CPU to start | CPU for 3,000 posts of 10 KB | resident |
+| --- | --- | --- | --- |
+| the JDK's server, on virtual threads | 0.55, 0.56 s | 0.85, 0.94 s | 73 MiB |
+| Vert.x 5.2.3 | 0.72, 0.81 s | 0.67, 0.69 s | 80 MiB |
+
+At ten requests a second, Vert.x's advantage is under 0.1% of a core. The JDK's server was kept: it is smaller, needs no dependency, and
+its streams block, which makes backpressure a matter of not returning from `write`. Its price is limits that are set by system properties,
+and no word when a silent subscriber has gone, for which a space is written once a minute. Helidon and Javalin were not measured.
+
+**A whole process**, with 5,000 rules and three journal replicas, until its port answers:
+
+| | wall | CPU | resident |
+| --- | --- | --- | --- |
+| both compilers | 1.8 s | 4.2 s | 130 MiB |
+| C1 only | 1.6 s | 2.3 s | 112 MiB |
+| both, with an AOT cache | 1.2 s | 1.8 s | 125 MiB |
+| C1 only, with an AOT cache | 1.0 s | 1.5, 1.6 s | 123 MiB |
+
+With C1, about a third of a second each goes to the deployment file (Jackson's data binding), the rules, and TLS.
+
+Nine nodes taking 20,000 events a second between them, before the monitors did any work: 171 to 187 MiB and 56 threads each. Half a minute
+in, one of them used 14% of a core: 5.4% compiling, about 5% in storage, 2% in HTTP and 1.4% in the copy links. All 326 of its acknowledgements took under
+50 ms, and 252 under 10.
+
+**Reading the log only at leaders.** Any replica could serve a subscriber, which would spread the load. But a follower hears of a commit
+only with the next entry or heartbeat, up to 300 ms later, which is most of the delay budget; and one that is cut off looks like a quiet log. So
+each partition is read from its leader, filtered there, and merged at whichever process was asked.
