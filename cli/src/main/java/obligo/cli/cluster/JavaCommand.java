@@ -27,7 +27,7 @@ public final class JavaCommand {
   public JavaCommand(Path deploymentFile, int processes) throws InterruptedException {
     this.cacheOptions = AotCache.options(processes);
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
-    this.crowded = processes >= 2 * Runtime.getRuntime().availableProcessors();
+    this.crowded = processes > Runtime.getRuntime().availableProcessors();
   }
 
   public List<String> of(ProcessSpec process) {

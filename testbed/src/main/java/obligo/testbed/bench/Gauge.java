@@ -40,6 +40,7 @@ final class Gauge {
   private final int[] rssMib;
   private final int[] cpuMs;
   private long pid;
+  private int sampledAt = -1;
   private Counters ofEarlierLives = Counters.ZERO;
   private Counters latest = Counters.ZERO;
   private Counters atSteadyStart = Counters.ZERO;
@@ -107,10 +108,19 @@ final class Gauge {
     latest = ofEarlierLives.plus(Counters.of(sample));
     maxRssMib = Math.max(maxRssMib, (int) sample.maxRssMib());
     if (second > 0 && second <= plan.sizing().seconds()) {
-      int step = (second - 1) / plan.stepSeconds();
-      rssMib[step] = (int) sample.rssMib();
-      cpuMs[step] += (int) Math.round(1000 * (latest.cpuS() - before.cpuS()));
+      rssMib[(second - 1) / plan.stepSeconds()] = (int) sample.rssMib();
     }
+    spread(latest.cpuS() - before.cpuS(), second);
+  }
+
+  /** Shares CPU time out evenly over the seconds since the last sample. */
+  private void spread(double cpuS, int until) {
+    if (sampledAt >= 0) {
+      for (int second = sampledAt; second < Math.min(until, plan.sizing().seconds()); second++) {
+        cpuMs[second / plan.stepSeconds()] += (int) Math.round(1000 * cpuS / (until - sampledAt));
+      }
+    }
+    sampledAt = until;
   }
 
   private Optional<ProcessReport> read() {

@@ -19,6 +19,8 @@ record Progress(int second, Findings findings, long worstDelayMs, Report steady)
         findings.broken(),
         findings.wrong() - findings.missing(),
         worstDelayMs,
-        steady.baseline().events() == 0 ? "warming up" : steady.shares());
+        steady.baseline().events() == 0 || steady.traffic().messages() == 0
+            ? "warming up"
+            : steady.shares());
   }
 }
