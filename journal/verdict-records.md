@@ -13,6 +13,10 @@ messages both ways, without the packets around them. The delay of answers and th
 | varints: each entry's rules, a mask for each touched entry, evidence in full (`9ea796d`) | 27.50 |
 | arithmetic coding of cells and surprises (`47aa702`) | 2.49 |
 
+With the real monitor in the simulator (`./obligo simulate --workload meridian --nodes 40 --rate 200000 --rules 5000 --seconds 10`,
+at `c82db9d`), the nodes' records came to 2.41 bytes a payment. The log's commands, with their headers and the hubs' own verdicts, came to
+0.635 bytes an event, or 2.54 a payment. Bytes under deadlines of hours have not been measured: a record then touches many pages, and naming each should cost about a byte.
+
 The varints alone were over the whole budget. The design's idea, a dictionary of sets of rules, was not built: the sets have a long
 tail, each new one costs its full list, and cells name the same sets with no dictionary at all.
 

@@ -24,14 +24,22 @@ class TriggersTest {
       int node = random.nextInt(3);
       Triggers triggers = new Docket(Samples.LAYOUT, node, Rulebook.of(rules)).triggersAt(0);
       for (Event event : Samples.events(random, 300)) {
-        int[] expected = tryEach(rules, node, event);
-        assertThat(triggers.rulesOf(event)).as("seed %d, %s", seed, event).isEqualTo(expected);
-        if (expected.length > 0) {
-          int axes = triggers.axes(event.type()).length;
-          int[] floors = IntStream.range(0, axes).map(triggers::floor).toArray();
-          assertThat(triggers.rulesIn(event.type(), floors)).as("seed " + seed).isEqualTo(expected);
-        }
+        assertFinds(triggers, event, tryEach(rules, node, event), "seed " + seed);
       }
+    }
+  }
+
+  @Test
+  void findsARuleWithTooManyCombinationsToIndex() {
+    // The first rule puts the values in order, so that no two of the second's are neighbours.
+    String all = IntStream.range(0, 70).boxed().toList().toString();
+    String even = IntStream.range(0, 35).map(n -> 2 * n).boxed().toList().toString();
+    String rule =
+        "rule %s on h: hold(amount in %s, shop in %2$s, urgent == true) at all expect ping at a\n";
+    RuleSet rules = Samples.compile(rule.formatted("all", all) + rule.formatted("even", even));
+    Triggers triggers = new Docket(Samples.LAYOUT, 0, Rulebook.of(rules)).triggersAt(0);
+    for (Event event : Samples.events(new Random(1), 500)) {
+      assertFinds(triggers, event, tryEach(rules, 0, event), "");
     }
   }
 
@@ -54,6 +62,16 @@ class TriggersTest {
     assertThat(docket.pages()).map(Page::epoch).containsExactly(0L, 0L, 1L, 2L);
     assertThat(docket.pages().stream().map(page -> page.rules(0)).toArray(int[][]::new))
         .isDeepEqualTo(new int[][] {{0, 1}, {2}, {1, 2}, {2}});
+  }
+
+  /** The lowest cells that stand for the event must find the same: they are what a record holds. */
+  private static void assertFinds(Triggers triggers, Event event, int[] expected, String where) {
+    assertThat(triggers.rulesOf(event)).as("%s %s", where, event).isEqualTo(expected);
+    if (expected.length > 0) {
+      int axes = triggers.axes(event.type()).length;
+      int[] floors = IntStream.range(0, axes).map(triggers::floor).toArray();
+      assertThat(triggers.rulesIn(event.type(), floors)).as(where).isEqualTo(expected);
+    }
   }
 
   private static int[] tryEach(RuleSet rules, int node, Event event) {

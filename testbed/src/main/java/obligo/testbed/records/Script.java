@@ -84,9 +84,10 @@ final class Script {
       if (verdict == Verdict.MET) {
         met.get(known).addAll(IntList.of(epoch, entry, slot));
       } else {
-        String reason = "nothing that it waits for came at s%02d by epoch %d";
-        Event trigger = events.get(epoch).get(index);
-        var evidence = new Evidence(trigger, reason.formatted(Math.max(remote, 0), decidable));
+        String reason =
+            "nothing that it waits for came at s%02d by epoch %d"
+                .formatted(Math.max(remote, 0), decidable);
+        var evidence = new Evidence(events.get(epoch).get(index), reason);
         broken.get(known).add(new Failure(epoch, entry, slot, evidence));
       }
     };
