@@ -70,9 +70,9 @@ public final class Census {
   private boolean settled(RuleSet rules) {
     Map<Integer, Long> due = new HashMap<>();
     for (Rule rule : rules.rules()) {
-      if (!(rule.trigger() instanceof Trigger.OnEvent)) {
-        long epoch = rule.trigger() instanceof Trigger.OnEpoch ? newestEnded : 0;
-        due.merge(layout.ownerOfGlobalRule(rule.name()), epoch, Math::max);
+      // An instance of "on start" is open from the hub's recovery, even if no epoch ever ends.
+      if (rule.trigger() instanceof Trigger.OnEpoch) {
+        due.put(layout.ownerOfGlobalRule(rule.name()), newestEnded);
       }
     }
     return IntStream.range(0, layout.participants())
