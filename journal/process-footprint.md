@@ -31,3 +31,13 @@ in, one of them used 14% of a core: 5.4% compiling, about 5% in storage, 2% in H
 **Reading the log only at leaders.** Any replica could serve a subscriber, which would spread the load. But a follower hears of a commit
 only with the next entry or heartbeat, up to 300 ms later, which is most of the delay budget; and one that is cut off looks like a quiet log. So
 each partition is read from its leader, filtered there, and merged at whichever process was asked.
+
+Tried on nine real processes at 3,000 events a second, following the log as JSON at a process that holds none of it:
+
+| | |
+| --- | --- |
+| a partition's leader paused for 7 s | that partition was silent for 1.53 s, which is the reader's own timeout; the other never for 0.3 s |
+| a partition's leader killed | silent for 0.9 s |
+| the followed stream against a later read | the same 351,340 verdicts, none twice |
+| 30 subscribers that never read, at one process | its peak was 198 MiB, against 204 for the process with the working subscriber |
+| the whole log as JSON | 38 MiB in 0.45 s |

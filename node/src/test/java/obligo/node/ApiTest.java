@@ -88,7 +88,8 @@ class ApiTest {
     problem(cluster.post("c", "{'node':'c','epoch':0}\n{'node':'a','epoch':0}"), 400);
     problem(cluster.post("c", " ".repeat(17 << 20)), 413);
     problem(cluster.get("c", "/v1/verdicts?after=!"), 400);
-    problem(cluster.get("c", "/v1/verdicts?after=zzz.zzz"), 400);
+    assertThat(problem(cluster.get("c", "/v1/verdicts?after=czzz_zzz_"), 400).get("detail").text())
+        .contains("past the end");
     problem(cluster.get("c", "/v1/verdicts?node=nobody"), 400);
     problem(cluster.get("c", "/v1/nodes/nobody/position"), 404);
     problem(cluster.get("c", "/v2"), 404);

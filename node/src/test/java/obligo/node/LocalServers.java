@@ -57,16 +57,21 @@ final class LocalServers implements AutoCloseable {
     return DeploymentFile.read(file);
   }
 
-  /** Starts everything, and waits until each node is served by its own process. */
+  /** Starts everything, and waits until the lead is where it should be. */
   LocalServers startAll() {
     deployment().processes().forEach(process -> start(process.name()));
     for (String process : running.keySet()) {
       Await.until(process + " serves", () -> get(process, "/healthz").statusCode() == 200);
     }
-    Await.until(
-        "each node is at home",
-        () -> status("a").nodes().stream().allMatch(node -> node.name().equals(node.servedBy())));
+    Await.until("every first seat leads", this::firstSeatsLead);
     return this;
+  }
+
+  private boolean firstSeatsLead() {
+    ClusterStatus status = status("a");
+    return status.nodes().stream().allMatch(node -> node.name().equals(node.servedBy()))
+        && status.partitions().stream()
+            .allMatch(log -> ("log-" + log.partition()).equals(log.ledBy()));
   }
 
   void start(String process) {

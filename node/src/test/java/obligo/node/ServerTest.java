@@ -51,6 +51,9 @@ class ServerTest {
     save("b", "{'node':'b','epoch':0,'events':[{'type':'reply','id':1},{'type':'ask','id':1}]}");
     List<String> early = List.of(followed.next(), followed.next());
     assertThat(cluster.status("log-1").settled()).isFalse();
+    assertThat(cluster.get("log-1", "/metrics").body())
+        .contains(
+            "obligo_rule_verdicts_total{partition=\"1\",rule=\"answered\",verdict=\"met\"} 1.0");
     cluster.stop("log-0");
     save("a", "{'node':'a','epoch':1,'through':2}");
     save("b", "{'node':'b','epoch':1,'through':2}");
