@@ -127,19 +127,23 @@ public final class Scorecard {
     return findings.wrong() + findings.early();
   }
 
-  public String summary() {
+  public String verdicts() {
     Findings findings = findings();
+    return "verdicts: %,d met, %,d broken, %,d undecided; wrong: %,d %s"
+        .formatted(
+            findings.met(),
+            findings.broken(),
+            findings.undecided(),
+            wrong(),
+            findings.examples().stream().limit(5).toList());
+  }
+
+  public String summary() {
     var histograms = new Histograms();
     owners.forEach(owner -> owner.delays.addTo(histograms));
     return String.join(
         "\n",
-        "verdicts: %,d met, %,d broken, %,d undecided; wrong: %,d %s"
-            .formatted(
-                findings.met(),
-                findings.broken(),
-                findings.undecided(),
-                wrong(),
-                findings.examples().stream().limit(5).toList()),
+        verdicts(),
         "delay:    " + percentiles(histograms.sum(Delays.Measure.DELAY)),
         "  broken: " + percentiles(histograms.sum(Delays.Measure.DELAY, Verdict.BROKEN)),
         "  over %d ms: %,d; the slowest is %s"

@@ -48,6 +48,17 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
         new RandomTrace(dice, values, declared).batches());
   }
 
+  /** A case with few rules, most of which must remember their past through the whole trace. */
+  public static RandomCase enduring(long seed) {
+    RandomCase usual = of(seed);
+    Dice dice = new Dice(seed + 1);
+    List<String> rules = new ArrayList<>(usual.rules.stream().limit(dice.between(1, 3)).toList());
+    for (int number = 0; number < 4; number++) {
+      rules.add("rule e" + number + " " + RuleFamilies.enduring(dice));
+    }
+    return new RandomCase(usual.topology, List.copyOf(rules), usual.batches);
+  }
+
   /** Few rules let journals forget sooner, and many share more work, so both are common. */
   private static List<String> rules(Dice dice, RandomRules writer) {
     int count = dice.oneOf(1, 2, 4, 8, 16, 30);

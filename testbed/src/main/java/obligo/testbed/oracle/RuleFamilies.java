@@ -46,6 +46,17 @@ final class RuleFamilies {
         .toList();
   }
 
+  /** A rule of classic LTL that stays open for long, and whose verdict its early epochs sway. */
+  static String enduring(Dice dice) {
+    return dice.oneOf(
+            "on start expect (eventually[0,%1$d] open at all) and (eventually[%2$d,999] done at back)",
+            "on start expect (always[0,%1$d] not fail at n0) or (always[%2$d,999] not up at all)",
+            "on start expect count[0,%2$d](open at all) >= %1$d",
+            "on start expect always[0,%2$d] (fail at n1 implies eventually[0,%1$d] done at all)",
+            "on start expect (eventually[0,%1$d] live(unit == 1) at all) until[%2$d,999] tick at n2")
+        .formatted(dice.between(1, 20), dice.between(20, 200));
+  }
+
   private static String filter(Dice dice) {
     int size = dice.below(10);
     return dice.oneOf(

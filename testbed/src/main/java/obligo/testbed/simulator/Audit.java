@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds what a run logged, and when, against each {@link Invariant}. */
 final class Audit {
-  private static final long PROMISED_MS = 5L * Scenario.EPOCH_MS;
+  private static final long PROMISED_MS = 5L * Ledger.EPOCH_MS;
 
   /** To route around a silent node; and for undecided, which has no promised delay. */
   private static final long ALLOWANCE_MS = 1_000;
@@ -53,7 +53,7 @@ final class Audit {
   }
 
   private Optional<Integer> silentNode() {
-    return scenario.faults().stream()
+    return scenario.trouble().faults().stream()
         .filter(_ -> scenario.mode() == Mode.SILENT)
         .map(fault -> ((Fault.Crash) fault.kind()).participant())
         .findFirst();
@@ -110,7 +110,7 @@ final class Audit {
   }
 
   private void checkDelay(Logged logged) {
-    if (scenario.mode() == Mode.FAULTY) {
+    if (!scenario.mode().isTimed()) {
       return;
     }
     Oracle.Ruling ruling = asPaced.rule(logged.instance());

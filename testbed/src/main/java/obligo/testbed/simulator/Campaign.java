@@ -1,8 +1,5 @@
 package obligo.testbed.simulator;
 
-import static java.util.stream.Collectors.joining;
-
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,22 +14,21 @@ import java.util.stream.LongStream;
 
 /** Runs many seeds, on all cores, and keeps the score. */
 public final class Campaign {
-  /** Real time. A run takes a fraction of a second, so one that takes this long is looping. */
-  private static final long LONGEST_RUN_S = 120;
-
-  private static final int STACK_LINES = 12;
+  /** Real time. A run takes seconds at most, so one that takes this long is looping. */
+  private static final long LONGEST_RUN_S = 300;
 
   /** A seed that broke something, with its gravest violation first. */
   public record Failure(long seed, Mode mode, List<Violation> violations) {
     @Override
     public String toString() {
-      return "seed %d broke %s%n  (%d in all) ./obligo simulate --seed %d --mode %s --shrink"
+      return "seed %d broke %s%n  (%d in all) ./obligo simulate --seed %d --mode %s%s"
           .formatted(
               seed,
               violations.getFirst(),
               violations.size(),
               seed,
-              mode.name().toLowerCase(Locale.ROOT));
+              mode.name().toLowerCase(Locale.ROOT),
+              mode == Mode.LOADED ? "" : " --shrink");
     }
   }
 
@@ -55,40 +51,35 @@ public final class Campaign {
   }
 
   private void run(long seed) {
-    Scenario scenario = Scenario.of(seed, mode.orElse(Mode.of(seed)));
-    score(scenario, watch(scenario));
+    Mode its = mode.orElse(Mode.of(seed));
+    score(seed, its, watch(seed, its));
   }
 
   /** Virtual time cannot end a loop inside a monitor, so the run gets a thread that can be left. */
-  private static Simulation.Result watch(Scenario scenario) {
-    var task = new FutureTask<>(() -> Simulation.run(scenario));
+  private static Run.Result watch(long seed, Mode mode) {
+    var task = new FutureTask<>(() -> Simulation.run(seed, mode));
     Thread thread = Thread.ofPlatform().daemon().start(task);
     try {
       return task.get(LONGEST_RUN_S, TimeUnit.SECONDS);
     } catch (TimeoutException e) {
-      String where =
-          Arrays.stream(thread.getStackTrace())
-              .limit(STACK_LINES)
-              .map(frame -> "\n\tat " + frame)
-              .collect(joining());
-      var violation = new Violation(Invariant.NO_MONITOR_FAILS, "the run does not end" + where);
-      return new Simulation.Result(List.of(violation), 0, 0);
+      Violation endless = Run.failure("the run does not end", thread.getStackTrace());
+      return new Run.Result(List.of(endless), 0, 0, 0);
     } catch (ExecutionException e) {
-      throw new IllegalStateException("seed " + scenario.seed() + ": " + e.getCause(), e);
+      throw new IllegalStateException("seed " + seed + ": " + e.getCause(), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted", e);
     }
   }
 
-  private synchronized void score(Scenario scenario, Simulation.Result result) {
+  private synchronized void score(long seed, Mode its, Run.Result result) {
     runs++;
-    faults += scenario.faults().size();
+    faults += result.faults();
     verdicts += result.verdicts();
     forgottenEpochs += result.forgottenEpochs();
     if (!result.violations().isEmpty()) {
       failures.merge(result.violations().getFirst().invariant(), 1, Integer::sum);
-      onFailure.accept(new Failure(scenario.seed(), scenario.mode(), result.violations()));
+      onFailure.accept(new Failure(seed, its, result.violations()));
     }
   }
 

@@ -1,7 +1,5 @@
 package obligo.testbed.simulator;
 
-import static obligo.testbed.simulator.Scenario.EPOCH_MS;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -14,6 +12,14 @@ import obligo.testbed.oracle.Knowledge;
 
 /** Sends one node its batches as their epochs end, and remembers when each was saved. */
 final class Ledger {
+  static final int EPOCH_MS = 100;
+
+  /** When epoch 0 begins. Until then a healthy cluster starts up. */
+  static final long START_MS = 2_000;
+
+  /** How long after the trace a ledger closes, so that what only a close brings out is late. */
+  static final long CLOSE_AFTER_MS = 3_000;
+
   private static final int RETRY_MS = 50;
   private static final int BETWEEN_BATCHES_MS = 2;
 
@@ -83,14 +89,14 @@ final class Ledger {
   private long dueMs(int index) {
     Batch batch = batches.get(index);
     if (batch.epoch() >= traceEpochs) {
-      return endMs(traceEpochs - 1L) + Scenario.CLOSE_AFTER_MS;
+      return endMs(traceEpochs - 1L) + CLOSE_AFTER_MS;
     }
     boolean endsItsEpoch = batch.end() != Batch.End.MORE || batch.close();
     return endMs(batch.epoch()) - (endsItsEpoch ? 0 : EPOCH_MS / 2);
   }
 
   private static long endMs(long epoch) {
-    return Scenario.START_MS + (epoch + 1) * EPOCH_MS;
+    return START_MS + (epoch + 1) * EPOCH_MS;
   }
 
   private void sendAt(long timeMs) {

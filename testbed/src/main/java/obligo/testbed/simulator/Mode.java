@@ -9,14 +9,25 @@ public enum Mode {
   SILENT,
 
   /** Anything goes wrong. Verdicts may be late, but must all come, once, and be right. */
-  FAULTY;
+  FAULTY,
 
-  /** The mix of a campaign that names no mode. */
+  /** As faulty, but one node and one hub take blow after blow, each during the last recovery. */
+  SIEGE,
+
+  /** As faulty, but under a synthetic Meridian, so that queues fill and records come in pieces. */
+  LOADED;
+
+  /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
     return switch (Math.floorMod(seed, 8)) {
       case 0 -> HEALTHY;
       case 1 -> SILENT;
+      case 7 -> SIEGE;
       default -> FAULTY;
     };
+  }
+
+  boolean isTimed() {
+    return this == HEALTHY || this == SILENT;
   }
 }

@@ -12,7 +12,7 @@ import obligo.testbed.oracle.Dice;
 
 /** Makes faults happen to a cluster, and holds the elections that follow them. */
 final class Saboteur {
-  private final Scenario.Setup setup;
+  private final Trouble.Setup setup;
   private final Layout layout;
   private final Agenda agenda;
   private final VirtualCluster cluster;
@@ -22,18 +22,18 @@ final class Saboteur {
   private long term;
 
   Saboteur(
-      Scenario scenario,
+      Trouble trouble,
       Agenda agenda,
       VirtualCluster cluster,
       Network network,
       List<Ledger> ledgers) {
-    this.setup = scenario.setup();
+    this.setup = trouble.setup();
     this.layout = setup.layout();
     this.agenda = agenda;
     this.cluster = cluster;
     this.network = network;
     this.ledgers = ledgers;
-    this.dice = new Dice(scenario.seed() + 1);
+    this.dice = new Dice(trouble.seed() + 1);
   }
 
   void plan(Fault fault) {

@@ -33,9 +33,9 @@ final class Shrinker {
 
   private void shrinkOnce() {
     dropWhatCanGo(scenario -> scenario.workload().rules(), Shrinker::withRules);
-    accept(least.with(Weather.CALM));
-    dropWhatCanGo(Scenario::faults, Scenario::withFaults);
-    accept(least.with(Tuning.DEFAULT));
+    accept(least.with(least.trouble().with(Weather.CALM)));
+    dropWhatCanGo(s -> s.trouble().faults(), (s, faults) -> s.with(s.trouble().with(faults)));
+    accept(least.with(least.trouble().with(Tuning.DEFAULT)));
     for (int cut = new Trace(least.workload().batches()).length(); cut > 0; cut /= 2) {
       accept(withoutLastEpochs(least, cut));
     }

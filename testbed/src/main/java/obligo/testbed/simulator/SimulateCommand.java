@@ -49,7 +49,7 @@ public final class SimulateCommand implements Subcommand {
   @Option(
       names = "--mode",
       paramLabel = "MODE",
-      description = "healthy, silent (one node goes away) or faulty. Default: a mix.")
+      description = "healthy, silent, faulty, siege or loaded. Default: a mix of the first four.")
   @Nullable Mode mode;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
@@ -89,8 +89,8 @@ public final class SimulateCommand implements Subcommand {
     if (!shrink && keep == null) {
       return runCampaign(seed, chosen);
     }
-    if (seeds > 1) {
-      throw new BadInput("--shrink and --keep work on one seed; leave out --seeds");
+    if (seeds > 1 || mode == Mode.LOADED) {
+      throw new BadInput("--shrink and --keep work on one seed, in any mode but loaded");
     }
     return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))));
   }

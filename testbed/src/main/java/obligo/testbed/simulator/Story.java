@@ -29,12 +29,12 @@ final class Story {
   void tell(PrintStream out) {
     out.printf(
         "epoch e ends at %d + %d * (e + 1) ms; groups %s%n%s%n%s%n",
-        Scenario.START_MS,
-        Scenario.EPOCH_MS,
+        Ledger.START_MS,
+        Ledger.EPOCH_MS,
         workload.topology().groups(),
-        scenario.setup(),
-        scenario.weather());
-    scenario.faults().forEach(out::println);
+        scenario.trouble().setup(),
+        scenario.trouble().weather());
+    scenario.trouble().faults().forEach(out::println);
     workload.rules().forEach(out::println);
     for (int node = 0; node < workload.batches().size(); node++) {
       for (Batch batch : workload.batches().get(node)) {

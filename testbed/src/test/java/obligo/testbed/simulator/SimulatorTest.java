@@ -28,12 +28,32 @@ class SimulatorTest {
   }
 
   @Test
+  void aRecoveryMayItselfBeCutShort() {
+    assertEveryInvariantHolds(Mode.SIEGE, 60);
+  }
+
+  @Test
+  void faultsUnderLoadCostNoVerdictEither() {
+    assertEveryInvariantHolds(Mode.LOADED, 2);
+  }
+
+  @Test
   void aSeedFixesTheWholeRun() {
     for (long seed = firstSeed; seed < firstSeed + 10; seed++) {
-      assertThat(Simulation.logOf(Scenario.of(seed, Mode.FAULTY)))
-          .as("seed %d", seed)
-          .isEqualTo(Simulation.logOf(Scenario.of(seed, Mode.FAULTY)));
+      assertThat(logOf(seed)).as("seed %d", seed).isEqualTo(logOf(seed));
     }
+  }
+
+  private static List<Audit.Logged> logOf(long seed) {
+    Scenario scenario = Scenario.of(seed, Mode.FAULTY);
+    List<Audit.Logged> copy = new ArrayList<>();
+    new Run(scenario.workload().compile(), scenario.workload().batches(), scenario.trouble())
+        .run(
+            (log, _) -> {
+              copy.addAll(log);
+              return List.of();
+            });
+    return copy;
   }
 
   private void assertEveryInvariantHolds(Mode mode, int seeds) {

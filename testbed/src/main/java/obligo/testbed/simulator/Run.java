@@ -1,0 +1,121 @@
+package obligo.testbed.simulator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import obligo.cli.backtest.Agenda;
+import obligo.cli.backtest.Completion;
+import obligo.cli.backtest.VirtualCluster;
+import obligo.language.RuleSet;
+import obligo.model.Batch;
+import obligo.testbed.oracle.Dice;
+import obligo.testbed.oracle.Instance;
+
+/**
+ * Takes a cluster through a trace and its trouble, from start-up until the monitors are at rest.
+ */
+final class Run {
+  /** How long the monitors may take to finish, once the trace and the faults are over. */
+  private static final long PATIENCE_MS = 300_000;
+
+  private static final long LOOK_EVERY_MS = 1_000;
+
+  /** Long enough for every straggling packet to arrive, and do its damage. */
+  private static final long AFTERMATH_MS = 10_000;
+
+  private static final int STACK_LINES = 12;
+
+  /** What a run came to. The counts show that it did exercise something. */
+  record Result(List<Violation> violations, int faults, long verdicts, long forgottenEpochs) {}
+
+  private final Trouble trouble;
+  private final int traceEpochs;
+  private final Agenda agenda = new Agenda();
+  private final Network network;
+  private final VirtualCluster cluster;
+  private final List<Ledger> ledgers = new ArrayList<>();
+  private final List<Audit.Logged> log = new ArrayList<>();
+
+  Run(RuleSet rules, List<List<Batch>> batches, Trouble trouble) {
+    Trouble.Setup setup = trouble.setup();
+    this.trouble = trouble;
+    this.traceEpochs =
+        (int) batches.stream().mapToLong(own -> own.getLast().next().epoch()).max().orElse(0);
+    this.network = new Network(setup.sites(), trouble.weather(), new Dice(trouble.seed() + 2));
+    this.cluster =
+        new VirtualCluster(
+            new VirtualCluster.Plan(
+                rules, setup.layout(), setup.tuning(), trouble.seed(), /* parallel= */ false),
+            agenda,
+            network,
+            (rule, node, epoch, index, verdict, evidence) ->
+                log.add(
+                    new Audit.Logged(
+                        new Instance(rule, node, epoch, index),
+                        verdict,
+                        evidence,
+                        agenda.nowMs())));
+    for (int node = 0; node < batches.size(); node++) {
+      ledgers.add(new Ledger(node, batches.get(node), traceEpochs, agenda, cluster));
+    }
+  }
+
+  /** Finds what is amiss in the log of a run in which no monitor failed. */
+  @FunctionalInterface
+  interface Auditor {
+    List<Violation> check(List<Audit.Logged> log, List<Ledger> ledgers);
+  }
+
+  Result run(Auditor auditor) {
+    List<Violation> violations = new ArrayList<>();
+    try {
+      cluster.start();
+      ledgers.forEach(Ledger::sendFromTheStart);
+      trouble.faults().forEach(new Saboteur(trouble, agenda, cluster, network, ledgers)::plan);
+      violations.addAll(runToRest());
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      return resultOf(List.of(failure(String.valueOf(e.getMessage()), cause.getStackTrace())));
+    }
+    violations.addAll(0, auditor.check(log, ledgers));
+    return resultOf(violations);
+  }
+
+  static Violation failure(String what, StackTraceElement[] where) {
+    return new Violation(
+        Invariant.NO_MONITOR_FAILS,
+        Arrays.stream(where)
+            .limit(STACK_LINES)
+            .map(frame -> "\n\tat " + frame)
+            .collect(Collectors.joining("", what, "")));
+  }
+
+  private Result resultOf(List<Violation> violations) {
+    long forgotten =
+        IntStream.range(0, ledgers.size()).mapToLong(node -> cluster.journal(node).first()).sum();
+    return new Result(violations, trouble.faults().size(), log.size(), forgotten);
+  }
+
+  private List<Violation> runToRest() {
+    long traceOverMs = Ledger.START_MS + (long) traceEpochs * Ledger.EPOCH_MS;
+    long faultsOverMs = trouble.faults().stream().mapToLong(Fault::overAtMs).max().orElse(0);
+    cluster.runFor(Math.max(traceOverMs, faultsOverMs));
+    var completion = new Completion(cluster);
+    for (long waitedMs = 0; !completion.reached(); waitedMs += LOOK_EVERY_MS) {
+      if (waitedMs >= PATIENCE_MS) {
+        return List.of(new Violation(Invariant.MONITORS_COME_TO_REST, completion.whatIsLeft()));
+      }
+      cluster.runFor(LOOK_EVERY_MS);
+    }
+    int loggedAtRest = log.size();
+    cluster.runFor(trouble.weather().stragglers() > 0 ? AFTERMATH_MS : LOOK_EVERY_MS);
+    return log.size() == loggedAtRest
+        ? List.of()
+        : List.of(
+            new Violation(
+                Invariant.MONITORS_COME_TO_REST,
+                "verdicts came after every monitor was done: " + log.get(loggedAtRest)));
+  }
+}

@@ -1,0 +1,139 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.Ledger.CLOSE_AFTER_MS;
+import static obligo.testbed.simulator.Ledger.EPOCH_MS;
+import static obligo.testbed.simulator.Ledger.START_MS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.model.Layout;
+import obligo.monitor.Tuning;
+import obligo.testbed.load.Sites;
+import obligo.testbed.oracle.Dice;
+
+/** How a cluster is deployed, and all that goes wrong with it. */
+record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
+  /** With {@code replicated}, the journals have three replicas, and otherwise one. */
+  record Setup(Layout layout, Sites sites, boolean replicated, Tuning tuning) {}
+
+  static Trouble of(long seed, Mode mode, int nodes, int epochs) {
+    Dice dice = new Dice(~seed);
+    Setup setup = setup(dice, nodes, mode);
+    int traceOverMs = (int) START_MS + epochs * EPOCH_MS;
+    List<Fault> faults =
+        switch (mode) {
+          case HEALTHY -> List.of();
+          case SILENT -> {
+            long atMs = dice.between(0, traceOverMs);
+            var crash = new Fault.Crash(dice.below(nodes));
+            yield List.of(new Fault(atMs, traceOverMs + 2 * CLOSE_AFTER_MS - atMs, crash));
+          }
+          case FAULTY, LOADED ->
+              Stream.generate(() -> anyFault(dice, setup, traceOverMs))
+                  .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
+                  .toList();
+          case SIEGE -> siege(dice, setup, traceOverMs);
+        };
+    return new Trouble(seed, setup, mode.isTimed() ? Weather.CALM : weather(dice), faults);
+  }
+
+  private static Setup setup(Dice dice, int nodes, Mode mode) {
+    int partitions = dice.between(1, 3);
+    List<Integer> sites =
+        new ArrayList<>(Stream.generate(() -> dice.below(4)).limit(nodes).toList());
+    var layout = new Layout(sites.stream().map(site -> site % partitions).toList(), partitions);
+    IntStream.range(0, partitions).forEach(sites::add);
+    Tuning tuning = tuning(dice, mode);
+    return new Setup(layout, new Sites(List.copyOf(sites)), dice.chance(0.6), tuning);
+  }
+
+  private static Tuning tuning(Dice dice, Mode mode) {
+    // What is cramped for a few events would be absurd for a thousand times as many.
+    int fewBits = mode == Mode.LOADED ? 14 : 4;
+    int fewCases = mode == Mode.LOADED ? 2_000 : 2;
+    int usualCases = Tuning.DEFAULT.liveCases();
+    // Collisions and a full heap are allowed to cost time, so timed runs have neither.
+    return new Tuning(
+        EPOCH_MS,
+        dice.oneOf(0, 100, 100, dice.between(0, 100)),
+        dice.chance(0.7),
+        mode.isTimed()
+            ? dice.oneOf(Tuning.ADAPTIVE, Tuning.ADAPTIVE, Tuning.WHOLE_KEYS)
+            : dice.oneOf(Tuning.ADAPTIVE, Tuning.WHOLE_KEYS, fewBits, fewBits, fewBits + 4),
+        mode.isTimed() ? usualCases : dice.oneOf(fewCases, 10 * fewCases, usualCases),
+        dice.oneOf(1, 2, 5, Tuning.DEFAULT.segmentEpochs()),
+        dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs()));
+  }
+
+  private static Weather weather(Dice dice) {
+    return new Weather(
+        dice.oneOf(0.0, 0.0, 0.02, 0.2),
+        dice.oneOf(0.0, 0.02, 0.2),
+        dice.oneOf(0.0, 0.0, 0.01, 0.05),
+        dice.oneOf(0, 10, 150, 600),
+        dice.oneOf(0, 30, 400),
+        dice.chance(0.4));
+  }
+
+  private static Fault anyFault(Dice dice, Setup setup, int traceOverMs) {
+    Layout layout = setup.layout();
+    int node = dice.below(layout.nodes());
+    int victim = dice.chance(0.3) ? layout.hub(dice.below(layout.partitions())) : node;
+    Fault.Kind kind = kind(dice, setup, node, victim, dice.below(12));
+    return new Fault(
+        dice.between(0, traceOverMs + (int) CLOSE_AFTER_MS + 1_000),
+        dice.between(1, dice.oneOf(50, 500, 3_000, 3_000, 15_000)),
+        kind);
+  }
+
+  private static List<Fault> siege(Dice dice, Setup setup, int traceOverMs) {
+    int node = dice.below(setup.layout().nodes());
+    int hub = setup.layout().hub(dice.below(Math.min(2, setup.layout().partitions())));
+    int longestLullMs = dice.oneOf(100, 400, 1_500);
+    List<Fault> faults = new ArrayList<>();
+    long atMs = dice.between(0, traceOverMs);
+    for (int left = dice.between(5, 60); left > 0; left--) {
+      int victim = dice.chance(0.3) ? hub : node;
+      Fault.Kind kind = kind(dice, setup, node, victim, dice.oneOf(0, 3, 3, 3, 5, 7));
+      faults.add(new Fault(atMs, dice.between(1, dice.oneOf(20, 200, 1_000)), kind));
+      atMs += dice.below(longestLullMs);
+    }
+    return faults;
+  }
+
+  private static Fault.Kind kind(Dice dice, Setup setup, int node, int victim, int roll) {
+    boolean hasSeats = setup.replicated() || setup.layout().isHub(victim);
+    return switch (roll) {
+      case 0, 1, 2 -> new Fault.Crash(victim);
+      case 3, 4 -> hasSeats ? new Fault.Failover(victim) : new Fault.DiskLoss(node);
+      case 5, 6 -> new Fault.Pause(victim, hasSeats && dice.chance(0.5));
+      case 7, 8 -> new Fault.Partition(side(dice, setup.layout(), victim), dice.chance(0.5));
+      case 9 -> new Fault.Stall(node);
+      case 10 -> new Fault.Rush(node);
+      default -> new Fault.Blackout();
+    };
+  }
+
+  private static List<Integer> side(Dice dice, Layout layout, int member) {
+    double others = dice.oneOf(0.0, 0.5, 0.9);
+    return IntStream.range(0, layout.participants())
+        .filter(participant -> participant == member || dice.chance(others))
+        .boxed()
+        .toList();
+  }
+
+  Trouble with(Tuning other) {
+    var tuned = new Setup(setup.layout(), setup.sites(), setup.replicated(), other);
+    return new Trouble(seed, tuned, weather, faults);
+  }
+
+  Trouble with(Weather other) {
+    return new Trouble(seed, setup, other, faults);
+  }
+
+  Trouble with(List<Fault> others) {
+    return new Trouble(seed, setup, weather, others);
+  }
+}
