@@ -67,7 +67,7 @@ public final class DemoCommand implements Subcommand {
         %d ledgers are sending %,d payment events a second, each to its own node, and %d rules
         watch them. A few payments are faulty. Every verdict is checked against an oracle.
         The percentages are the nodes' traffic as shares of forwarding every event to one place;
-        they fall as a cluster gets busier. Ctrl-C stops it all and cleans up.
+        "total" adds the copies that let a disk be lost. Ctrl-C stops it all and cleans up.
 
         Try, in another terminal:  ./obligo verdicts --data %s --follow
 
