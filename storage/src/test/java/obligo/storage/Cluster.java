@@ -31,7 +31,7 @@ final class Cluster<R> implements AutoCloseable {
 
   static final class NotRunning extends RuntimeException {}
 
-  private record Process<R>(Store store, R replica, AtomicLong termLed) {}
+  private record Running<R>(Store store, R replica, AtomicLong termLed) {}
 
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
@@ -41,7 +41,7 @@ final class Cluster<R> implements AutoCloseable {
   private final Path root;
   private final Group group;
   private final Opener<R> opener;
-  private final Map<Integer, Process<R>> running = new ConcurrentHashMap<>();
+  private final Map<Integer, Running<R>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
 
   Cluster(Path root, int seats, Opener<R> opener) {
@@ -87,14 +87,14 @@ final class Cluster<R> implements AutoCloseable {
             termLed.set(0);
           }
         };
-    running.put(seat, new Process<>(store, opener.open(store, group, leadership), termLed));
+    running.put(seat, new Running<>(store, opener.open(store, group, leadership), termLed));
     cutOff.remove(seat);
   }
 
   /** The others hear nothing more from the process, from before it begins to close. */
   void kill(int seat) {
     cutOff.add(seat);
-    Process<R> process = running.remove(seat);
+    Running<R> process = running.remove(seat);
     if (process != null) {
       process.store().close();
     }
@@ -129,7 +129,7 @@ final class Cluster<R> implements AutoCloseable {
 
   /** The term in which a seat believes that it leads, or 0. */
   long termLed(int seat) {
-    Process<R> process = running.get(seat);
+    Running<R> process = running.get(seat);
     return process == null ? 0 : process.termLed().get();
   }
 
@@ -199,8 +199,8 @@ final class Cluster<R> implements AutoCloseable {
     }
   }
 
-  private Process<R> process(int seat) {
-    Process<R> process = running.get(seat);
+  private Running<R> process(int seat) {
+    Running<R> process = running.get(seat);
     if (process == null) {
       throw new NotRunning();
     }
@@ -209,7 +209,7 @@ final class Cluster<R> implements AutoCloseable {
 
   private CompletableFuture<byte[]> call(int from, String process, byte[] request) {
     int to = group.seats().indexOf(process);
-    Process<R> callee = running.get(to);
+    Running<R> callee = running.get(to);
     if (callee == null || cutOff.contains(from) || cutOff.contains(to)) {
       return CompletableFuture.failedFuture(new IOException("cannot reach " + process));
     }

@@ -105,7 +105,9 @@ final class StorageBenchmark {
   /** A million verdicts a second, in 500 proposals, from a register that does no work. */
   private static void verdicts(Path root) throws IOException {
     try (var group = withDefaults(Partitions.cluster(root))) {
-      var partition = group.at(group.leader()).proposer(group.termLed(group.leader()));
+      int leader = group.leader();
+      long term = group.termLed(leader);
+      var partition = group.at(leader).proposer(term);
       List<CompletableFuture<Long>> times = new ArrayList<>();
       long cpu = cpuNanos();
       long due = System.nanoTime();
@@ -116,6 +118,10 @@ final class StorageBenchmark {
         byte[] command = Arrays.copyOf(Partitions.bytes(end), 800);
         partition.propose(command, _ -> time.complete(System.nanoTime() - start));
         times.add(time);
+      }
+      await("all are answered", () -> times.getLast().isDone() || group.termLed(leader) != term);
+      if (!times.getLast().isDone()) {
+        throw new IllegalStateException("the lead moved: the machine is too busy to measure on");
       }
       System.out.printf(
           "%s; %.0f messages a second, %.2f cores for three replicas%n",
