@@ -25,6 +25,7 @@ public final class MemoryJournal {
   private Frontier frontier = Frontier.START;
   private long first;
   private Optional<byte[]> checkpoint = Optional.empty();
+  private long checkpointSerial;
 
   /** The oldest epoch that is not released. */
   public long first() {
@@ -54,8 +55,12 @@ public final class MemoryJournal {
     frontier = admission.frontier();
   }
 
-  void keepCheckpoint(byte[] newest) {
-    checkpoint = Optional.of(newest);
+  /** A journal saves in order, so one that was handed in earlier never replaces a later one. */
+  void keepCheckpoint(long serial, byte[] saved) {
+    if (serial > checkpointSerial) {
+      checkpointSerial = serial;
+      checkpoint = Optional.of(saved);
+    }
   }
 
   MemoryJournal copy() {

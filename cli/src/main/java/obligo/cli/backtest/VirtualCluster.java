@@ -51,6 +51,7 @@ public final class VirtualCluster {
   private final List<MemoryPartition> partitions = new ArrayList<>();
   private final @Nullable Replica[][] seats;
   private final SequencedSet<Replica> ready = new LinkedHashSet<>();
+  private long checkpoints;
 
   /** No monitor runs until one is given the {@link #lead}. */
   public VirtualCluster(Plan plan, Agenda agenda, Conditions conditions, VerdictSink sink) {
@@ -252,6 +253,7 @@ public final class VirtualCluster {
 
   private void saveCheckpoint(Replica replica, byte[] checkpoint, Runnable whenSaved) {
     int node = replica.address().participant();
+    long serial = ++checkpoints;
     long delayMs = conditions.checkpointMs(node, checkpoint);
     // A checkpoint is in the journal some time before its monitor hears so, and a crash may come
     // on either side of that.
@@ -259,7 +261,7 @@ public final class VirtualCluster {
         delayMs / 2,
         () -> {
           if (replica.leading()) {
-            journal(node).keepCheckpoint(checkpoint);
+            journal(node).keepCheckpoint(serial, checkpoint);
             agenda.after(delayMs / 2, () -> replica.post(whenSaved));
           }
         });

@@ -39,6 +39,8 @@ public final class Campaign {
   private long faults;
   private long verdicts;
   private long forgottenEpochs;
+  private long slowestSeed;
+  private long slowestNanos;
 
   /** With no mode, each seed picks its own. Failures are told one at a time. */
   public Campaign(Optional<Mode> mode, Consumer<Failure> onFailure) {
@@ -52,7 +54,17 @@ public final class Campaign {
 
   private void run(long seed) {
     Mode its = mode.orElse(Mode.of(seed));
+    long startNanos = System.nanoTime();
     score(seed, its, watch(seed, its));
+    time(seed, System.nanoTime() - startNanos);
+  }
+
+  /** A seed that is far slower than the rest has found a rule that the monitor handles badly. */
+  private synchronized void time(long seed, long nanos) {
+    if (nanos > slowestNanos) {
+      slowestNanos = nanos;
+      slowestSeed = seed;
+    }
   }
 
   /** Virtual time cannot end a loop inside a monitor, so the run gets a thread that can be left. */
@@ -92,12 +104,14 @@ public final class Campaign {
   }
 
   public synchronized String summary() {
-    return "%d runs, %d faults, %d verdicts audited, %d epochs forgotten by journals; %s"
+    return "%d runs, %d faults, %d verdicts audited, %d epochs forgotten by journals; seed %d took longest, %d s; %s"
         .formatted(
             runs,
             faults,
             verdicts,
             forgottenEpochs,
+            slowestSeed,
+            TimeUnit.NANOSECONDS.toSeconds(slowestNanos),
             failures.isEmpty() ? "every invariant held" : failedRuns() + " FAILED " + failures);
   }
 }
