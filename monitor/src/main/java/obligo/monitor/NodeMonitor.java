@@ -87,7 +87,7 @@ public final class NodeMonitor implements Monitor {
     }
     boolean workIsLeft = owner != null && work(owner);
     if (reporter.retryAtMs() <= nowMs) {
-      post.hurryEnclosure(hub, nowMs, true);
+      post.hurryEnclosure(hub, nowMs, reporter.seeksHub(nowMs));
     }
     long postAtMs = post.flush();
     if (workIsLeft) {

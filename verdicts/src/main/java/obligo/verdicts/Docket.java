@@ -129,9 +129,10 @@ public final class Docket {
     if (verdict != Verdict.MET) {
       decisions.failures.add(new Decisions.Failure(instance, verdict, evidence));
     }
-    Bits.flip(page.open, instance);
     openInstances--;
-    retireIfClosed(page, entry);
+    if (page.close(entry, instance)) {
+      retired(page);
+    }
   }
 
   public long openInstances() {
@@ -222,7 +223,9 @@ public final class Docket {
       }
       var touched = decisions.touched;
       for (int entry = touched.nextSetBit(0); entry >= 0; entry = touched.nextSetBit(entry + 1)) {
-        retireIfClosed(page, entry);
+        if (page.retireIfClosed(entry)) {
+          retired(page);
+        }
       }
       decisions.announce(isHub() ? VerdictSink.NONE : owner, sink);
     }
@@ -245,12 +248,10 @@ public final class Docket {
     openEntries += page.openEntries();
   }
 
-  private void retireIfClosed(Page page, int entry) {
-    if (page.retireIfClosed(entry)) {
-      openEntries--;
-      if (!page.isOpen()) {
-        pages.remove(page.key());
-      }
+  private void retired(Page page) {
+    openEntries--;
+    if (!page.isOpen()) {
+      pages.remove(page.key());
     }
   }
 

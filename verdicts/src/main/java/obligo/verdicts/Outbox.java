@@ -5,11 +5,15 @@ import java.util.Deque;
 import java.util.function.Consumer;
 import obligo.formats.ByteWriter;
 
-/** The end of a lease's stream that is not yet acknowledged. After a silence it all goes again. */
+/**
+ * The end of a lease's stream that is not yet acknowledged. After a silence only its first bytes go
+ * again, as a probe: a hub that is merely slow must not be sent everything twice.
+ */
 final class Outbox {
   static final int RESEND_MS = 700;
   private static final int SEGMENT_BYTES = 1 << 18;
   private static final int WINDOW_BYTES = 1 << 20;
+  private static final int PROBE_BYTES = 1 << 10;
 
   /** Bounds the count of cuts too: a quiet owner's are only a few bytes each. */
   private static final int MAX_CUTS = 20_000;
@@ -26,6 +30,7 @@ final class Outbox {
   private long acknowledged;
   private long sent;
   private long end;
+  private long probeEnd;
   private long resendAtMs = Long.MAX_VALUE;
 
   void add(byte[] records) {
@@ -50,12 +55,17 @@ final class Outbox {
     return maySend() ? 0 : resendAtMs;
   }
 
+  boolean isOverdue(long nowMs) {
+    return nowMs >= resendAtMs;
+  }
+
   void acknowledge(long offset, long nowMs) {
     if (offset <= acknowledged || offset > end) {
       return;
     }
     acknowledged = offset;
-    sent = Math.max(sent, offset);
+    // If the probe has brought the register this far and no further, the rest was lost.
+    sent = offset == probeEnd ? offset : Math.max(sent, offset);
     while (!waiting.isEmpty() && waiting.getFirst().end() <= offset) {
       waiting.removeFirst();
     }
@@ -64,17 +74,21 @@ final class Outbox {
 
   void rewind() {
     sent = acknowledged;
+    probeEnd = 0;
   }
 
   void send(int incarnation, long nowMs, Consumer<byte[]> toHub) {
-    if (nowMs >= resendAtMs) {
-      rewind();
+    if (isOverdue(nowMs) && sent > acknowledged) {
+      resendAtMs = nowMs + RESEND_MS;
+      byte[] probe = slice(acknowledged, (int) Math.min(PROBE_BYTES, sent - acknowledged));
+      probeEnd = acknowledged + probe.length;
+      toHub.accept(new Message.Segment(incarnation, acknowledged, probe).toBytes());
     }
     while (maySend()) {
       if (sent == acknowledged) {
         resendAtMs = nowMs + RESEND_MS;
       }
-      var segment = new Message.Segment(incarnation, sent, slice(sent));
+      var segment = new Message.Segment(incarnation, sent, slice(sent, SEGMENT_BYTES));
       sent += segment.bytes().length;
       toHub.accept(segment.toBytes());
     }
@@ -84,11 +98,11 @@ final class Outbox {
     return sent < end && sent - acknowledged < WINDOW_BYTES;
   }
 
-  private byte[] slice(long from) {
+  private byte[] slice(long from, int most) {
     var out = new ByteWriter();
     for (Cut cut : waiting) {
       long first = Math.max(from, cut.start);
-      long length = Math.min(cut.end(), from + SEGMENT_BYTES) - first;
+      long length = Math.min(cut.end(), from + most) - first;
       if (length > 0) {
         out.writeRaw(cut.bytes, (int) (first - cut.start), (int) length);
       }

@@ -112,6 +112,14 @@ public final class Page {
     return Arrays.stream(open).mapToInt(Long::bitCount).sum();
   }
 
+  /** Clears an open instance's bit, and says whether it was the last of its entry. */
+  boolean close(int entry, int instance) {
+    Bits.flip(open, instance);
+    // Slots are mostly decided in order, so the next one is nearly always still open.
+    boolean nextIsOpen = instance + 1 < firstInstance[entry + 1] && Bits.get(open, instance + 1);
+    return !nextIsOpen && retireIfClosed(entry);
+  }
+
   /** Counts an entry as closed if its last bit has just been cleared, and says whether it was. */
   boolean retireIfClosed(int entry) {
     if (isOpen(entry)) {

@@ -39,12 +39,14 @@ public final class Registrar {
   /** By owner: the request that is on its way through the log. */
   private final Map<Integer, Message.Request> asked = new HashMap<>();
 
-  /** By owner: a grant with the whole docket, until its last chunk has been sent. */
+  /** By owner: a grant with the whole docket, until a record shows that it has arrived. */
   private final Map<Integer, Message.Grant> transfers = new HashMap<>();
 
+  private final Backoff chunks = new Backoff();
   private final ByteWriter command = new ByteWriter();
   private long dueMs = Long.MIN_VALUE;
   private long uncommittedBytes;
+  private long lastMs;
 
   public Registrar(Layout layout, int partition, Partition log, Listener listener) {
     this.layout = layout;
@@ -67,6 +69,7 @@ public final class Registrar {
         || !(Message.parse(message) instanceof Message.FromOwner parsed)) {
       throw new BadInput("Participant " + owner + " sent what only the verdict log may say");
     }
+    lastMs = nowMs;
     if (uncommittedBytes > MAX_UNCOMMITTED_BYTES
         || (parsed instanceof Message.Request request && !needsTheLog(owner, seat, request))) {
       return;
@@ -80,6 +83,7 @@ public final class Registrar {
 
   /** Proposes what has waited long enough. Returns when to call again, or Long.MAX_VALUE. */
   public long step(long nowMs) {
+    lastMs = nowMs;
     if (nowMs >= dueMs) {
       propose();
     }
@@ -139,8 +143,8 @@ public final class Registrar {
   private void sendChunk(int owner, int seat, Message.Grant whole, int offset) {
     int from = offset < whole.total() ? offset : 0;
     int to = from + Math.min(CHUNK_BYTES, whole.total() - from);
-    if (to == whole.total()) {
-      transfers.remove(owner);
+    if (!chunks.allows(owner, whole.nonce() + from, to - from, lastMs)) {
+      return;
     }
     byte[] bytes = Arrays.copyOfRange(whole.bytes(), from, to);
     var chunk = new Message.Grant(whole.nonce(), whole.incarnation(), whole.total(), from, bytes);

@@ -115,6 +115,11 @@ public final class Reporter {
     return lease == null ? requestAtMs : outbox.dueMs();
   }
 
+  /** Whether what is due should go to every seat of the hub, because none is known to answer. */
+  public boolean seeksHub(long nowMs) {
+    return lease == null || outbox.isOverdue(nowMs);
+  }
+
   /** Makes all that is not acknowledged due again, as when the hub has moved. */
   public void resendNow() {
     requestAtMs = 0;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.LongStream;
 import obligo.language.Rulebook;
 import obligo.model.Evidence;
 import obligo.model.Layout;
@@ -90,6 +91,32 @@ class LeaseTest {
     assertThat(log.verdicts).hasSize(8);
     assertThat(second.checkpoint()).contains(checkpoint);
     assertThat(second.docket().openEntries()).isEqualTo(first.docket().openEntries());
+  }
+
+  @Test
+  void aSilentHubIsOnlyProbedAndThenGetsAllThatItLacks() {
+    Reporter reporter = log.lease(0, 1, 11);
+    reporter.docket().declare(0, Samples.events(random, 100_000));
+    List<byte[]> sent = new ArrayList<>();
+    reporter.drain(0, sent::add);
+    sent.clear();
+    for (long nowMs = 0; nowMs < 60_000; nowMs += 100) {
+      reporter.drain(nowMs, sent::add);
+    }
+    assertThat(sent).hasSizeGreaterThan(60).allMatch(probe -> probe.length < 1_100);
+
+    var probe = (Message.Segment) Message.parse(sent.getLast());
+    reporter.receive(new Message.Ack(1, probe.bytes().length).toBytes(), 60_000);
+    assertThat(reporter.retryAtMs()).isZero();
+  }
+
+  @Test
+  void aLargeMessageIsRepeatedEverMoreRarely() {
+    var backoff = new Backoff();
+
+    assertThat(LongStream.range(0, 40).filter(s -> backoff.allows(0, 7, 1 << 19, 1_000 * s)))
+        .containsExactly(0L, 1L, 3L, 7L, 15L, 31L);
+    assertThat(backoff.allows(0, 8, 1 << 19, 39_000)).isTrue();
   }
 
   @Test
