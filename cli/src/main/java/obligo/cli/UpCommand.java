@@ -38,7 +38,7 @@ public final class UpCommand implements Subcommand {
     try (LocalCluster cluster = options.start(WorkloadFolder.load(folder), data)) {
       var deployment = cluster.deployment();
       System.err.printf(
-          "all serve: see %s and %s. Ctrl-C stops them%n",
+          "all serve: see the console at %s, and %s. Ctrl-C stops them%n",
           deployment.processes().getLast().url(deployment.settings()),
           cluster.folder().processesFile());
       cluster.watch(restart);

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import obligo.formats.Json;
+import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings.JournalMode;
 import tools.jackson.core.JsonGenerator;
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
@@ -18,6 +19,7 @@ import obligo.node.link.Calls;
 import obligo.node.link.Credentials;
 import obligo.node.link.Links;
 import obligo.node.link.Packets;
+import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.Usage;
 import obligo.node.security.Identity;
@@ -174,7 +176,18 @@ public final class Host implements AutoCloseable {
         usage.maxRssMib(),
         monitoring.traffic(),
         copy.traffic(),
-        seats.stream().map(CompletableFuture::join).toList());
+        seats.stream().map(CompletableFuture::join).toList(),
+        askMonitors ? activity() : null);
+  }
+
+  private Activity activity() {
+    return new Activity(
+        journals().map(JournalReplica::intake).toList(),
+        IntStream.range(0, cluster.layout().partitions())
+            .boxed()
+            .flatMap(number -> partition(number).stream())
+            .map(PartitionReplica::output)
+            .toList());
   }
 
   private Stream<JournalReplica> journals() {

@@ -16,7 +16,9 @@ import obligo.monitor.MonitorStatus;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
+import obligo.node.baseline.LeanEstimate;
 import obligo.node.deployment.Cluster;
+import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.storage.Journal;
 import obligo.storage.Outcome;
@@ -36,6 +38,9 @@ public final class JournalReplica extends Replica {
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
 
   private final Journal journal;
+  private final int epochMs;
+  private final LeanEstimate lean;
+  private volatile @Nullable Long originMs;
   private @Nullable SavedEpochs epochs;
   private volatile boolean lagging;
   private Position counted = Position.START;
@@ -44,6 +49,8 @@ public final class JournalReplica extends Replica {
 
   JournalReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
     super(cluster, address, tuning);
+    epochMs = tuning.epochMs();
+    lean = new LeanEstimate(cluster.rulebook().editions().getFirst().ruleSet());
     journal = store.openJournal(group(), cluster.vocabulary().schema(), monitors);
     monitors.start(
         (term, inbox) -> {
@@ -63,12 +70,13 @@ public final class JournalReplica extends Replica {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
       }
     }
+    long arrivedMs = System.currentTimeMillis();
     return journal
         .append(more)
         .thenApply(
             outcome -> {
               if (outcome instanceof Outcome.Saved(Position next)) {
-                count(more, next);
+                count(more, next, arrivedMs);
               }
               return outcome;
             });
@@ -83,17 +91,25 @@ public final class JournalReplica extends Replica {
   }
 
   /** Leaves out what is only acknowledged again. */
-  private synchronized void count(List<Batch> saved, Position next) {
+  private synchronized void count(List<Batch> saved, Position next, long arrivedMs) {
     for (Batch batch : saved) {
       if (ORDER.compare(batch.next(), counted) > 0) {
         batches++;
         events += batch.events().size();
         counted = batch.next();
+        lean.saved(batch);
+        if (batch.end() != Batch.End.MORE) {
+          originMs = arrivedMs - batch.through() * epochMs;
+        }
       }
     }
     if (ORDER.compare(next, counted) > 0) {
       counted = next;
     }
+  }
+
+  Activity.Intake intake() {
+    return new Activity.Intake(name(), events(), lean.bytes(), leading() ? originMs : null);
   }
 
   public synchronized long events() {

@@ -8,7 +8,10 @@ import obligo.monitor.HubMonitor;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
 import obligo.node.deployment.Cluster;
+import obligo.node.report.Activity;
+import obligo.node.report.Counts;
 import obligo.node.report.ProcessReport.Lead;
+import obligo.node.watch.Stopwatch;
 import obligo.storage.LogPartition;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
@@ -25,14 +28,19 @@ public final class PartitionReplica extends Replica {
     log =
         store.openPartition(
             group(), () -> new Register(cluster.layout(), number(), cluster.rulebook()), monitors);
-    tally = new Tally(log);
+    tally = new Tally(log, new Stopwatch(tuning.epochMs()));
     monitors.start(
         (term, inbox) -> {
           tally.resume();
           Partition proposer = log.proposer(term);
           Partition onOwnThread =
               (command, onReply) ->
-                  proposer.propose(command, reply -> inbox.execute(() -> onReply.accept(reply)));
+                  proposer.propose(
+                      command,
+                      reply -> {
+                        inbox.execute(() -> onReply.accept(reply));
+                        tally.stamp();
+                      });
           return new HubMonitor(seating(term, log.rulebook()), onOwnThread, wire);
         });
   }
@@ -49,6 +57,13 @@ public final class PartitionReplica extends Replica {
   public Map<String, long[]> verdictsByRule() {
     tend();
     return tally.byRule();
+  }
+
+  Activity.Output output() {
+    Counts counts =
+        verdictsByRule().values().stream().map(Counts::of).reduce(Counts.ZERO, Counts::plus);
+    return new Activity.Output(
+        number(), log.first(), log.end(), counts, tally.origins().orElse(null));
   }
 
   @Override

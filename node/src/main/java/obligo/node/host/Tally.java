@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import obligo.formats.VerdictBlock;
@@ -13,23 +14,42 @@ import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
+import obligo.node.report.Activity.Percentiles;
+import obligo.node.watch.Stopwatch;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
 
-/** Counts a partition's verdicts by reading behind it, so that logging them waits for nothing. */
+/**
+ * Counts and times a partition's verdicts by reading behind it, so that logging them waits for
+ * nothing.
+ */
 final class Tally {
   private static final int KINDS = Verdict.values().length;
   private static final int READ_BYTES = 1 << 20;
   private static final long SUSPENDED = -1;
 
   private final LogPartition log;
+  private final Stopwatch stopwatch;
   private final AtomicLong next = new AtomicLong(SUSPENDED);
 
   /** By edition, then at {@code rule * KINDS + verdict}. */
   private final Map<Integer, long[]> counts = new HashMap<>();
 
-  Tally(LogPartition log) {
+  /** Laid out like the counts. */
+  private final Map<Integer, long[]> decidableAfter = new HashMap<>();
+
+  Tally(LogPartition log, Stopwatch stopwatch) {
     this.log = log;
+    this.stopwatch = stopwatch;
+  }
+
+  /** Notes the time at which the log came to its present end. It waits for nothing. */
+  void stamp() {
+    stopwatch.logged(log.end(), System.currentTimeMillis());
+  }
+
+  synchronized Optional<Percentiles> origins() {
+    return stopwatch.origins(System.currentTimeMillis());
   }
 
   /** Goes on from the log's end: what came before, another leader has counted. */
@@ -52,18 +72,32 @@ final class Tally {
         VerdictSink counter = counter(log.rulebook());
         for (StoredBlock block : blocks) {
           int skip = (int) (next.getAndSet(block.end()) - block.first());
+          stopwatch.beginBlock(block.end(), System.currentTimeMillis());
           new VerdictBlock(block.bytes()).select(skip, VerdictFilter.ALL).replay(counter);
         }
       }
     } catch (IOException | BadInput unreadable) {
       next.set(end);
     }
+    stopwatch.readTo(next.get());
   }
 
   private VerdictSink counter(Rulebook rulebook) {
     long[][] byEdition = rulebook.editions().stream().map(this::countsOf).toArray(long[][]::new);
-    return (rule, _, epoch, _, verdict, _) ->
-        byEdition[rulebook.inForceAt(epoch).version() - 1][rule * KINDS + verdict.ordinal()]++;
+    long[][] after = rulebook.editions().stream().map(this::decidableAfter).toArray(long[][]::new);
+    return (rule, _, epoch, _, verdict, _) -> {
+      int edition = rulebook.inForceAt(epoch).version() - 1;
+      int at = rule * KINDS + verdict.ordinal();
+      byEdition[edition][at]++;
+      if (after[edition][at] != Stopwatch.UNKNOWN) {
+        stopwatch.verdict(epoch + after[edition][at]);
+      }
+    };
+  }
+
+  private long[] decidableAfter(Rulebook.Edition edition) {
+    return decidableAfter.computeIfAbsent(
+        edition.version(), _ -> Stopwatch.decidableAfter(edition.ruleSet().rules()));
   }
 
   private long[] countsOf(Rulebook.Edition edition) {

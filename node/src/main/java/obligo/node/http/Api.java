@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.regex.Matcher;
+import obligo.formats.Json;
 import obligo.formats.SchemaJson;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
@@ -36,6 +37,7 @@ public final class Api implements HttpHandler {
     Ingest ingest = new Ingest(host, directory, metrics);
     Verdicts verdicts = new Verdicts(host, peers);
     Status status = new Status(host, directory, peers);
+    Watch watch = new Watch(host, directory, peers, status);
     String schema = SchemaJson.toText(host.cluster().vocabulary());
     routes =
         List.of(
@@ -52,6 +54,15 @@ public final class Api implements HttpHandler {
                 "/v1/processes/([^/]+)/lost",
                 OPERATOR,
                 (request, path) -> status.lost(request, path.group(1))),
+            get("/v1/overview", READER, (request, _) -> watch.overview(request)),
+            get("/v1/catalog", READER, (request, _) -> watch.catalog(request)),
+            get("/v1/counts", READER, (request, _) -> watch.counts(request)),
+            get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),
+            get("/", ANYONE, (request, _) -> Pages.send(request, "console/index.html")),
+            get(
+                Pages.FILE,
+                ANYONE,
+                (request, path) -> Pages.send(request, "console/" + path.group(1))),
             get("/metrics", READER, (request, _) -> metrics.scrape(request)),
             get("/healthz", ANYONE, (request, _) -> status.health(request)));
   }
@@ -75,6 +86,13 @@ public final class Api implements HttpHandler {
     }
     // Not in a finally block: closing would make a stream that has failed look complete.
     exchange.close();
+  }
+
+  private static void role(Request request) throws IOException {
+    String role = request.grant().text();
+    request.json(
+        Json.write(
+            out -> out.writeStartObject().writeStringProperty("role", role).writeEndObject()));
   }
 
   private void refreshTokens() {

@@ -51,10 +51,14 @@ final class Peers {
 
   /** A process's report, or nothing if it does not answer in time. */
   Optional<ProcessReport> report(String process, String token) {
-    try (InputStream body = connect(process, "/v1/process", token, REPORT_MS).getInputStream()) {
-      return Optional.of(
-              ReportJson.read(new String(body.readAllBytes(), UTF_8), ProcessReport.class))
-          .filter(report -> report.name().equals(process));
+    return ask(process, "/v1/process", token, ProcessReport.class)
+        .filter(report -> report.name().equals(process));
+  }
+
+  /** What a process knows by itself, or nothing if it does not answer in time. */
+  <R extends Record> Optional<R> ask(String process, String path, String token, Class<R> type) {
+    try (InputStream body = connect(process, path, token, REPORT_MS).getInputStream()) {
+      return Optional.of(ReportJson.read(new String(body.readAllBytes(), UTF_8), type));
     } catch (IOException | JacksonException down) {
       return Optional.empty();
     }
@@ -66,7 +70,6 @@ final class Peers {
       HttpURLConnection connection =
           connect(process, "/v1/verdicts?" + query.toQueryString(), token, SILENCE_MS);
       connection.setRequestProperty("Accept", VerdictFrame.CONTENT_TYPE);
-      connection.setRequestProperty(RELAYED, "true");
       int status = connection.getResponseCode();
       if (status != 200) {
         String problem = problemIn(connection);
@@ -110,6 +113,7 @@ final class Peers {
     connection.setReadTimeout(silenceMs);
     connection.setInstanceFollowRedirects(false);
     connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty(RELAYED, "true");
     return connection;
   }
 }

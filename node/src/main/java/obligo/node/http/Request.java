@@ -69,6 +69,10 @@ final class Request {
     return tokens.check(token()).orElseThrow(() -> Problem.unauthorized("this token is not known"));
   }
 
+  void setHeader(String name, String value) {
+    exchange.getResponseHeaders().set(name, value);
+  }
+
   void json(String text) throws IOException {
     send(200, "application/json", text + "\n");
   }

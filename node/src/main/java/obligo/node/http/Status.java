@@ -9,6 +9,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.report.Census;
+import obligo.node.report.ClusterStatus;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 
@@ -46,10 +47,7 @@ final class Status {
     }
     try {
       Deployment deployment = directory.deployment();
-      Census census = new Census(deployment, reports(deployment, request.token()));
-      request.json(
-          ReportJson.write(
-              census.status(host.cluster().rulebook().editions().getLast().ruleSet())));
+      request.json(ReportJson.write(of(deployment, reports(deployment, request.token()))));
     } finally {
       censuses.release();
     }
@@ -60,7 +58,12 @@ final class Status {
     request.json("{}");
   }
 
-  private List<ProcessReport> reports(Deployment deployment, String token) {
+  ClusterStatus of(Deployment deployment, List<ProcessReport> reports) {
+    return new Census(deployment, reports)
+        .status(host.cluster().rulebook().editions().getLast().ruleSet());
+  }
+
+  List<ProcessReport> reports(Deployment deployment, String token) {
     List<CompletableFuture<Optional<ProcessReport>>> answers =
         deployment.processes().stream()
             .map(

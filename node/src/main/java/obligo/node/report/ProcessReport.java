@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param events those that it has acknowledged
  * @param monitoring what it has sent from its monitoring port
  * @param copy what it has sent from its copy port
+ * @param activity absent if only the counters were asked for
  */
 public record ProcessReport(
     String name,
@@ -23,7 +24,8 @@ public record ProcessReport(
     double maxRssMib,
     Traffic monitoring,
     Traffic copy,
-    List<Replica> replicas) {
+    List<Replica> replicas,
+    @Nullable Activity activity) {
 
   /**
    * One of its seats.

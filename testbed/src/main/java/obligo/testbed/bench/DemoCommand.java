@@ -12,7 +12,10 @@ import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
 import obligo.language.Rule;
 import obligo.model.Verdict;
+import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
+import obligo.node.security.Grant;
+import obligo.node.security.Secrets;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.Variant;
@@ -60,7 +63,13 @@ public final class DemoCommand implements Subcommand {
     }
   }
 
-  private void introduce(LocalCluster cluster) {
+  private void introduce(LocalCluster cluster) throws IOException {
+    Deployment deployment = cluster.deployment();
+    // A fragment never leaves the browser, and this token can only read.
+    String console =
+        deployment.processes().getLast().url(deployment.settings())
+            + "/#token="
+            + Secrets.of(deployment).tokens().issue(new Grant.Reader());
     System.out.printf(
         """
 
@@ -69,10 +78,11 @@ public final class DemoCommand implements Subcommand {
         The percentages are the nodes' traffic as shares of forwarding every event to one place;
         "total" adds the copies that let a disk be lost. Ctrl-C stops it all and cleans up.
 
+        The console:               %s
         Try, in another terminal:  ./obligo verdicts --data %s --follow
 
         """,
-        NODES, rate, RULES, cluster.folder().path());
+        NODES, rate, RULES, console, cluster.folder().path());
   }
 
   private void show(Progress progress) {

@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import obligo.cli.report.Baseline;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
 import obligo.client.Ledger;
 import obligo.client.Subscriber;
+import obligo.node.baseline.Baseline;
 import obligo.testbed.workload.Meridian;
 
 /** Feeds some machines' nodes in real time, checks their verdicts, and watches their processes. */

@@ -2,7 +2,7 @@ package obligo.testbed.bench;
 
 import java.util.List;
 import java.util.Map;
-import obligo.cli.report.Baseline;
+import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings;
 
 /**

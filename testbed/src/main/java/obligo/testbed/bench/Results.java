@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import obligo.cli.report.Baseline;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
 import obligo.model.BadInput;
 import obligo.model.Verdict;
+import obligo.node.baseline.Baseline;
 import org.HdrHistogram.Histogram;
 
 /** A whole run: the sum of its parts. */

@@ -2,11 +2,11 @@ package obligo.testbed.workload;
 
 import java.util.HexFormat;
 import java.util.List;
-import obligo.cli.report.Baseline;
-import obligo.cli.report.Collector;
-import obligo.cli.report.Message;
 import obligo.formats.EventJson;
 import obligo.model.Batch;
+import obligo.node.baseline.Baseline;
+import obligo.node.baseline.Collector;
+import obligo.node.baseline.Message;
 import tools.jackson.core.JsonGenerator;
 
 /** One node's events of one epoch, with their payload. */

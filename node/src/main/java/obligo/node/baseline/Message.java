@@ -1,4 +1,4 @@
-package obligo.cli.report;
+package obligo.node.baseline;
 
 import com.google.protobuf.CodedOutputStream;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;

@@ -1,4 +1,4 @@
-package obligo.cli.report;
+package obligo.node.baseline;
 
 import java.util.BitSet;
 import java.util.List;

@@ -1,4 +1,4 @@
-package obligo.cli.report;
+package obligo.node.baseline;
 
 /**
  * What central forwarding would send for some events.

@@ -1,4 +1,4 @@
-package obligo.cli.report;
+package obligo.node.baseline;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package obligo.cli.report;
+package obligo.node.baseline;
 
 import com.github.luben.zstd.Zstd;
 import java.util.BitSet;
@@ -17,7 +17,7 @@ import obligo.model.Schema;
  * </pre>
  */
 public final class Collector {
-  private static final int HEADER_BYTES = 136;
+  static final int HEADER_BYTES = 136;
   private static final int ZSTD_LEVEL = 3;
   private static final int EVENTS_FIELD = 3;
 

@@ -1,0 +1,2 @@
+/** Weighs what central forwarding would send, which is what the shares are shares of. */
+package obligo.node.baseline;

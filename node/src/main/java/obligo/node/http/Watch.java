@@ -1,0 +1,140 @@
+package obligo.node.http;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Directory;
+import obligo.node.host.Host;
+import obligo.node.host.PartitionReplica;
+import obligo.node.report.Counts;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.ReportJson;
+import obligo.node.watch.Catalog;
+import obligo.node.watch.History;
+import obligo.node.watch.Look;
+import obligo.node.watch.RuleCounts;
+
+/** What the console and the alerts ask. However many ask, the cluster is asked only so often. */
+final class Watch {
+  private static final Duration FRESH = Duration.ofSeconds(2);
+
+  private final Host host;
+  private final Directory directory;
+  private final Peers peers;
+  private final Status status;
+  private final History history = new History();
+  private final Recent overview = new Recent();
+  private final Recent counts = new Recent();
+
+  Watch(Host host, Directory directory, Peers peers, Status status) {
+    this.host = host;
+    this.directory = directory;
+    this.peers = peers;
+    this.status = status;
+  }
+
+  void overview(Request request) throws IOException {
+    request.json(overview.get(() -> look(request.token())));
+  }
+
+  void counts(Request request) throws IOException {
+    request.json(
+        relayed(request)
+            ? ReportJson.write(ownCounts())
+            : counts.get(() -> allCounts(request.token())));
+  }
+
+  /** Only the log knows the later editions. */
+  void catalog(Request request) throws IOException {
+    Stream<Catalog> elsewhere =
+        relayed(request)
+            ? Stream.empty()
+            : logProcesses()
+                .flatMap(
+                    process ->
+                        peers.ask(process, "/v1/catalog", request.token(), Catalog.class).stream());
+    Optional<Catalog> own =
+        partitions()
+            .filter(PartitionReplica::leading)
+            .map(partition -> Catalog.of(partition.log().rulebook()))
+            .max(Comparator.comparingInt(Catalog::version));
+    request.json(
+        ReportJson.write(
+            own.or(elsewhere::findFirst)
+                .orElseThrow(() -> Problem.unavailable("no leader of the verdict log answers"))));
+  }
+
+  private Record look(String token) {
+    Deployment deployment = directory.deployment();
+    long atMs = System.currentTimeMillis();
+    List<ProcessReport> reports = status.reports(deployment, token);
+    return history.add(deployment, status.of(deployment, reports), new Look(atMs, reports));
+  }
+
+  private RuleCounts allCounts(String token) {
+    List<CompletableFuture<RuleCounts>> parts =
+        logProcesses()
+            .map(
+                process ->
+                    CompletableFuture.supplyAsync(
+                        () ->
+                            peers
+                                .ask(process, "/v1/counts", token, RuleCounts.class)
+                                .orElse(new RuleCounts(0, Map.of(), List.of(process))),
+                        Thread::startVirtualThread))
+            .toList();
+    return RuleCounts.sum(parts.stream().map(CompletableFuture::join).toList());
+  }
+
+  private RuleCounts ownCounts() {
+    return new RuleCounts(
+        partitions()
+            .mapToInt(partition -> partition.log().rulebook().editions().size())
+            .max()
+            .orElse(0),
+        partitions()
+            .flatMap(partition -> partition.verdictsByRule().entrySet().stream())
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey, rule -> Counts.of(rule.getValue()), Counts::plus)),
+        List.of());
+  }
+
+  private Stream<PartitionReplica> partitions() {
+    return host.replicas().stream()
+        .filter(PartitionReplica.class::isInstance)
+        .map(PartitionReplica.class::cast);
+  }
+
+  private Stream<String> logProcesses() {
+    return directory.deployment().partitions().stream()
+        .flatMap(partition -> partition.seats().stream())
+        .distinct();
+  }
+
+  private static boolean relayed(Request request) {
+    return request.header(Peers.RELAYED).isPresent();
+  }
+
+  /** An answer that is shared by all who ask while it is made, or soon after. */
+  private static final class Recent {
+    private String json = "";
+    private long madeNanos;
+
+    synchronized String get(Supplier<Record> make) {
+      if (json.isEmpty() || System.nanoTime() - madeNanos > FRESH.toNanos()) {
+        json = ReportJson.write(make.get());
+        madeNanos = System.nanoTime();
+      }
+      return json;
+    }
+  }
+}

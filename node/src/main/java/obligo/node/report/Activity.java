@@ -1,0 +1,34 @@
+package obligo.node.report;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a process adds to its report, so that shares and delay can be estimated.
+ *
+ * <p>No one process sees both ends of a delay. So each gives the time of what it does see, less the
+ * length of all the epochs before it: its <b>origin</b>, in milliseconds since 1970. A verdict's
+ * origin less the ledgers' is its delay.
+ */
+public record Activity(List<Intake> nodes, List<Output> partitions) {
+  /**
+   * What this process has taken from one node's ledger.
+   *
+   * @param leanCentralBytes an estimate
+   * @param originMs of the last epoch that the ledger ended, if this process leads the node
+   */
+  public record Intake(String node, long events, long leanCentralBytes, @Nullable Long originMs) {}
+
+  /**
+   * What a partition has logged. The counts are of this process's time as its leader.
+   *
+   * @param first the number of the oldest verdict that is kept
+   * @param end the number of the next
+   * @param origins of the last few seconds' verdicts, if any could be timed
+   */
+  public record Output(
+      int partition, long first, long end, Counts counts, @Nullable Percentiles origins) {}
+
+  /** In milliseconds. */
+  public record Percentiles(long p50, long p99, long max) {}
+}

@@ -1,0 +1,149 @@
+package obligo.node.watch;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import obligo.formats.Cursor;
+import obligo.node.report.Activity;
+import obligo.node.report.Activity.Percentiles;
+import obligo.node.report.Counts;
+import obligo.node.report.ProcessReport;
+
+/** The reports of the processes that answered at one time. */
+public record Look(long atMs, List<ProcessReport> reports) {
+  /** How far back in each partition the console looks for verdicts that were not met. */
+  private static final long RECENT_VERDICTS = 1_000_000;
+
+  private record Pair(ProcessReport before, ProcessReport now) {}
+
+  Overview.Sample since(Look earlier) {
+    List<Pair> pairs = pairs(earlier);
+    double seconds = (atMs - earlier.atMs) / 1000.0;
+    return new Overview.Sample(
+        atMs,
+        rate(pairs, seconds, ProcessReport::events),
+        rate(pairs, seconds, report -> report.monitoring().messages() + report.copy().messages()),
+        rate(pairs, seconds, report -> report.monitoring().bytes()),
+        rate(pairs, seconds, report -> report.copy().bytes()),
+        rate(pairs, seconds, Look::leanCentralBytes),
+        rate(pairs, seconds, report -> counts(report).met()),
+        rate(pairs, seconds, report -> counts(report).broken()),
+        rate(pairs, seconds, report -> counts(report).undecided()),
+        delayMs().orElse(null));
+  }
+
+  /** By node. */
+  Map<String, Double> eventsPerS(Look earlier) {
+    double perS = 1000.0 / (atMs - earlier.atMs);
+    Map<String, Long> events = new HashMap<>();
+    for (Pair pair : pairs(earlier)) {
+      intakes(pair.now).forEach(node -> events.merge(node.node(), node.events(), Long::sum));
+      intakes(pair.before).forEach(node -> events.merge(node.node(), -node.events(), Long::sum));
+    }
+    return events.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, node -> Math.max(0, node.getValue()) * perS));
+  }
+
+  List<Overview.Wait> waits() {
+    return reports.stream()
+        .flatMap(report -> report.replicas().stream())
+        .flatMap(
+            replica ->
+                Stream.ofNullable(replica.lead())
+                    .flatMap(lead -> lead.waits().stream())
+                    .map(
+                        wait ->
+                            new Overview.Wait(replica.name(), wait.node(), sum(wait.instances()))))
+        .toList();
+  }
+
+  /** Absent unless a replica of every partition has answered. */
+  Optional<Cursor> recent(int partitions) {
+    long[] counts = new long[partitions];
+    Arrays.fill(counts, -1);
+    for (Activity.Output log : outputs()) {
+      long from = Math.max(log.first(), log.end() - RECENT_VERDICTS);
+      counts[log.partition()] = Math.max(counts[log.partition()], from);
+    }
+    return Arrays.stream(counts).allMatch(count -> count >= 0)
+        ? Optional.of(Cursor.of(counts))
+        : Optional.empty();
+  }
+
+  static long sum(Map<String, Long> counts) {
+    return counts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Epochs are taken to end when the median ledger ends them, so a few late ones hide nothing. */
+  private Optional<Percentiles> delayMs() {
+    List<Long> ledgers =
+        reports.stream()
+            .flatMap(Look::intakes)
+            .flatMap(node -> Stream.ofNullable(node.originMs()))
+            .sorted()
+            .toList();
+    List<Percentiles> hubs =
+        outputs().stream().map(Activity.Output::origins).filter(Objects::nonNull).toList();
+    if (ledgers.isEmpty() || hubs.isEmpty()) {
+      return Optional.empty();
+    }
+    long originMs = ledgers.get((ledgers.size() - 1) / 2);
+    return Optional.of(
+        new Percentiles(
+            slowest(hubs, Percentiles::p50, originMs),
+            slowest(hubs, Percentiles::p99, originMs),
+            slowest(hubs, Percentiles::max, originMs)));
+  }
+
+  private static long slowest(
+      List<Percentiles> hubs, ToLongFunction<Percentiles> which, long originMs) {
+    return Math.max(0, hubs.stream().mapToLong(which).max().orElseThrow() - originMs);
+  }
+
+  /** A process that has started again counts from zero, and is left out. */
+  private List<Pair> pairs(Look earlier) {
+    Map<String, ProcessReport> before =
+        earlier.reports.stream().collect(Collectors.toMap(ProcessReport::name, report -> report));
+    return reports.stream()
+        .flatMap(now -> Stream.ofNullable(before.get(now.name())).map(old -> new Pair(old, now)))
+        .filter(pair -> pair.before.pid() == pair.now.pid())
+        .filter(pair -> pair.before.cpuS() <= pair.now.cpuS())
+        .toList();
+  }
+
+  private static double rate(
+      List<Pair> pairs, double seconds, ToLongFunction<ProcessReport> counter) {
+    long rise =
+        pairs.stream()
+            .mapToLong(pair -> counter.applyAsLong(pair.now) - counter.applyAsLong(pair.before))
+            .map(change -> Math.max(0, change))
+            .sum();
+    return Math.rint(rise / seconds * 100) / 100;
+  }
+
+  private List<Activity.Output> outputs() {
+    return reports.stream().flatMap(Look::outputs).toList();
+  }
+
+  private static Stream<Activity.Output> outputs(ProcessReport report) {
+    return Stream.ofNullable(report.activity()).flatMap(each -> each.partitions().stream());
+  }
+
+  private static Stream<Activity.Intake> intakes(ProcessReport report) {
+    return Stream.ofNullable(report.activity()).flatMap(each -> each.nodes().stream());
+  }
+
+  private static long leanCentralBytes(ProcessReport report) {
+    return intakes(report).mapToLong(Activity.Intake::leanCentralBytes).sum();
+  }
+
+  private static Counts counts(ProcessReport report) {
+    return outputs(report).map(Activity.Output::counts).reduce(Counts.ZERO, Counts::plus);
+  }
+}

@@ -1,0 +1,67 @@
+package obligo.node.watch;
+
+import java.util.List;
+import java.util.Map;
+import obligo.node.report.Activity.Percentiles;
+import obligo.node.report.ClusterStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code GET /v1/overview}. What could not be found out is null.
+ *
+ * @param newestEpoch the last that any node has saved, or -1
+ * @param down the processes that did not answer
+ * @param recentCursor a little before the end of the verdict log
+ * @param history oldest first. There are samples only from when someone asked this process
+ */
+public record Overview(
+    String journal,
+    int epochMs,
+    long newestEpoch,
+    int processes,
+    List<String> down,
+    List<Node> nodes,
+    List<ClusterStatus.Partition> partitions,
+    List<Wait> waits,
+    @Nullable String recentCursor,
+    List<Sample> history) {
+
+  /**
+   * A ledger node; see {@link ClusterStatus.Node}.
+   *
+   * @param waiting how many instances, of any owner, wait for it
+   * @param waitingRules the few rules with most of those
+   */
+  public record Node(
+      String name,
+      String site,
+      @Nullable String servedBy,
+      boolean closed,
+      @Nullable Long savedThrough,
+      @Nullable Long behindEpochs,
+      @Nullable Long openInstances,
+      double eventsPerS,
+      long waiting,
+      Map<String, Long> waitingRules) {}
+
+  /** Instances of a node or a hub that wait for a node which is late. */
+  public record Wait(String owner, String node, long instances) {}
+
+  /**
+   * Rates between two looks at the cluster, over the processes that answered both times.
+   *
+   * @param leanCentralBytesPerS an estimate
+   * @param delayMs an estimate, for the slowest partition
+   */
+  public record Sample(
+      long atMs,
+      double eventsPerS,
+      double messagesPerS,
+      double monitoringBytesPerS,
+      double copyBytesPerS,
+      double leanCentralBytesPerS,
+      double metPerS,
+      double brokenPerS,
+      double undecidedPerS,
+      @Nullable Percentiles delayMs) {}
+}

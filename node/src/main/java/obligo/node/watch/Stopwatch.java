@@ -1,0 +1,110 @@
+package obligo.node.watch;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import obligo.language.Rule;
+import obligo.model.Verdict;
+import obligo.node.report.Activity.Percentiles;
+
+/**
+ * Times a partition's verdicts, as origins (see {@link obligo.node.report.Activity}). Any thread
+ * may call {@link #logged}; the rest is for the one that reads behind the log.
+ */
+public final class Stopwatch {
+  /** In {@link #decidableAfter}, a verdict that cannot be timed. */
+  public static final long UNKNOWN = -1;
+
+  private static final int SLICE_MS = 1000;
+  private static final int WINDOW_MS = 5000;
+  private static final int GRAIN_MS = 5;
+  private static final int MAX_ORIGINS = 1 << 14;
+
+  private record Stamp(long end, long atMs) {}
+
+  /** How many verdicts had each origin, in grains. */
+  private record Slice(long beganMs, Long2LongOpenHashMap origins) {}
+
+  private final int epochMs;
+  private final Queue<Stamp> stamps = new ArrayBlockingQueue<>(4096);
+  private final Deque<Slice> slices = new ArrayDeque<>();
+  private Long2LongOpenHashMap current = new Long2LongOpenHashMap();
+  private long blockMs;
+
+  public Stopwatch(int epochMs) {
+    this.epochMs = epochMs;
+  }
+
+  /** {@link Decidability#after} for each rule, and within that for each verdict. */
+  public static long[] decidableAfter(List<Rule> rules) {
+    return rules.stream()
+        .flatMapToLong(
+            rule ->
+                Arrays.stream(Verdict.values())
+                    .mapToLong(
+                        verdict -> Decidability.after(rule.formula(), verdict).orElse(UNKNOWN)))
+        .toArray();
+  }
+
+  /** The log has reached this end. A stamp that finds no room makes its verdicts look later. */
+  public void logged(long end, long nowMs) {
+    var _ = stamps.offer(new Stamp(end, nowMs));
+  }
+
+  /** The verdicts that follow are of the block with this end. */
+  public void beginBlock(long end, long nowMs) {
+    Stamp stamp = stamps.peek();
+    while (stamp != null && stamp.end < end) {
+      stamps.remove();
+      stamp = stamps.peek();
+    }
+    blockMs = stamp == null ? nowMs : stamp.atMs;
+    if (slices.isEmpty() || nowMs - slices.getLast().beganMs >= SLICE_MS) {
+      expire(nowMs);
+      current = new Long2LongOpenHashMap();
+      slices.add(new Slice(nowMs, current));
+    }
+  }
+
+  /** The reader has come to this end. Commands that logged no verdict leave stamps too. */
+  public void readTo(long end) {
+    stamps.removeIf(stamp -> stamp.end <= end);
+  }
+
+  public void verdict(long decidableEpoch) {
+    if (current.size() < MAX_ORIGINS) {
+      current.addTo(Math.ceilDiv(blockMs - decidableEpoch * epochMs, GRAIN_MS), 1);
+    }
+  }
+
+  /** Over the last few seconds. */
+  public Optional<Percentiles> origins(long nowMs) {
+    expire(nowMs);
+    TreeMap<Long, Long> all = new TreeMap<>();
+    slices.forEach(slice -> slice.origins.forEach((at, count) -> all.merge(at, count, Long::sum)));
+    return all.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Percentiles(quantile(all, .5), quantile(all, .99), quantile(all, 1)));
+  }
+
+  private void expire(long nowMs) {
+    slices.removeIf(slice -> nowMs - slice.beganMs > WINDOW_MS);
+  }
+
+  private static long quantile(TreeMap<Long, Long> counts, double share) {
+    double left = share * counts.values().stream().mapToLong(Long::longValue).sum();
+    for (var origin : counts.entrySet()) {
+      left -= origin.getValue();
+      if (left <= 0) {
+        return origin.getKey() * GRAIN_MS;
+      }
+    }
+    return counts.lastKey() * GRAIN_MS;
+  }
+}

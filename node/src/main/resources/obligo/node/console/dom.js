@@ -1,0 +1,48 @@
+// Builds elements. Text is only ever added as text, since ledgers write some of it.
+
+const SVG = "http://www.w3.org/2000/svg";
+
+function fill(element, classes, parts) {
+  element.classList.add(...classes.filter(Boolean));
+  for (const part of parts.flat(Infinity)) {
+    if (part?.constructor === Object) {
+      for (const [name, value] of Object.entries(part)) {
+        if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+        else element.setAttribute(name, value);
+      }
+    } else if (part || part === 0) {
+      element.append(part);
+    }
+  }
+  return element;
+}
+
+/** html("a.chip", {href: "#/"}, "text", child). A part that is null or false is left out. */
+export function html(selector, ...parts) {
+  const [tag, ...classes] = selector.split(".");
+  return fill(document.createElement(tag), classes, parts);
+}
+
+export function svg(selector, ...parts) {
+  const [tag, ...classes] = selector.split(".");
+  return fill(document.createElementNS(SVG, tag), classes, parts);
+}
+
+export function show(element, ...parts) {
+  element.replaceChildren();
+  fill(element, [], parts);
+}
+
+export function card(title, aside, ...body) {
+  return html("section.card", html("div.card-head", html("h2", title), aside), body);
+}
+
+export function link(page, name, text = name) {
+  return html("a", { href: `#/${page}/${encodeURIComponent(name)}` }, text);
+}
+
+export function pairs(object) {
+  return Object.entries(object).map(([name, value]) =>
+    html("span.pair", html("i", name), String(value)),
+  );
+}

@@ -1,0 +1,85 @@
+// Signs in, and shows the page that the address names.
+
+import { get, session } from "./api.js";
+import { html, show } from "./dom.js";
+import { nodePage } from "./node.js";
+import { overviewPage } from "./overview.js";
+import { rulePage, rulesPage } from "./rules.js";
+
+const PAGES = { "": overviewPage, rules: rulesPage, rule: rulePage, node: nodePage };
+
+const main = document.querySelector("main");
+const nav = document.querySelector("nav");
+let visit = new AbortController();
+
+function leave() {
+  visit.abort();
+  visit = new AbortController();
+}
+
+function route() {
+  leave();
+  const [, name = "", argument = ""] = location.hash.split("/");
+  const page = Object.hasOwn(PAGES, name) ? PAGES[name] : overviewPage;
+  for (const tab of nav.querySelectorAll("a")) {
+    tab.ariaCurrent = tab.hash === `#/${name}` ? "page" : null;
+  }
+  show(main, page(visit.signal, decodeURIComponent(argument)));
+}
+
+function askForToken(complaint) {
+  leave();
+  session.end();
+  nav.hidden = true;
+  const input = html("input", { id: "token", type: "password", autocomplete: "off", required: "" });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    session.begin(input.value.trim());
+    signIn();
+  };
+  show(
+    main,
+    html(
+      "form.card.sign-in",
+      { onsubmit },
+      html("h1", "Sign in"),
+      html("label", { for: "token" }, "A reader's or an operator's token"),
+      input,
+      complaint && html("p.complaint", { role: "alert" }, complaint),
+      html("button.primary", "Sign in"),
+      html("p.note", "To make one: ", html("code", "./obligo token DEPLOYMENT reader")),
+    ),
+  );
+  input.focus();
+}
+
+async function signIn() {
+  try {
+    const { role } = await get("v1/role");
+    if (role.startsWith("ledger:")) {
+      return askForToken(`The role ${role} may send batches, but may not read verdicts.`);
+    }
+    document.getElementById("role").textContent = role;
+    nav.hidden = false;
+    route();
+  } catch (error) {
+    if (error.status !== 401) askForToken(`Could not sign in: ${error.message}`);
+  }
+}
+
+function arrive() {
+  // A browser never sends the fragment. It is taken out of the address bar all the same.
+  const given = location.hash.match(/^#token=(.+)/);
+  if (given) {
+    session.begin(decodeURIComponent(given[1]));
+    history.replaceState(null, "", "#/");
+  }
+  if (!session.token()) askForToken();
+  else if (given || nav.hidden) signIn();
+  else route();
+}
+
+session.onRevoked = () => askForToken("This token is not known.");
+document.getElementById("sign-out").addEventListener("click", () => askForToken());
+addEventListener("hashchange", arrive);
+arrive();
