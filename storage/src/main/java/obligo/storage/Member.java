@@ -165,12 +165,17 @@ final class Member implements AutoCloseable {
     Tenure held = tenure;
     if (held != null && (!leads || held.term() != term || held.isOver())) {
       tenure = null;
-      held.end();
+      held.end(
+          !isHealthy()
+              ? "it is stopping"
+              : term > held.term()
+                  ? "a later term has begun"
+                  : "it heard no majority, or was paused");
       leadership.lost();
     }
     if (leads && begun && term > lastTermLed) {
       lastTermLed = term;
-      tenure = new Tenure(division, term);
+      tenure = new Tenure(peers, division, term);
       leadership.gained(term);
     }
   }

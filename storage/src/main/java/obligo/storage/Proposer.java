@@ -37,7 +37,7 @@ final class Proposer implements Partition {
   @Override
   public void propose(byte[] command, Consumer<byte[]> onReply) {
     if (!tenure.isOver() && !gather(command, onReply)) {
-      tenure.end();
+      tenure.end("too many proposals are waiting");
     }
   }
 

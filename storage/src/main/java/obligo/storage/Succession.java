@@ -16,7 +16,7 @@ final class Succession {
   private final Peers peers;
   private final long steadyNanos;
   private long applied;
-  private long progressNanos;
+  private long progressNanos = System.nanoTime();
 
   Succession(Peers peers, Duration electionTimeout) {
     this.peers = peers;
@@ -24,12 +24,16 @@ final class Succession {
   }
 
   void review(Member member) {
-    member.tenure().filter(tenure -> isStuck(member, tenure)).ifPresent(Tenure::end);
+    member
+        .tenure()
+        .filter(tenure -> isStuck(member, tenure))
+        .ifPresent(tenure -> tenure.end("it commits nothing"));
     member.reviewLeadership();
     try {
       if (member.leadsInVain()) {
         member.handOver(OptionalInt.empty());
       } else if (isFirstSeatFit(member)) {
+        LOG.info("{} hands the lead back to seat 0", peers);
         member.handOver(OptionalInt.of(0));
       }
     } catch (IOException e) {
@@ -44,7 +48,8 @@ final class Succession {
       applied = member.applied().getIndex();
       progressNanos = now;
     }
-    return !peers.alone() && Duration.ofNanos(now - progressNanos).toMillis() > peers.patienceMs();
+    long stuckNanos = Math.min(now - progressNanos, tenure.ageNanos());
+    return !peers.alone() && Duration.ofNanos(stuckNanos).toMillis() > peers.patienceMs();
   }
 
   private boolean isFirstSeatFit(Member member) throws IOException {

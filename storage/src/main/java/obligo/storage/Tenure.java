@@ -14,12 +14,16 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.RaftServer.Division;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term of leadership. Its commands enter the log in that term only, in order and with none left
  * out: the first that cannot ends the tenure.
  */
 final class Tenure {
+  private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
+
   /**
    * The empty command. Once it is applied, this replica is known to have led when it was submitted.
    * Ratis's own reads do not prove that: they skip the check if nothing was committed since the
@@ -27,6 +31,7 @@ final class Tenure {
    */
   private static final byte[] BARRIER = {};
 
+  private final Peers peers;
   private final Division division;
   private final long term;
   private final ClientId client = ClientId.randomId();
@@ -37,7 +42,8 @@ final class Tenure {
   private CompletableFuture<?> lastBarrier = CompletableFuture.completedFuture(null);
   private boolean barrierWaits;
 
-  Tenure(Division division, long term) {
+  Tenure(Peers peers, Division division, long term) {
+    this.peers = peers;
     this.division = division;
     this.term = term;
   }
@@ -68,7 +74,7 @@ final class Tenure {
         return CompletableFuture.failedFuture(ended());
       }
       if (division.getInfo().getCurrentTerm() != term || !pieces.stream().allMatch(this::append)) {
-        end();
+        end("Ratis took no more entries in this term");
       }
     }
     return replies;
@@ -102,9 +108,12 @@ final class Tenure {
     }
   }
 
-  void end() {
+  void end(String reason) {
     List<CompletableFuture<List<byte[]>>> orphans;
     synchronized (this) {
+      if (!over) {
+        LOG.info("{} stops leading in term {}: {}", peers, term, reason);
+      }
       over = true;
       orphans = List.copyOf(pending);
       pending.clear();
