@@ -1,0 +1,123 @@
+"""The record against the promises. No check here depends on how long anything took, only on what came before what."""
+import json
+from bisect import bisect_left
+from collections import defaultdict, namedtuple
+
+from .ledger import TRY_AGAIN
+from .trace import Instance, position_after
+
+Received = namedtuple("Received", "instance verdict at process")
+ANSWERS = {"send": (200,), "position": (200,), "repeat": (200,), "contradict": (409,), "skip": (409,), "malformed": (400,),
+           "oversized": (413,), "forbidden": (401, 403)}
+
+
+class Violations:
+    def __init__(self):
+        self.by_check = defaultdict(list)
+
+    def add(self, check, detail):
+        self.by_check[check].append(detail)
+
+
+def position_in(exchange):
+    try:
+        reply = json.loads(exchange["reply"])
+        return reply["epoch"], reply["offset"]
+    except (ValueError, KeyError):
+        return None
+
+
+def check_exchanges(record, node, violations):
+    exchanges = record.read(f"exchanges-{node}")
+    losses = [loss["at"] for loss in record.read("losses") if loss["node"] == node]
+    sent = record.read(f"batches-{node}")
+    sent_at = [entry["at"] for entry in sent]
+    told = [(x["at"], position_in(x)) for x in exchanges if x["status"] in (200, 409) and position_in(x)]
+    told_at = [at for at, _ in told]
+    for exchange in exchanges:
+        _check_status(node, exchange, bool(losses) and losses[0] < exchange["at"], violations)
+        if exchange["status"] not in (200, 409):
+            continue
+        position = position_in(exchange)
+        if position is None:
+            violations.add("answers-as-documented", f"{node}: no position in {exchange}")
+            continue
+        since = bisect_left(told_at, max((at for at in losses if at < exchange["at"]), default=0))
+        until = bisect_left(told_at, exchange["began"])
+        floor = max((p for _, p in told[max(since, until - 200):until]), default=(0, 0))
+        if exchange["kind"] == "send" and exchange["status"] == 200:
+            floor = max(floor, tuple(exchange["end"]))
+        if position < floor:
+            violations.add("position-never-goes-back", f"{node} had saved up to {floor}, then {exchange}")
+        if position > position_after(sent[max(0, bisect_left(sent_at, exchange["at"]) - 1)]["batch"]):
+            violations.add("only-what-was-sent-is-saved", f"{node}: {exchange}")
+
+
+def _check_status(node, exchange, disk_was_lost, violations):
+    kind, status = exchange["kind"], exchange["status"]
+    if status not in (*ANSWERS[kind], *TRY_AGAIN) and not (status == 409 and disk_was_lost and kind in ("send", "repeat")):
+        violations.add("only-those-who-belong" if kind == "forbidden" else "answers-as-documented", f"{node}: {exchange}")
+    if status >= 400 and exchange.get("content_type", "application/problem+json") != "application/problem+json":
+        violations.add("answers-as-documented", f"{node}: not problem+json: {exchange}")
+
+
+def received_by(entries):
+    for entry in entries:
+        for line in map(json.loads, entry.get("lines", ())):
+            yield Received(Instance(line["rule"], line.get("node"), line["epoch"], line.get("index")), line["verdict"],
+                           entry["at"], entry["process"])
+
+
+def check_subscriber(name, entries, owed, complete, first_heard, violations):
+    """`first_heard` gathers, over all subscribers, the earliest delivery of each instance's verdict."""
+    only = entries[0]["query"].get("only", "met,broken,undecided").split(",")
+    seen = set()
+    for entry in entries:
+        if entry.get("status", 200) not in (200, 429, 503):
+            violations.add("cursors-work-anywhere", f"{name}: {entry}")
+    for received in received_by(entries):
+        instance, verdict, at, _ = received
+        if instance in seen:
+            violations.add("no-verdict-twice", f"{name}: {received}")
+        seen.add(instance)
+        first = first_heard.setdefault(instance, received)
+        if first.verdict != verdict:
+            violations.add("never-reversed", f"{name}: {received}, but also {first}")
+        elif at < first.at:
+            first_heard[instance] = received
+        if instance not in owed or verdict not in only:
+            violations.add("no-verdict-unasked", f"{name}: {received}")
+        elif verdict not in owed[instance].allowed:
+            violations.add("verdicts-are-right", f"{name}: {received}, but should be {owed[instance].allowed}")
+        elif verdict != "undecided" and at < owed[instance].provable_at:
+            violations.add("never-guessed", f"{name}: {received}, but its proof was sent at {owed[instance].provable_at}")
+    if complete:
+        for instance, (allowed, *_) in owed.items():
+            known = (first_heard[instance].verdict,) if instance in first_heard else allowed
+            if instance not in seen and all(verdict in only for verdict in known):
+                violations.add("no-verdict-missing", f"{name}: {instance}, which should be {allowed}")
+
+
+def check_secrets(deployment, violations):
+    for log in deployment.folder.glob("logs/*"):
+        text = log.read_text(errors="replace")
+        if "PRIVATE KEY" in text or any(token in text for token in deployment.tokens.values()):
+            violations.add("secrets-stay-out-of-logs", str(log))
+
+
+def check(deployment, record, owed):
+    """Gives the violations, and the earliest delivery of each verdict."""
+    violations, first_heard = Violations(), {}
+    for node in deployment.seats:
+        check_exchanges(record, node, violations)
+    complete = any(entry["phase"] == "settled" for entry in record.read("phases"))
+    for stream in record.streams("subscriber-"):
+        check_subscriber(stream, record.read(stream), owed, complete, first_heard, violations)
+    for entry in record.read("stuck"):
+        violations.add("recovers", entry["why"])
+    if not complete and not record.read("stuck"):
+        violations.add("recovers", "the run did not reach its end")
+    for death in record.read("deaths"):
+        violations.add("no-process-dies", str(death))
+    check_secrets(deployment, violations)
+    return violations, first_heard

@@ -1,0 +1,127 @@
+"""Real processes, each on a host of its own, and the things that can be done to them and to their disks."""
+import os
+import shutil
+import signal
+import subprocess
+
+from .network import sh
+
+# A modest heap, so that a queue with no bound shows as a process that dies.
+JAVA_OPTIONS = "-Xmx768m -XX:+ExitOnOutOfMemoryError -XX:ActiveProcessorCount=2"
+
+
+class Cluster:
+    def __init__(self, obligo, deployment, network, recorder):
+        self._obligo, self._deployment, self._network, self._recorder = obligo, deployment, network, recorder
+        self._running = {}
+        self._logs = deployment.folder / "logs"
+        self._logs.mkdir()
+
+    def command(self, *arguments):
+        return subprocess.run([self._obligo, *arguments], capture_output=True, text=True)
+
+    def start(self, *names):
+        for name in names:
+            with open(self._logs / f"{name}.log", "a") as log:
+                print(f"--- started at {self._recorder.now():.1f}", file=log, flush=True)
+                self._running[name] = subprocess.Popen(
+                    [*self._network.enter(*self._hosts([name])), self._obligo, "node", self._deployment.file, name],
+                    stdout=log, stderr=log, start_new_session=True, env={"OBLIGO_JAVA_OPTS": JAVA_OPTIONS, **os.environ})
+
+    def _signal(self, names, number):
+        for name in names:
+            if self._running[name].poll() is None:
+                os.killpg(self._running[name].pid, number)
+
+    def kill(self, *names):
+        for name in names:
+            if self._running[name].poll() is not None:
+                self._recorder.write("deaths", process=name, exit=self._running[name].returncode)
+        self._signal(names, signal.SIGKILL)
+        for name in names:
+            self._running.pop(name).wait()
+
+    def stop(self):
+        self.kill(*self._running)
+
+    def pause(self, *names):
+        self._signal(names, signal.SIGSTOP)
+
+    def resume(self, *names):
+        self._signal(names, signal.SIGCONT)
+
+    def _hosts(self, names):
+        return [self._deployment.processes[name]["host"] for name in names]
+
+    def drop(self, senders, receivers, percent=100):
+        self._network.drop(self._hosts(senders), self._hosts(receivers), percent)
+
+    def cut(self, side, other_side):
+        """Clients still reach both sides."""
+        self.drop(side, other_side)
+        self.drop(other_side, side)
+
+    def heal(self):
+        self._network.heal()
+
+    def wipe(self, name):
+        sh(f"find '{self._deployment.data(name)}' -mindepth 1 -delete")
+
+    def back_up(self, name):
+        self.pause(name)
+        sh(f"cp -a '{self._deployment.data(name)}' '{self._backup(name)}'")
+        self.resume(name)
+
+    def restore(self, name):
+        self.wipe(name)
+        sh(f"cp -a '{self._backup(name)}/.' '{self._deployment.data(name)}'")
+        shutil.rmtree(self._backup(name))
+
+    def _backup(self, name):
+        return self._deployment.folder / f"backup-{name}"
+
+    def damage(self, name, how, random):
+        """Tears or corrupts about half the files, within what was written: files may be padded with zeros."""
+        for path in sorted(self._deployment.data(name).rglob("*")):
+            content = bytearray(path.read_bytes()) if path.is_file() else b""
+            written = len(content.rstrip(b"\0"))
+            if written > 100 and random.random() < 0.5:
+                at = random.randrange(written)
+                if how == "torn":
+                    del content[at:]
+                else:
+                    content[at] ^= 1 << random.randrange(8)
+                path.write_bytes(content)
+                self._recorder.write("damage", file=str(path), how=how, byte=at, written=written)
+
+    def move_to_small_disk(self, name):
+        if not self._deployment.data(name).is_mount():
+            self.kill(name)
+            shutil.copytree(self._deployment.data(name), self._backup(name))
+            sh(f"mount -t tmpfs -o size=8g tmpfs '{self._deployment.data(name)}'")
+            self.restore(name)
+            self.start(name)
+
+    def fill_disk(self, name):
+        data = self._deployment.data(name)
+        sh(f"mount -o remount,size={shutil.disk_usage(data).used + (4 << 20)} '{data}'")
+        sh(f"cat /dev/zero >'{data}/ballast' 2>/dev/null || true")
+
+    def free_disk(self, name):
+        data = self._deployment.data(name)
+        sh(f"rm -f '{data}/ballast' && mount -o remount,size=8g '{data}'")
+
+    def replace(self, name):
+        """The process, which must be dead, moves to a new and empty host."""
+        self.wipe(name)
+        address = self._network.add_host()
+        done = self.command("replace", self._deployment.file, self._deployment.processes[name]["machine"],
+                            f"m{address.rpartition('.')[2]}-new", "--host", address)
+        done.check_returncode()
+        self._deployment.reload()
+        self.start(name)
+
+    def unmount(self):
+        for data in map(self._deployment.data, self._deployment.processes):
+            if data.is_mount():
+                sh(f"umount '{data}'")

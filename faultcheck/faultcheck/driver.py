@@ -1,0 +1,97 @@
+"""All the clients of a run. The driver needs only addresses: it neither starts processes nor injects faults."""
+import random
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .ledger import Ledger
+from .prober import Prober
+from .subscriber import Subscriber
+from .web import Caller
+from .workload import Workload
+
+# The only limit in time that can fail a run. It is there to tell 'never' from 'late', so it is far above every target.
+PATIENCE_S = 120
+
+
+class Stuck(Exception):
+    pass
+
+
+class Driver:
+    def __init__(self, deployment, recorder, seed, rate):
+        self.deployment, self.recorder, self._seed, self._rate = deployment, recorder, seed, rate
+        self._caller, self._random = Caller(deployment), random.Random(seed)
+        self.ledgers, self._subscribers = {}, []
+
+    def say(self, text):
+        print(f"{self.recorder.now():7.1f}  {text}", file=sys.stderr, flush=True)
+
+    def wait_for(self, what, condition):
+        deadline = time.monotonic() + PATIENCE_S
+        while not condition():
+            refused = [node for node, ledger in self.ledgers.items() if not ledger.is_alive() and not ledger.closed]
+            if refused or time.monotonic() > deadline:
+                why = f"the ledgers of {refused} were refused" if refused else f"waited {PATIENCE_S} s in vain until {what}"
+                self.recorder.write("stuck", why=why, status=self.status())
+                raise Stuck(why)
+            time.sleep(0.25)
+
+    def status(self, among=None):
+        process = self._random.choice(among or list(self.deployment.processes))
+        reply = self._caller.call(process, "/v1/status", self.deployment.tokens["reader"], timeout=10)
+        return reply.json() if reply.status == 200 else None
+
+    def _whole(self):
+        if any(self._caller.call(p, "/healthz", None).status != 200 for p in self.deployment.processes):
+            return False
+        status = self.status()
+        return status and all(p["up"] and set(p["replicas"].values()) <= {"leading", "following"} for p in status["processes"])
+
+    def await_health(self):
+        self.wait_for("every replica leads or follows", self._whole)
+        self.wait_for("every ledger has caught up", lambda: all(ledger.lag_s() < 2 for ledger in self.ledgers.values()))
+
+    def start(self):
+        self.await_health()
+        workload, origin = Workload(self.deployment.groups, self._seed, self._rate), self.recorder.now()
+        self.ledgers = {node: Ledger(node, self.deployment, workload, self.recorder, origin) for node in self.deployment.seats}
+        self._subscribers = [
+            *(self._subscriber(f"steady-{n}") for n in range(3)),
+            self._subscriber("restless", stay_s=0.4),
+            self._subscriber("stalling", stay_s=5, stall_s=20),
+            self._subscriber("filtered", stay_s=1, query={"only": "broken,undecided"})]
+        probers = [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
+        for client in [*self.ledgers.values(), *probers, *self._subscribers]:
+            client.start()
+
+    def _subscriber(self, name, **habits):
+        return Subscriber(name, self.deployment, self.recorder, self._seed, **habits)
+
+    def finish(self):
+        """Closes every node, so that each instance is owed its verdict, and lets the subscribers read to the end."""
+        self.await_health()
+        self.recorder.write("phases", phase="closing")
+        for ledger in self.ledgers.values():
+            ledger.closing = True
+        self.wait_for("every node is closed", lambda: all(ledger.closed for ledger in self.ledgers.values()))
+        self.wait_for("the status says settled", lambda: (self.status() or {}).get("settled"))
+        self.recorder.write("phases", phase="settled")
+        for subscriber in self._subscribers:
+            subscriber.stop()
+        for subscriber in self._subscribers:
+            subscriber.join()
+            subscriber.read_to_end(self._random.choice(list(self.deployment.processes)), PATIENCE_S)
+
+    def read_log(self, label, processes):
+        """Reads the whole log afresh at each of these processes."""
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda p: self._subscriber(f"{label}-{p}").read_to_end(p, PATIENCE_S), processes))
+
+    def halt(self):
+        for client in self._subscribers:
+            client.stop()
+        for ledger in self.ledgers.values():
+            ledger.closed = True
+        for client in [*self.ledgers.values(), *self._subscribers]:
+            client.join(10)

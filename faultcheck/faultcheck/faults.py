@@ -1,0 +1,282 @@
+"""The faults, and the scenarios that string them together. Each stays within what the contract says is survived."""
+import json
+import random
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+
+from .ledger import encode
+from .web import Caller
+from .workload import EPOCH_S
+
+OUTAGE_S = 7  # longer than the 5 s within which another machine should have taken over
+CALM_S = 4
+KINDS = ("region", "settlement", "log")
+
+
+class Nemesis:
+    def __init__(self, cluster, driver, seed):
+        self._cluster, self._driver, self._deployment = cluster, driver, driver.deployment
+        self._random, self._everyone = random.Random(seed), list(driver.deployment.processes)
+
+    def run(self, scenario, seconds):
+        """Injects each of the scenario's faults once, and goes round again until the time is up."""
+        end = time.monotonic() + seconds
+        time.sleep(2 * CALM_S)
+        while True:
+            for fault in SCENARIOS[scenario]:
+                fault(self)
+                self._driver.await_health()
+                time.sleep(CALM_S)
+            if time.monotonic() > end:
+                return
+
+    def _status(self):
+        answers = []
+        self._driver.wait_for("the status is given", lambda: answers.append(self._driver.status()) or answers[-1])
+        return answers[-1]
+
+    def _group(self, kind):
+        """The replicas of a random journal or partition, its leader first."""
+        status = self._status()
+        if kind == "log":
+            number = self._random.randrange(len(self._deployment.partitions))
+            seats, leader = self._deployment.partitions[number], status["partitions"][number].get("led_by")
+        else:
+            node = self._random.choice(self._deployment.groups["regions" if kind == "region" else kind])
+            seats, leader = self._deployment.seats[node], next(n.get("served_by") for n in status["nodes"] if n["name"] == node)
+        return sorted(seats, key=lambda seat: seat != leader)
+
+    def _others(self, *names):
+        return [name for name in self._everyone if name not in names]
+
+    @contextmanager
+    def _fault(self, name, victims, takeover=False, silent=()):
+        """Records the fault, with the nodes and partitions that the victims led. `takeover` if others can stand in."""
+        status, recorder = self._status(), self._driver.recorder
+        nodes = [n["name"] for n in status["nodes"] if n.get("served_by") in victims] + list(silent)
+        partitions = [p["partition"] for p in status["partitions"] if p.get("led_by") in victims]
+        self._driver.say(f"{name}: {' '.join([*victims, *silent])}")
+        began = recorder.now()
+        try:
+            yield
+        finally:
+            recorder.write("faults", fault=name, began=began, victims=victims, nodes=nodes, partitions=partitions,
+                           takeover=takeover and (self._deployment.journal == "replicated" or not nodes))
+
+    def _note_status(self, missing):
+        """Keeps what `obligo status` says while these nodes have no one to serve them."""
+        cluster = self._deployment.file.parent
+        self._driver.recorder.write("status", missing=missing, text=self._cluster.command("status", "--data", cluster).stdout,
+                                    json=json.loads(self._cluster.command("status", "--data", cluster, "--json").stdout or "null"))
+
+    def none(self):
+        pass
+
+    def kill(self, kind):
+        victim = self._group(kind)[0]
+        with self._fault(f"kill a {kind} leader", [victim], takeover=True):
+            self._cluster.kill(victim)
+            time.sleep(OUTAGE_S)
+            self._cluster.start(victim)
+
+    def pause(self, kind):
+        victim = self._group(kind)[0]
+        with self._fault(f"pause a {kind} leader", [victim], takeover=True):
+            self._cluster.pause(victim)
+            time.sleep(OUTAGE_S)
+            self._cluster.resume(victim)
+
+    def kill_many(self, count):
+        victims = self._random.sample(self._everyone, count or len(self._everyone))
+        with self._fault(f"kill {count or 'all'} at once", victims):
+            self._cluster.kill(*victims)
+            time.sleep(2)
+            self._cluster.start(*victims)
+
+    def kill_group(self, kind):
+        victims = self._group(kind)
+        with self._fault(f"kill every replica of a {kind} node", victims):
+            self._cluster.kill(*victims)
+            time.sleep(3)
+            self._note_status([node for node, seats in self._deployment.seats.items() if set(seats) <= set(victims)])
+            self._cluster.start(*victims)
+
+    def storm(self):
+        """Kills, pauses and cuts that overlap, and that strike processes in the middle of recovering."""
+        cluster = self._cluster
+        with self._fault("a storm", self._everyone):
+            for _ in range(10):
+                killed, paused, *side = self._random.sample(self._everyone, self._random.randint(3, 6))
+                cluster.kill(killed)
+                cluster.start(killed)
+                cluster.pause(paused)
+                cluster.drop(side, self._others(*side))
+                time.sleep(self._random.uniform(0.3, 4))
+                cluster.resume(paused)
+                cluster.heal()
+
+    def isolate(self, kind, way):
+        victim = self._group(kind)[:1]
+        others = self._others(*victim)
+        with self._fault(f"a {kind} leader is {way}", victim, takeover=True):
+            if way != "mute":
+                self._cluster.drop(others, victim)
+            if way != "deaf":
+                self._cluster.drop(victim, others)
+            time.sleep(OUTAGE_S)
+            self._cluster.heal()
+
+    def split(self):
+        side = self._random.sample(self._everyone, len(self._everyone) // 2)
+        with self._fault("the network splits in two", self._everyone):
+            self._cluster.cut(side, self._others(*side))
+            time.sleep(OUTAGE_S)
+            self._cluster.heal()
+
+    def cut_one_link(self, kind):
+        leader, *followers = self._group(kind)
+        with self._fault(f"a {kind} leader loses one follower and one stranger", self._everyone):
+            self._cluster.cut([leader], [*followers[:1], self._random.choice(self._others(leader, *followers))])
+            time.sleep(OUTAGE_S)
+            self._cluster.heal()
+
+    def lose_packets(self):
+        with self._fault("15% of packets are lost", self._everyone):
+            self._cluster.drop(self._everyone, self._everyone, percent=15)
+            time.sleep(OUTAGE_S)
+            self._cluster.heal()
+
+    def _spoil(self, victim, how):
+        self._cluster.kill(victim)
+        if how == "empty":
+            self._cluster.wipe(victim)
+        elif how == "old":
+            self._cluster.restore(victim)
+        else:
+            self._cluster.damage(victim, how, self._random)
+
+    def bad_disk(self, kind, how):
+        victim = self._group(kind)[0]
+        with self._fault(f"a {kind} leader returns with its disk {how}", [victim]):
+            if how == "old":
+                self._cluster.back_up(victim)
+                time.sleep(3)
+            self._spoil(victim, how)
+            self._cluster.start(victim)
+
+    def amnesia(self, kind, how):
+        """Two replicas save what the third misses. One forgets, and meets the third while the other is away."""
+        keeper, forgetter, laggard = self._group(kind)
+        with self._fault(f"a {kind} replica with its disk {how} meets one that lags", [keeper, forgetter, laggard]):
+            if how == "old":
+                self._cluster.back_up(forgetter)
+            self._cluster.cut([laggard], [keeper, forgetter])
+            time.sleep(5)
+            self._cluster.pause(keeper)
+            self._spoil(forgetter, how)
+            self._cluster.heal()
+            self._cluster.start(forgetter)
+            time.sleep(12)
+            self._cluster.resume(keeper)
+
+    def lose_only_disk(self, kind, how, repair):
+        node = self._group(kind)[0]
+        ledger = self._driver.ledgers[node]
+        with self._fault(f"a {kind} node's only disk is {how}; its ledger's answer is {repair}", [node]):
+            if how == "old":
+                self._cluster.back_up(node)
+                time.sleep(3)
+            self._spoil(node, how)
+            self._driver.recorder.write("losses", node=node)
+            ledger.after_loss, had_reached = repair, ledger.position()
+            self._cluster.start(node)
+            self._driver.wait_for("the ledger has made up the loss", lambda: ledger.position() > had_reached)
+            ledger.after_loss = None
+
+    def replace(self, kind):
+        victim = self._group(kind)[0]
+        with self._fault(f"a {kind} leader's machine is replaced", [victim], takeover=True):
+            self._cluster.kill(victim)
+            time.sleep(OUTAGE_S)
+            self._cluster.replace(victim)
+
+    def full_disks(self, kind, count):
+        victims = self._group(kind)[:count]
+        for victim in victims:
+            with self._fault("a restart, onto a small disk", [victim]):
+                self._cluster.move_to_small_disk(victim)
+                self._driver.await_health()
+        with self._fault(f"{len(victims)} of a {kind} group's disks are full", victims):
+            for victim in victims:
+                self._cluster.fill_disk(victim)
+            time.sleep(2 * OUTAGE_S)
+            for victim in victims:
+                self._cluster.free_disk(victim)
+
+    def silent_ledger(self, group):
+        ledger = self._driver.ledgers[self._random.choice(self._deployment.groups[group])]
+        with self._fault("a ledger is silent", [], silent=[ledger.node]):
+            ledger.silent = True
+            time.sleep(OUTAGE_S)
+            self._note_status([ledger.node])
+            ledger.silent = False
+
+    def ledger_ahead(self, group):
+        ledger = self._driver.ledgers[self._random.choice(self._deployment.groups[group])]
+        with self._fault(f"the ledger of {ledger.node} runs 100 s ahead", []):
+            ledger.ahead_through = ledger.position()[0] + round(100 / EPOCH_S)
+            time.sleep(OUTAGE_S)
+
+    def flood(self):
+        """An old batch, swollen with payload, from many connections at once; and connections that say nothing."""
+        ledger = self._driver.ledgers[self._random.choice(self._deployment.groups["settlement"])]
+        batch = next(batch for batch in reversed(ledger.sent[:ledger.acknowledged - 5]) if batch["events"])
+        swollen = {**batch, "events": [{**event, "memo": "x" * (8_000_000 // len(batch["events"]))} for event in batch["events"]]}
+        body, token, end = encode([swollen]), self._deployment.tokens[f"ledger:{ledger.node}"], time.monotonic() + OUTAGE_S
+        victim, recorder = next(n["served_by"] for n in self._status()["nodes"] if n["name"] == ledger.node), self._driver.recorder
+
+        def pour(number):
+            caller, kind = Caller(self._deployment), "repeat" if number else "oversized"
+            while time.monotonic() < end:
+                began = recorder.now()
+                reply = caller.call(victim, "/v1/batches", token, body if number else b"\n".join([body] * 3), timeout=10)
+                recorder.write(f"exchanges-{ledger.node}", kind=kind, began=began, process=victim, status=reply.status,
+                               reply=reply.text, content_type=reply.content_type)
+                time.sleep(0.05)
+
+        with self._fault("a flood", [victim]), ThreadPoolExecutor(48) as pool:
+            idle = [socket.socket() for _ in range(600)]
+            for number, connection in enumerate(idle):
+                connection.setblocking(False)
+                process = self._deployment.processes[victim]
+                connection.connect_ex((process["host"], list(process["ports"].values())[number % 3]))
+            list(pool.map(pour, range(48)))
+            for connection in idle:
+                connection.close()
+
+
+def each(fault, kinds=KINDS, **settings):
+    return [partial(fault, kind=kind, **settings) for kind in kinds]
+
+
+N = Nemesis
+SCENARIOS = {
+    "calm": [N.none],
+    "quick": [*each(N.kill, ["settlement"]), *each(N.pause, ["log"]), partial(N.kill_many, count=None)],
+    "crash": [*each(N.kill), *each(N.kill_group, ["settlement"]), partial(N.kill_many, count=4), partial(N.kill_many, count=None)],
+    "pause": [*each(N.pause), partial(N.silent_ledger, group="regions"), partial(N.silent_ledger, group="settlement")],
+    "partition": [*each(N.isolate, way="cut off"), *each(N.isolate, KINDS[1:], way="deaf"), *each(N.isolate, KINDS[1:], way="mute"),
+                  N.split, *each(N.cut_one_link, KINDS[1:]), N.lose_packets],
+    "storm": [N.storm],
+    "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],
+    "amnesia": [fault for how in ("empty", "old", "torn") for fault in each(N.amnesia, KINDS[1:], how=how)],
+    "replace": each(N.replace),
+    "full": [*each(N.full_disks, KINDS[1:], count=1), *each(N.full_disks, KINDS[1:], count=3)],
+    "overload": [N.flood, partial(N.ledger_ahead, group="regions"), partial(N.ledger_ahead, group="settlement")],
+    "loss": [*each(N.lose_only_disk, KINDS[:2], how="empty", repair="resend"), *each(N.lose_only_disk, KINDS[:2], how="old", repair="resend")],
+    "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
+}
+ONLY_WITH = {"disk": "replicated", "amnesia": "replicated", "replace": "replicated", "loss": "local", "loss-gap": "local"}

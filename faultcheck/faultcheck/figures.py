@@ -1,0 +1,69 @@
+"""Figures, which depend on the machine and so never fail a run."""
+from collections import Counter
+
+PROMISE_S = 0.5
+WARM_UP_S = 6
+AFTERMATH_S = 5
+
+
+def spread(delays):
+    if not delays:
+        return "none"
+    delays = sorted(delays)
+    p50, p99, worst = (round(1000 * delays[int(share * (len(delays) - 1))]) for share in (0.5, 0.99, 1))
+    return f"p50 {p50} p99 {p99} max {worst} ms of {len(delays)}"
+
+
+def back_after(fault, timed):
+    """Seconds from the fault until the last verdict that fell due during it, and missed the promise, had arrived."""
+    late = [due + delay for due, delay in timed if delay > PROMISE_S]
+    if late and max(late) > fault["at"]:
+        return f"not within the {fault['at'] - fault['began']:.1f} s that it lasted ({max(late) - fault['began']:.1f} s)"
+    return f"{max(late, default=fault['began']) - fault['began']:.1f} s"
+
+
+def delay_figures(deployment, record, owed, first_heard):
+    closing = min((entry["at"] for entry in record.read("phases")), default=0)
+    began = min(record.read(stream)[0]["at"] for stream in record.streams("batches-"))
+    timed = [(instance, owed[instance], heard.at - owed[instance].due_at) for instance, heard in first_heard.items()
+             if instance in owed and began + WARM_UP_S < owed[instance].due_at < closing]
+    faults = record.read("faults")
+    calm = [(delay, instance) for instance, o, delay in timed
+            if not any(f["began"] - 1 <= o.due_at <= f["at"] + AFTERMATH_S for f in faults)]
+    yield f"away from recorded faults: {spread([delay for delay, _ in calm])}; slowest {max(calm, key=lambda c: c[0])[1] if calm else ''}"
+    for fault in faults:
+        spared, needy = [], []
+        for instance, o, delay in timed:
+            if fault["began"] <= o.due_at <= fault["at"] - PROMISE_S:
+                # Nothing public says which partition owns a global rule, so it counts as needing any of them.
+                logged_there = deployment.partition_of[instance.node] in fault["partitions"] if instance.node else fault["partitions"]
+                (spared if o.spared and not logged_there else needy).append((o.due_at, delay))
+        yield f"{fault['began']:.0f} s, {fault['fault']}"
+        if spared:
+            yield f"    not needing it: {spread([delay for _, delay in spared])}"
+        if needy:
+            yield f"    needing it: {spread([d for _, d in needy])}" + (f"; back in {back_after(fault, needy)}" if fault["takeover"] else "")
+
+
+def status_figures(record):
+    for entry in record.read("status"):
+        nodes = {node["name"]: node for node in (entry["json"] or {}).get("nodes", ())}
+        for name in entry["missing"]:
+            node = nodes.get(name, {})
+            yield (f"status while {name} was missing: served by {node.get('served_by')}, behind by {node.get('behind_epochs')},"
+                   f" {sum(node.get('waiting', {}).values())} instances of {len(node.get('waiting', {}))} rules waiting on it")
+
+
+def ingest_figures(deployment, record):
+    statuses, waits = Counter(), {}
+    for node in deployment.seats:
+        exchanges = record.read(f"exchanges-{node}")
+        statuses.update(exchange["status"] for exchange in exchanges)
+        saved = [x["at"] for x in exchanges if x["kind"] == "send" and x["status"] == 200]
+        waits[node] = round(max((b - a for a, b in zip(saved, saved[1:])), default=0), 1)
+    yield f"answers by status (0 is none): {dict(sorted(statuses.items()))}"
+    yield f"longest time between acknowledgements, in seconds: {waits}"
+
+
+def figures(deployment, record, owed, first_heard):
+    return [*delay_figures(deployment, record, owed, first_heard), *status_figures(record), *ingest_figures(deployment, record)]

@@ -1,0 +1,96 @@
+"""A ledger: sends one node's batches as they fall due, and records every exchange."""
+import json
+import threading
+import time
+
+from .trace import last_epoch_of, position_after
+from .web import NO_ANSWER, Caller
+from .workload import EPOCH_S
+
+MOST_BATCHES_A_REQUEST = 40
+TRY_AGAIN = (NO_ANSWER, 307, 429, 503)
+
+
+def encode(batches):
+    return "\n".join(json.dumps(batch) for batch in batches).encode()
+
+
+class Ledger(threading.Thread):
+    """It never sends an acknowledged batch again, unless it has been told that its node's only disk was lost."""
+
+    def __init__(self, node, deployment, workload, recorder, origin):
+        super().__init__(daemon=True)
+        self.node, self._workload, self._recorder, self._origin = node, workload, recorder, origin
+        self._seats, self._token = deployment.seats[node], deployment.tokens[f"ledger:{node}"]
+        self._caller, self._target, self._failures = Caller(deployment), self._seats[0], 0
+        self.sent, self.acknowledged = [], 0  # the batches sent at least once, and how many of them are saved
+        self._drawn = 0
+        self.silent = self.closing = self.closed = False
+        self.ahead_through = 0  # epochs up to this one are sent without waiting for the clock
+        self.after_loss = None  # or "resend", or "gap"
+
+    def position(self):
+        return position_after(self.sent[self.acknowledged - 1]) if self.acknowledged else (0, 0)
+
+    def lag_s(self):
+        return self._recorder.now() - self._origin - self.position()[0] * EPOCH_S
+
+    def run(self):
+        while not self.closed:
+            if not self.silent:
+                self._draw()
+            pending = self.sent[self.acknowledged:self.acknowledged + MOST_BATCHES_A_REQUEST]
+            if not pending:
+                time.sleep(0.01)
+            elif not self._send(pending):
+                return
+
+    def _draw(self):
+        while len(self.sent) - self.acknowledged < MOST_BATCHES_A_REQUEST and not (self.sent and self.sent[-1].get("close")):
+            batch = self._workload.batch(self.node, self._drawn)
+            due = self._origin + (last_epoch_of(batch) + 1) * EPOCH_S
+            if due > self._recorder.now() and batch["epoch"] > self.ahead_through and not self.closing:
+                return
+            self._drawn += 1
+            self.sent.append({**batch, "close": True} if self.closing else batch)
+            self._recorder.write(f"batches-{self.node}", due=due, batch=self.sent[-1])
+
+    def _send(self, batches):
+        reply = self._post(batches)
+        if reply.status == 200:
+            self.acknowledged += len(batches)
+            self.closed = batches[-1].get("close", False)
+        elif reply.status == 409 and self.after_loss:
+            self._repair((reply.json()["epoch"], reply.json()["offset"]))
+        elif reply.status not in TRY_AGAIN:
+            return False
+        return True
+
+    def _post(self, batches):
+        began = self._recorder.now()
+        # Impatient at first, to find a new leader soon; then patient, so that a merely slow node gets its turn.
+        reply = self._caller.call(self._target, "/v1/batches", self._token, encode(batches), 1 if self._failures < 12 else 5)
+        self._recorder.write(f"exchanges-{self.node}", kind="send", began=began, process=self._target, status=reply.status,
+                             first=(batches[0]["epoch"], batches[0]["offset"]), end=position_after(batches[-1]), reply=reply.text)
+        self._failures = 0 if reply.status == 200 else self._failures + 1
+        if reply.status in (NO_ANSWER, 307, 503):
+            self._target = reply.moved_to or self._seats[(self._seats.index(self._target) + 1) % len(self._seats)]
+        if reply.status != 200:
+            time.sleep(0.03)
+        return reply
+
+    def _repair(self, position):
+        starts = [(batch["epoch"], batch["offset"]) for batch in self.sent]
+        if self.after_loss == "resend":
+            self.acknowledged = starts.index(position)
+            return
+        while self.sent[-1]["end"] == "more":
+            self._draw()
+        through = last_epoch_of(self.sent[-1])
+        gap = {"node": self.node, "epoch": position[0], "offset": position[1], "end": "gap", "events": []}
+        if through > position[0]:
+            gap["through"] = through
+        self._recorder.write("gaps", gap=gap)
+        while self._post([gap]).status in TRY_AGAIN:
+            pass
+        self.acknowledged = len(self.sent)

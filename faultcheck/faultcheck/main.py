@@ -1,0 +1,139 @@
+"""Drives real Obligo processes under load and faults, records all that the clients see, and checks it against the promises."""
+import argparse
+import contextlib
+import json
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+from . import network
+from .checks import check
+from .cluster import Cluster
+from .deployment import Deployment, prepare
+from .driver import Driver, Stuck
+from .faults import ONLY_WITH, SCENARIOS, Nemesis
+from .figures import figures
+from .oracle import Oracle
+from .record import Record, Recorder
+
+LOG_PROCESSES = 3
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="faultcheck/run", description=__doc__)
+    option = parser.add_argument
+    option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
+    option("--scenario", choices=[*SCENARIOS, "all"], default="quick")
+    option("--journal", choices=["replicated", "local"], help="default: replicated, unless the scenario needs local")
+    option("--seed", type=int, default=random.randrange(10**6))
+    option("--seconds", type=int, default=20, help="go on for at least this long")
+    option("--nodes", type=int, default=8)
+    option("--rate", type=int, default=2000, help="events a second")
+    option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
+    option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
+    option("--obligo", type=Path, default=Path(__file__).resolve().parents[2] / "obligo", help="the program to check")
+    options = parser.parse_args()
+    if options.step and not options.folder:
+        parser.error(f"{options.step} needs --folder")
+    if options.journal and ONLY_WITH.get(options.scenario, options.journal) != options.journal:
+        parser.error(f"{options.scenario} needs --journal {ONLY_WITH[options.scenario]}")
+    return options
+
+
+def report(folder):
+    """Checks a record, and says whether every promise held."""
+    deployment, record = Deployment(folder), Record(folder / "record")
+    oracle = Oracle(deployment.groups, record)
+    owed = oracle.judge()
+    violations, first_heard = check(deployment, record, owed)
+    print(f"{oracle.events} events, {len(owed)} instances, heard {dict(Counter(r.verdict for r in first_heard.values()))}")
+    if first_heard:
+        print("\n".join(figures(deployment, record, owed, first_heard)))
+    for name, details in violations.by_check.items():
+        print(f"VIOLATED {name}, {len(details)} times", *(f"    {detail[:700]}" for detail in details[:4]), sep="\n")
+    (folder / "violations.json").write_text(json.dumps(violations.by_check, indent=1))
+    print(f"FAILED: see {folder}" if violations.by_check else "every promise held", flush=True)
+    return not violations.by_check
+
+
+def drive(options):
+    """Loads a cluster that runs elsewhere, and into which someone else injects the faults."""
+    deployment = Deployment(options.folder)
+    driver = Driver(deployment, Recorder(options.folder / "record"), options.seed, options.rate)
+    try:
+        driver.start()
+        driver.say("the load has begun; to end it early, create the file 'stop' in the folder")
+        end = time.monotonic() + options.seconds
+        while time.monotonic() < end and not (options.folder / "stop").exists():
+            time.sleep(0.5)
+            with contextlib.suppress(OSError, ValueError):  # someone may be writing it
+                deployment.reload()
+        driver.finish()
+        driver.read_log("afresh", deployment.partitions[0])
+    except Stuck as stuck:
+        driver.say(stuck)
+    driver.halt()
+
+
+def run_here(options, folder):
+    journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
+    print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
+          f" --nodes {options.nodes} --rate {options.rate}", flush=True)
+    hosts = network.Network()
+    machines = [f"m{n},main,{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES)]
+    prepare(options.obligo, folder, options.nodes, journal, machines)
+    deployment, recorder = Deployment(folder), Recorder(folder / "record")
+    cluster, driver = Cluster(options.obligo, deployment, hosts, recorder), Driver(deployment, recorder, options.seed, options.rate)
+    try:
+        cluster.start(*deployment.processes)
+        driver.start()
+        Nemesis(cluster, driver, options.seed).run(options.scenario, options.seconds)
+        driver.finish()
+        # The log must outlive a crash, and list every instance with no node's help.
+        cluster.stop()
+        cluster.start(*deployment.partitions[0])
+        driver.read_log("afresh", deployment.partitions[0])
+    except Stuck as stuck:
+        driver.say(stuck)
+    finally:
+        driver.halt()
+        cluster.stop()
+        cluster.unmount()
+
+
+def run_all(options):
+    failed = []
+    for scenario in SCENARIOS:
+        if options.journal in (None, ONLY_WITH.get(scenario, options.journal)):
+            folder = ["--folder", options.folder / scenario] if options.folder else []
+            if subprocess.run([sys.executable, *sys.argv, "--scenario", scenario, "--seed", str(options.seed), *folder]).returncode:
+                failed.append(scenario)
+    print(f"FAILED: {' '.join(failed)}" if failed else "every promise held in every scenario")
+    return not failed
+
+
+def main():
+    options = parse_options()
+    if options.step == "prepare":
+        prepare(options.obligo, options.folder, options.nodes, options.journal or "replicated", options.machine)
+        return True
+    if options.step == "drive":
+        drive(options)
+        return True
+    if options.step == "check":
+        return report(options.folder)
+    if options.scenario == "all":
+        return run_all(options)
+    subprocess.run([options.obligo, "--help"], check=True, stdout=subprocess.DEVNULL)  # builds, while there is still a network
+    network.isolate()
+    folder = (options.folder or Path(tempfile.mkdtemp(prefix="faultcheck-"))).resolve()
+    run_here(options, folder)
+    held = report(folder)
+    if held and not options.folder:
+        shutil.rmtree(folder)
+    return held

@@ -1,0 +1,64 @@
+"""What the record's batches say that each instance is owed."""
+import multiprocessing
+from collections import namedtuple
+
+from .rules import RULES
+from .trace import Trace, View, last_epoch_of
+
+# `allowed` has one verdict, unless a local disk was lost and a gap declared: then None, for no verdict at all, may be among them.
+Owed = namedtuple("Owed", "allowed provable_at due_at spared")
+WORKERS = 4
+_oracle = None  # for forked workers
+
+
+def _judge_rule(number):
+    return _oracle.judge_rule(RULES[number])
+
+
+def without_lost(batches, gap):
+    first, last = (gap["epoch"], gap["offset"]), last_epoch_of(gap)
+    return [*(b for b in batches if (b["epoch"], b["offset"]) < first), gap, *(b for b in batches if b["epoch"] > last)]
+
+
+class Oracle:
+    def __init__(self, groups, record):
+        sent = {stream.partition("-")[2]: record.read(stream) for stream in record.streams("batches-")}
+        batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
+        self._trace = Trace(groups, batches)
+        self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
+        self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
+        self._faults = [(fault, self._lacking(sent, fault)) for fault in record.read("faults")]
+        self._after_losses = None
+        if gaps := record.read("gaps"):
+            batches = dict(batches)
+            for gap in (entry["gap"] for entry in gaps):
+                batches[gap["node"]] = without_lost(batches[gap["node"]], gap)
+            self._after_losses = View(Trace(groups, batches), {node: [0] * len(kept) for node, kept in batches.items()})
+        self.events = sum(len(entry["batch"]["events"]) for entries in sent.values() for entry in entries)
+
+    def _lacking(self, sent, fault):
+        """The view of one who has heard nothing from the fault's nodes, ever. What it decides on time does not need them."""
+        return View(self._trace, {node: [entry["due"] + (1e6 if node in fault["nodes"] else 0) for entry in entries]
+                                  for node, entries in sent.items()})
+
+    def judge(self):
+        global _oracle
+        _oracle = self
+        with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
+            return {instance: owed for part in pool.imap(_judge_rule, range(len(RULES))) for instance, owed in part}
+
+    def judge_rule(self, rule):
+        surviving = dict(self._after_losses.trace.instances(rule)) if self._after_losses else None
+        return [(instance, self._owed(rule, instance, trigger, surviving)) for instance, trigger in self._trace.instances(rule)]
+
+    def _owed(self, rule, instance, trigger, surviving):
+        verdict, provable_at = self._as_sent.judge(rule, instance, trigger)
+        due_at = self._as_due.judge(rule, instance, trigger)[1]
+        allowed = (verdict,)
+        if surviving is not None and instance in surviving:
+            allowed += self._after_losses.judge(rule, instance, surviving[instance])[:1]
+        elif surviving is not None:
+            allowed += ("undecided", None)
+        spared = all(view.judge(rule, instance, trigger)[1] == due_at for fault, view in self._faults
+                     if fault["nodes"] and fault["began"] - 1 <= due_at <= fault["at"])
+        return Owed(allowed, provable_at, due_at, spared)

@@ -1,0 +1,33 @@
+"""The record of a run: a folder of streams, each a file of JSON lines, stamped by the driver's one monotonic clock."""
+import json
+import threading
+import time
+
+
+class Recorder:
+    def __init__(self, folder):
+        folder.mkdir()
+        self._folder, self._files, self._lock = folder, {}, threading.Lock()
+        self._began = time.monotonic()
+
+    def now(self):
+        return time.monotonic() - self._began
+
+    def write(self, stream, **entry):
+        line = json.dumps({"at": self.now(), **entry}) + "\n"
+        with self._lock:
+            if stream not in self._files:
+                self._files[stream] = open(self._folder / f"{stream}.jsonl", "a", buffering=1)
+            self._files[stream].write(line)
+
+
+class Record:
+    def __init__(self, folder):
+        self._folder = folder
+
+    def read(self, stream):
+        path = self._folder / f"{stream}.jsonl"
+        return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+
+    def streams(self, prefix):
+        return sorted(path.stem for path in self._folder.glob(f"{prefix}*.jsonl"))

@@ -1,0 +1,71 @@
+"""The rules under which the check runs: one or two of each kind that the contract allows."""
+from .logic import Atom, Count, Field, Join, Nodes, Not, Over, Rule, Span, State
+
+SHARDS = 4
+DECLARATIONS = """\
+event authorised(id: uuid)
+event hold(id: uuid, account: int, amount: int, ref: text, settle: node, payee: node)
+event capture(id: uuid, amount: int, origin: node)
+event release(id: uuid)
+event posted(ref: text)
+event promoted(shard: int)
+event demoted(shard: int)
+state primary(shard) from promoted to demoted
+"""
+
+
+def same(field):
+    return field, "==", Field(field)
+
+
+def holds(low, high):
+    """Amounts are uniform from 0 to 999, so a band is also a share of the holds."""
+    return Atom("hold", "regions", ("amount", ">=", low), ("amount", "<", high))
+
+
+def primary(shard, place="regions"):
+    return State("primary", "promoted", "demoted", place, "shard", shard)
+
+
+def payment_rules():
+    settle = Field("settle")
+    captured, released = Atom("capture", settle, same("id")), Atom("release", settle, same("id"))
+    posted = Atom("posted", Field("payee"), same("ref"))
+    overdrawn = Atom("capture", settle, same("id"), ("amount", ">", Field("amount")))
+    return [
+        Rule("settled", holds(0, 1000), Over("eventually", (0, 20), Join(captured, "or", released))),
+        Rule("posted_by_text", holds(0, 300), Over("eventually", (0, 25), posted)),
+        Rule("captured_anywhere", holds(200, 400), Over("eventually", (1, 12), Atom("capture", "settlement", same("id")))),
+        Rule("never_overdrawn", holds(300, 600), Over("always", (0, 15), Not(overdrawn))),
+        Rule("captured_once", holds(500, 800), Count((0, 20), captured, "<=", 1)),
+        Rule("captured_exactly_once", holds(0, 50), Count((-2, 20), captured, "==", 1)),
+        Rule("velocity", holds(700, 900), Count((-10, 0), Atom("hold", "here", same("account")), "<=", 2)),
+        Rule("velocity_everywhere", holds(950, 1000), Count((-5, 5), Atom("hold", "regions", same("account")), "<=", 3)),
+        Rule("authorised_first", holds(600, 900), Over("once", (0, 2), Atom("authorised", "here", same("id")))),
+        Rule("chain", holds(880, 960), Over("eventually", (0, 12), Join(captured, "and", Over("eventually", (0, 4), posted)))),
+        Rule("kept_until_captured", holds(100, 200), Span(Not(released), "until", (0, 15), captured)),
+        Rule("long_deadline", holds(400, 410), Over("eventually", (0, 300), captured)),
+        Rule("no_deadline", holds(410, 411), Over("eventually", None, captured)),
+        Rule("held_first", Atom("capture", "settlement", ("amount", "<", 250)),
+             Over("once", (0, 30), Atom("hold", Field("origin"), same("id")))),
+        Rule("not_released_since_held", Atom("capture", "settlement", ("amount", ">=", 920)),
+             Span(Not(Atom("release", "here", same("id"))), "since", (0, 20), Atom("hold", Field("origin"), same("id")))),
+    ]
+
+
+def global_rules():
+    for shard in range(SHARDS):
+        yield Rule(f"one_primary_{shard}", "epoch", Nodes(primary(shard), "<=", 1))
+        yield Rule(f"primary_again_{shard}", "epoch", Over("eventually", (0, 6), primary(shard)))
+    yield Rule("was_primary", Atom("demoted", "regions"), Over("historically", (1, 3), primary(Field("shard"), "here")))
+    yield Rule("ever_promoted", "start", Over("eventually", None, Atom("promoted", "regions", ("shard", "==", 1))))
+    yield Rule("never_two", "start", Over("always", None, Nodes(primary(0), "<=", 1)))
+    yield Rule("never_shard_99", "start", Over("always", None, Not(Atom("promoted", "regions", ("shard", "==", 99)))))
+    yield Rule("quiet_start", "start", Over("always", (0, 150), Not(Atom("demoted", "regions", ("shard", "==", 99)))))
+
+
+RULES = [*payment_rules(), *global_rules()]
+
+
+def rules_text():
+    return "\n".join([DECLARATIONS, *map(str, RULES)])

@@ -1,0 +1,71 @@
+"""Subscribers: read the verdict log, move from process to process by cursor, and record every line."""
+import json
+import random
+import threading
+import time
+from math import inf
+from urllib.parse import urlencode
+
+from .web import FAILURES, bearer, connect
+
+
+class Subscriber(threading.Thread):
+    """Leaves a process after `stay_s`, or when it fails or is silent. With `stall_s`, it first stops reading for that long."""
+
+    def __init__(self, name, deployment, recorder, seed, stay_s=inf, stall_s=0, query=None):
+        super().__init__(daemon=True)
+        self._stream, self._deployment, self._recorder = f"subscriber-{name}", deployment, recorder
+        self._random, self._stay_s, self._stall_s, self._query = random.Random(f"{seed}{name}"), stay_s, stall_s, query or {}
+        self._cursor, self._stopping = None, threading.Event()
+        recorder.write(self._stream, query=self._query)
+
+    def run(self):
+        while not self._stopping.is_set():
+            self._read(self._random.choice(list(self._deployment.processes)), follow=True)
+            time.sleep(0.02)
+
+    def stop(self):
+        self._stopping.set()
+
+    def read_to_end(self, process, patience_s):
+        """One read that ends cleanly must have given all that was left."""
+        deadline = time.monotonic() + patience_s
+        while not self._read(process, follow=False) and time.monotonic() < deadline:
+            time.sleep(0.2)
+
+    def _read(self, process, follow):
+        query = {**self._query, **({"after": self._cursor} if self._cursor else {}), **({"follow": "true"} if follow else {})}
+        connection = connect(self._deployment, process, 1.5 if follow else 20)
+        try:
+            connection.request("GET", f"/v1/verdicts?{urlencode(query)}", headers=bearer(self._deployment.tokens["reader"]))
+            response = connection.getresponse()
+            self._recorder.write(self._stream, process=process, request=query, status=response.status,
+                                 reply="" if response.status == 200 else response.read().decode())
+            if response.status != 200:
+                return False
+            if follow:
+                self._stopping.wait(self._stall_s)
+            return self._take(response, process, time.monotonic() + self._stay_s if follow else None)
+        except FAILURES as failure:
+            self._recorder.write(self._stream, process=process, failure=repr(failure))
+            return False
+        finally:
+            connection.close()
+
+    def _take(self, response, process, leave_at):
+        rest = b""
+        while leave_at is None or (time.monotonic() < leave_at and not self._stopping.is_set()):
+            data = response.read1(1 << 16)
+            if not data:
+                return True
+            whole, _, rest = (rest + data).rpartition(b"\n")
+            lines = [line for line in whole.decode().split("\n") if line.strip()]
+            if lines:
+                leaving = leave_at is not None and time.monotonic() >= leave_at
+                if leaving:  # so that cursors from the middle of a burst are used too
+                    lines = lines[:self._random.randint(1, len(lines))]
+                self._recorder.write(self._stream, process=process, lines=lines)
+                self._cursor = json.loads(lines[-1])["cursor"]
+                if leaving:
+                    break
+        return False

@@ -1,0 +1,104 @@
+"""The batches that ledgers sent, indexed for evaluation."""
+from collections import defaultdict, namedtuple
+from math import inf as NEVER
+
+Event = namedtuple("Event", "node epoch index batch fields")
+Instance = namedtuple("Instance", "rule node epoch index")
+
+
+def last_epoch_of(batch):
+    return batch.get("through", batch["epoch"])
+
+
+def position_after(batch):
+    if batch["end"] == "more":
+        return batch["epoch"], batch["offset"] + len(batch["events"])
+    return last_epoch_of(batch) + 1, 0
+
+
+class Trace:
+    def __init__(self, groups, batches):
+        """`batches` has each node's batches, in order."""
+        self.groups, self.batches = groups, batches
+        self.seals = {node: {} for node in batches}  # epoch -> the number of the batch that sealed it
+        self.ends = defaultdict(list)  # epoch -> each (node, number of the batch) that ended it
+        self.restated = {node: set() for node in batches}
+        self._events, self._keyed, self._states = defaultdict(list), {}, {}
+        for node, sent in batches.items():
+            for number, batch in enumerate(sent):
+                self._add(node, number, batch)
+        self.last_epoch = max((last_epoch_of(sent[-1]) for sent in batches.values() if sent), default=0)
+
+    def _add(self, node, number, batch):
+        for index, fields in enumerate(batch["events"], batch["offset"]):
+            if "id" in fields:
+                fields = {**fields, "id": fields["id"].lower()}
+            self._events[node, fields["type"]].append(Event(node, batch["epoch"], index, number, fields))
+        if batch.get("restate"):
+            self.restated[node].add(batch["epoch"])
+        if batch["end"] != "more":
+            for epoch in range(batch["epoch"], last_epoch_of(batch) + 1):
+                self.ends[epoch].append((node, number))
+                if batch["end"] == "seal":
+                    self.seals[node][epoch] = number
+
+    def events(self, node, kind, key=None):
+        """A node's events of one type, in order. `key` narrows them to one (field, value)."""
+        if key is None:
+            return self._events[node, kind]
+        field, value = key
+        if (node, kind, field) not in self._keyed:
+            index = self._keyed[node, kind, field] = defaultdict(list)
+            for event in self._events[node, kind]:
+                index[event.fields[field]].append(event)
+        return self._keyed[node, kind, field].get(value, ())
+
+    def state(self, node, on, off, key):
+        """Whether the state is on, for each epoch in which that is known."""
+        if (node, on, key) not in self._states:
+            switches = sorted([*self.events(node, on, key), *self.events(node, off, key)], key=lambda e: (e.epoch, e.index))
+            last_switch = {event.epoch: event.fields["type"] == on for event in switches}
+            history, now = {}, False
+            for epoch in range(self.last_epoch + 1):
+                if epoch not in self.seals[node]:
+                    now = None
+                    continue
+                now = last_switch.get(epoch, False if epoch in self.restated[node] else now)
+                if now is not None:
+                    history[epoch] = now
+            self._states[node, on, key] = history
+        return self._states[node, on, key]
+
+    def instances(self, rule):
+        """Each instance of a rule, with the event that triggered it, if any."""
+        if rule.trigger == "start":
+            return [(Instance(rule.name, None, 0, None), None)]
+        if rule.trigger == "epoch":
+            return [(Instance(rule.name, None, epoch, None), None) for epoch in self.ends]
+        return [(Instance(rule.name, node, event.epoch, event.index), event)
+                for node in rule.trigger.nodes(self, None) for event in rule.trigger.matches(self, node, None)]
+
+
+class View:
+    """A trace, with the moment at which each batch counts as known: when it was first sent, say, or when it was due."""
+
+    def __init__(self, trace, moments):
+        self.trace, self._moments = trace, moments
+        self.sealed = {node: {epoch: moments[node][number] for epoch, number in seals.items()}
+                       for node, seals in trace.seals.items()}
+
+    def moment(self, event):
+        return self._moments[event.node][event.batch]
+
+    def judge(self, rule, instance, trigger):
+        """The right verdict, and the moment from which the instance both exists and is proven."""
+        true_at, false_at = rule.formula.bind(self, trigger)(instance.epoch)
+        if true_at == false_at == NEVER:
+            return "undecided", NEVER
+        if trigger:
+            born = self.moment(trigger)
+        elif rule.trigger == "epoch":
+            born = min(self._moments[node][number] for node, number in self.trace.ends[instance.epoch])
+        else:
+            born = -NEVER
+        return "met" if true_at < NEVER else "broken", max(born, min(true_at, false_at))
