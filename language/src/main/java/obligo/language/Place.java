@@ -6,7 +6,18 @@ import obligo.model.Field;
 /** Where an atom looks. */
 public sealed interface Place {
   /** A node or a group, with the numbers of its nodes in ascending order. */
-  record Named(String name, List<Integer> members) implements Place {}
+  record Named(String name, List<Integer> members) implements Place {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Named that && name.equals(that.name) && members.equals(that.members);
+    }
+
+    /** By name alone: a group may have thousands of members, and every rule hashes its places. */
+    @Override
+    public int hashCode() {
+      return name.hashCode();
+    }
+  }
 
   /** The node of the triggering event. */
   record Here() implements Place {}
