@@ -1,23 +1,50 @@
 package obligo.cli;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.formats.Json;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.monitor.explain.Outline;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code ./obligo check}. */
 @Command(
     name = "check",
     description = "Check a folder's rules against its topology.",
-    footer = {"", "Example:", "  ./obligo check examples/response"})
+    footer = {
+      "",
+      "Examples:",
+      "  ./obligo check examples/response",
+      "  ./obligo check examples/chain --plan"
+    })
 public final class CheckCommand implements Subcommand {
+  /** Which hub owns a rule is the same in every cluster that has two partitions or more. */
+  private static final Layout HUBS = new Layout(List.of(), 2);
+
   @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and the rules.")
   Path folder = Path.of("");
+
+  @Option(
+      names = "--plan",
+      description = "Say where each rule is judged, what travels, and whether it can stay cheap.")
+  boolean plan;
+
+  @Option(names = "--rule", paramLabel = "NAME", description = "Give the plan of just this rule.")
+  List<String> names = new ArrayList<>();
 
   @Override
   public Integer call() {
     RuleSet rules = WorkloadFolder.load(folder).ruleSet();
+    if (plan || !names.isEmpty()) {
+      System.out.print(PlanText.of(chosen(Outline.of(rules, HUBS))));
+      return 0;
+    }
     System.out.printf(
         "ok: %d rules, %d events and %d states, on %d nodes%n",
         rules.rules().size(),
@@ -25,5 +52,16 @@ public final class CheckCommand implements Subcommand {
         rules.states().size(),
         rules.topology().nodes().size());
     return 0;
+  }
+
+  private List<Outline> chosen(List<Outline> all) {
+    return names.isEmpty() ? all : names.stream().map(name -> named(name, all)).toList();
+  }
+
+  private static Outline named(String name, List<Outline> all) {
+    return all.stream()
+        .filter(each -> each.rule().rule().name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new BadInput("there is no rule " + Json.quote(name)));
   }
 }

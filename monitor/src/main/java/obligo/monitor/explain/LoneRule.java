@@ -1,0 +1,46 @@
+package obligo.monitor.explain;
+
+import java.util.List;
+import obligo.language.Rule;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.RulePlan;
+
+/**
+ * One rule, compiled as if there were no others. Its probes then ask just what it needs, and every
+ * process numbers them alike.
+ */
+public final class LoneRule {
+  final Plans plans;
+  final Plan plan;
+  final RulePlan compiled;
+  final Wording wording;
+
+  public LoneRule(RuleSet among, Rule rule) {
+    RuleSet alone = new RuleSet(among.topology(), among.schema(), among.states(), List.of(rule));
+    plans = new Plans(Rulebook.of(alone));
+    plan = plans.version(1);
+    compiled = plan.rules().getFirst();
+    wording = new Wording(plan, rule.trigger());
+  }
+
+  public Rule rule() {
+    return compiled.rule();
+  }
+
+  public String triggerText() {
+    return wording.trigger();
+  }
+
+  /** The formula as it is monitored, which may be simpler than it was written. */
+  public String formulaText() {
+    return wording.of(compiled.term());
+  }
+
+  List<Probe> probes() {
+    return plan.probes();
+  }
+}
