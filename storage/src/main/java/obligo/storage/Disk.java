@@ -9,6 +9,8 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import obligo.model.BadInput;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Disk {
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+  private static final Pattern CHUNK = Pattern.compile("(\\d+)\\.chunk");
   private static final long ROOM_TO_START_BYTES = 4 << 20;
 
   private final Path root;
@@ -111,18 +114,26 @@ final class Disk {
 
   /** Makes a snapshot durable with its chunks, and deletes the chunks that it has dropped. */
   void save(Snapshot next) throws IOException {
-    Set<Chunk> old = new HashSet<>(snapshot.chunks());
+    Set<Chunk> durable = new HashSet<>(snapshot.chunks());
     for (Chunk chunk : next.chunks()) {
-      if (!old.remove(chunk)) {
+      if (!durable.contains(chunk)) {
         sync(chunkFile(chunk.first()));
       }
     }
     sync(archive);
     replace(snapshotFile(), next.encode());
     snapshot = next.withoutState();
-    for (Chunk dropped : old) {
-      if (next.chunks().stream().noneMatch(chunk -> chunk.first() == dropped.first())) {
-        Files.deleteIfExists(chunkFile(dropped.first()));
+    if (!next.chunks().isEmpty() && next.chunks().getFirst().first() > 0) {
+      deleteChunksBefore(next.chunks().getFirst().first());
+    }
+  }
+
+  /** Goes by the directory: a chunk may have come and gone between two saved snapshots. */
+  private void deleteChunksBefore(long first) throws IOException {
+    for (Path file : list(archive)) {
+      Matcher name = CHUNK.matcher(file.getFileName().toString());
+      if (name.matches() && Long.parseLong(name.group(1)) < first) {
+        Files.delete(file);
       }
     }
   }

@@ -75,7 +75,7 @@ class PartitionTest {
       fill(cluster, 2, 6);
       cluster.killAll();
       cluster.startAll();
-      assertThat(cluster.files(0, "log_0-.*")).isEmpty();
+      await("the log is purged", () -> cluster.files(0, "log_0-.*").isEmpty());
       assertHolds(cluster.at(1), 0, 6 * CHUNK);
 
       cluster.kill(0);
