@@ -149,7 +149,8 @@ public final class Asker extends Source {
         .forEach(obligation -> ask(obligation, false));
   }
 
-  void write(BitWriter out) {
+  /** Returns how many obligations it wrote. */
+int write(BitWriter out) {
     List<Asks.Group> groups = unsent.take(session.rateBits);
     List<Slip> slips = new ArrayList<>();
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
@@ -172,6 +173,7 @@ public final class Asker extends Source {
     session.withdrawn.clear();
     session.sent.add(slips);
     session.unheard.enqueue(session.sent.serials());
+return slips.size();
   }
 
   void read(BitReader in) {

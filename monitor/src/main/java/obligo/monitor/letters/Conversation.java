@@ -80,7 +80,7 @@ public final class Conversation implements Correspondent {
       floor = Notices.NO_FLOOR;
     }
     if (asks) {
-      asker().write(out);
+      all.countObligations(0, asker().write(out));
     }
     return out.finish();
   }
@@ -162,8 +162,8 @@ public final class Conversation implements Correspondent {
 
   private boolean take(Asks asks, BitReader in) {
     Settler settler = all.settler();
-    if (settler == null
-        || asks.groups().isEmpty()
+asks.groups().forEach(group -> all.countObligations(group.items().size(), 0));
+if (settler == null || asks.groups().isEmpty()
         || settler.isAtHand(asks.groups().getFirst().asked())) {
       answerer(in).admit(asks);
       return true;

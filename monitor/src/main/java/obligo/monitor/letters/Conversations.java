@@ -32,6 +32,9 @@ public final class Conversations {
   private final Set<Conversation> active = new LinkedHashSet<>();
   private final Set<Conversation> holding = new LinkedHashSet<>();
 
+/** Obligations lately taken on, less those asked of others. */
+private double answering;
+
   /** A hub has no settler. */
   public Conversations(
       Seating seating,
@@ -59,6 +62,8 @@ public final class Conversations {
 
   /** Time has passed, so progress marks may be owed or wanted. */
   public void review() {
+answering *= 0.98;
+pace.preferOddEpochs(answering > 0);
     for (Conversation each : List.copyOf(active)) {
       each.review(post.isResponsive(each.peer()));
       if (each.awaitsEdition()) {
@@ -95,7 +100,9 @@ public final class Conversations {
     return 1 + work;
   }
 
-  void activate(Conversation conversation) {
+  void countObligations(int takenOn, int asked) { answering += takenOn - asked; }
+
+void activate(Conversation conversation) {
     active.add(conversation);
   }
 

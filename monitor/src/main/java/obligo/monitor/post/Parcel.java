@@ -8,18 +8,18 @@ import obligo.monitor.bits.BitWriter;
  * What travels from one monitor to another, whatever the route.
  *
  * <pre>
- * sender's incarnation | receiver's | detour? | ack? [ack] | piece? [last? number] | padding | piece
+ * urgent? | sender's incarnation | receiver's | detour? | ack? [ack] | piece? [last? number] | padding | piece
  * </pre>
  *
  * @param receiver 0 if the sender does not know it
+ * @param urgent whether it has no time left to wait at a hub
  * @param detour whether the sender has given up on the usual route for now
  * @param acknowledged how many of the receiver's pieces the sender has read, or {@link #ABSENT}
  * @param number the number of this piece of a letter, or {@link #ABSENT}
  */
 record Parcel(
     int sender,
-    int receiver,
-    boolean detour,
+    int receiver, boolean urgent, boolean detour,
     long acknowledged,
     long number,
     boolean endsLetter,
@@ -41,7 +41,8 @@ record Parcel(
 
   byte[] encode() {
     BitWriter out = new BitWriter();
-    out.writeSmall(sender - 1);
+    out.write(urgent);
+out.writeSmall(sender - 1);
     out.writeSmall(receiver == 0 ? 1 : receiver == 1 ? 0 : receiver);
     out.write(detour);
     out.write(acknowledged != ABSENT);
@@ -59,8 +60,10 @@ record Parcel(
     return all;
   }
 
-  static Parcel decode(byte[] bytes) {
-    BitReader in = new BitReader(bytes);
+  /** All that a hub needs to know of a parcel. */
+static boolean isUrgent(byte[] bytes) { return new BitReader(bytes).readBit(); }
+
+static Parcel decode(byte[] bytes) { BitReader in = new BitReader(bytes); boolean urgent = in.readBit();
     int sender = in.readAtMost(Integer.MAX_VALUE - 1) + 1;
     int coded = in.readAtMost(Integer.MAX_VALUE);
     boolean detour = in.readBit();
@@ -70,6 +73,6 @@ record Parcel(
     long number = hasPiece ? readCount(in) : ABSENT;
     byte[] piece = Arrays.copyOfRange(bytes, in.position(), bytes.length);
     return new Parcel(
-        sender, coded < 2 ? 1 - coded : coded, detour, acknowledged, number, endsLetter, piece);
+        sender, coded < 2 ? 1 - coded : coded, urgent, detour, acknowledged, number, endsLetter, piece);
   }
 }

@@ -133,6 +133,7 @@ final class Peer {
   /** Hands out the parcels that carry all that there is to say. */
   void send(int self, Consumer<Parcel> out) {
     boolean acknowledge = acknowledgeDueMs != NEVER;
+boolean urgent = letterDueMs <= pace.soonMs();
     letterDueMs = NEVER;
     acknowledgeDueMs = NEVER;
     if (incarnation == 0) {
@@ -151,9 +152,7 @@ final class Peer {
         piece -> {
           out.accept(
               new Parcel(
-                  self,
-                  incarnation,
-                  onDetour(),
+                  self, incarnation, urgent, onDetour(),
                   acknowledged[0],
                   piece.number(),
                   piece.endsLetter(),
@@ -162,7 +161,7 @@ final class Peer {
         });
     if (acknowledged[0] != Parcel.ABSENT) {
       out.accept(
-          new Parcel(self, incarnation, false, acknowledged[0], Parcel.ABSENT, false, new byte[0]));
+          new Parcel(self, incarnation, false, false, acknowledged[0], Parcel.ABSENT, false, new byte[0]));
     }
     if (stream.awaitsAcknowledgement() && resendAtMs == NEVER) {
       resendAtMs = pace.nowMs() + RESEND_MS;
@@ -173,7 +172,7 @@ final class Peer {
     if (!greeted) {
       greeted = true;
       resendAtMs = pace.nowMs() + RESEND_MS;
-      out.accept(new Parcel(self, 0, onDetour(), Parcel.ABSENT, Parcel.ABSENT, false, new byte[0]));
+      out.accept(new Parcel(self, 0, true, onDetour(), Parcel.ABSENT, Parcel.ABSENT, false, new byte[0]));
     }
   }
 

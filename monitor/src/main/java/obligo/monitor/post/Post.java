@@ -38,7 +38,7 @@ public final class Post {
   /** How long a hub holds a parcel for company, in hundredths of an epoch. */
   private static final int HOLD_FOR_HUB = 10;
 
-  private static final int HOLD_FOR_NODE = 30;
+  private static final int HOLD_FOR_NODE = 45;
 
   private final Layout layout;
   private final int self;
@@ -216,10 +216,8 @@ public final class Post {
       boolean lastLeg = layout.isHub(arrival.from.participant());
       Hop hop = hop(lastLeg ? frame.destination() : routes.nextHop(frame.destination(), false));
       post(hop, frame);
-      hurry(
-          hop,
-          pace.nowMs()
-              + pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE));
+      long holdMs = pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE);
+hurry(hop, Parcel.isUrgent(frame.body()) ? pace.soonMs() : pace.nowMs() + holdMs);
     } else if (incarnation > 0) {
       boolean direct = frame.origin() == arrival.from.participant();
       open(
@@ -232,7 +230,8 @@ public final class Post {
   }
 
   private void open(int origin, int seat, Parcel parcel) {
-    meet(origin, parcel.sender(), seat);
+    meet(self, parcel.receiver(), seat);
+meet(origin, parcel.sender(), seat);
     Peer peer = peer(origin);
     if (parcel.sender() == peer.incarnation()) {
       if (parcel.receiver() == incarnation) {
