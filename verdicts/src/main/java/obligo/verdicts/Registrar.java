@@ -25,6 +25,7 @@ public final class Registrar {
 
   private static final int GATHER_MS = 12;
   private static final int FULL_COMMAND_BYTES = 1 << 19;
+  private static final int BULK_BYTES = 1 << 16;
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 3 << 18;
 
@@ -43,6 +44,10 @@ public final class Registrar {
   private final Map<Integer, Message.Grant> transfers = new HashMap<>();
 
   private final Backoff chunks = new Backoff();
+
+  /** By owner: how many bytes of records it has been told are committed. */
+  private final Map<Integer, Long> acknowledged = new HashMap<>();
+
   private final ByteWriter command = new ByteWriter();
   private long dueMs = Long.MIN_VALUE;
   private long uncommittedBytes;
@@ -129,9 +134,12 @@ public final class Registrar {
         int offset = request != null && request.nonce() == grant.nonce() ? request.offset() : 0;
         sendChunk(owner, seat, grant, offset);
       }
-      case Message.Ack _ -> {
+      case Message.Ack ack -> {
         transfers.remove(owner);
-        listener.send(owner, seat, message.toBytes(), false);
+        // An owner with much to report may be waiting for room in its window.
+        Long before = acknowledged.put(owner, ack.offset());
+        listener.send(
+            owner, seat, message.toBytes(), before != null && ack.offset() - before >= BULK_BYTES);
       }
       default -> {
         asked.remove(owner);

@@ -150,7 +150,7 @@ public final class Asker extends Source {
   }
 
   /** Returns how many obligations it wrote. */
-int write(BitWriter out) {
+  int write(BitWriter out) {
     List<Asks.Group> groups = unsent.take(session.rateBits);
     List<Slip> slips = new ArrayList<>();
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
@@ -173,7 +173,7 @@ int write(BitWriter out) {
     session.withdrawn.clear();
     session.sent.add(slips);
     session.unheard.enqueue(session.sent.serials());
-return slips.size();
+    return slips.size();
   }
 
   void read(BitReader in) {

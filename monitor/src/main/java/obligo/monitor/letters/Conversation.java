@@ -162,8 +162,9 @@ public final class Conversation implements Correspondent {
 
   private boolean take(Asks asks, BitReader in) {
     Settler settler = all.settler();
-asks.groups().forEach(group -> all.countObligations(group.items().size(), 0));
-if (settler == null || asks.groups().isEmpty()
+    asks.groups().forEach(group -> all.countObligations(group.items().size(), 0));
+    if (settler == null
+        || asks.groups().isEmpty()
         || settler.isAtHand(asks.groups().getFirst().asked())) {
       answerer(in).admit(asks);
       return true;

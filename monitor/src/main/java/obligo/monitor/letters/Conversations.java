@@ -32,8 +32,8 @@ public final class Conversations {
   private final Set<Conversation> active = new LinkedHashSet<>();
   private final Set<Conversation> holding = new LinkedHashSet<>();
 
-/** Obligations lately taken on, less those asked of others. */
-private double answering;
+  /** Obligations lately taken on, less those asked of others. */
+  private double answering;
 
   /** A hub has no settler. */
   public Conversations(
@@ -62,8 +62,8 @@ private double answering;
 
   /** Time has passed, so progress marks may be owed or wanted. */
   public void review() {
-answering *= 0.98;
-pace.preferOddEpochs(answering > 0);
+    answering *= 0.98;
+    pace.preferOddEpochs(answering > 0);
     for (Conversation each : List.copyOf(active)) {
       each.review(post.isResponsive(each.peer()));
       if (each.awaitsEdition()) {
@@ -100,9 +100,11 @@ pace.preferOddEpochs(answering > 0);
     return 1 + work;
   }
 
-  void countObligations(int takenOn, int asked) { answering += takenOn - asked; }
+  void countObligations(int takenOn, int asked) {
+    answering += takenOn - asked;
+  }
 
-void activate(Conversation conversation) {
+  void activate(Conversation conversation) {
     active.add(conversation);
   }
 

@@ -183,8 +183,13 @@ public final class Progression {
       return plus(anchor, reach.last());
     }
     long earliest = through + 1;
+    // Nearly always it is the end of the claim's own window, so the search looks there first.
+    long likely = claim instanceof Until until ? plus(anchor, until.to()) : latest;
     while (earliest < latest) {
-      long middle = earliest + (latest - earliest) / 2;
+      long middle =
+          earliest <= likely && likely <= latest
+              ? Math.min(likely, latest - 1)
+              : earliest + (latest - earliest) / 2;
       if (decidedIfQuiet(claim, middle)) {
         latest = middle;
       } else {

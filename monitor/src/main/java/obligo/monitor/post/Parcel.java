@@ -19,7 +19,9 @@ import obligo.monitor.bits.BitWriter;
  */
 record Parcel(
     int sender,
-    int receiver, boolean urgent, boolean detour,
+    int receiver,
+    boolean urgent,
+    boolean detour,
     long acknowledged,
     long number,
     boolean endsLetter,
@@ -42,7 +44,7 @@ record Parcel(
   byte[] encode() {
     BitWriter out = new BitWriter();
     out.write(urgent);
-out.writeSmall(sender - 1);
+    out.writeSmall(sender - 1);
     out.writeSmall(receiver == 0 ? 1 : receiver == 1 ? 0 : receiver);
     out.write(detour);
     out.write(acknowledged != ABSENT);
@@ -61,9 +63,13 @@ out.writeSmall(sender - 1);
   }
 
   /** All that a hub needs to know of a parcel. */
-static boolean isUrgent(byte[] bytes) { return new BitReader(bytes).readBit(); }
+  static boolean isUrgent(byte[] bytes) {
+    return new BitReader(bytes).readBit();
+  }
 
-static Parcel decode(byte[] bytes) { BitReader in = new BitReader(bytes); boolean urgent = in.readBit();
+  static Parcel decode(byte[] bytes) {
+    BitReader in = new BitReader(bytes);
+    boolean urgent = in.readBit();
     int sender = in.readAtMost(Integer.MAX_VALUE - 1) + 1;
     int coded = in.readAtMost(Integer.MAX_VALUE);
     boolean detour = in.readBit();
@@ -73,6 +79,13 @@ static Parcel decode(byte[] bytes) { BitReader in = new BitReader(bytes); boolea
     long number = hasPiece ? readCount(in) : ABSENT;
     byte[] piece = Arrays.copyOfRange(bytes, in.position(), bytes.length);
     return new Parcel(
-        sender, coded < 2 ? 1 - coded : coded, urgent, detour, acknowledged, number, endsLetter, piece);
+        sender,
+        coded < 2 ? 1 - coded : coded,
+        urgent,
+        detour,
+        acknowledged,
+        number,
+        endsLetter,
+        piece);
   }
 }

@@ -133,7 +133,7 @@ final class Peer {
   /** Hands out the parcels that carry all that there is to say. */
   void send(int self, Consumer<Parcel> out) {
     boolean acknowledge = acknowledgeDueMs != NEVER;
-boolean urgent = letterDueMs <= pace.soonMs();
+    boolean urgent = letterDueMs <= pace.soonMs();
     letterDueMs = NEVER;
     acknowledgeDueMs = NEVER;
     if (incarnation == 0) {
@@ -152,7 +152,10 @@ boolean urgent = letterDueMs <= pace.soonMs();
         piece -> {
           out.accept(
               new Parcel(
-                  self, incarnation, urgent, onDetour(),
+                  self,
+                  incarnation,
+                  urgent,
+                  onDetour(),
                   acknowledged[0],
                   piece.number(),
                   piece.endsLetter(),
@@ -161,7 +164,8 @@ boolean urgent = letterDueMs <= pace.soonMs();
         });
     if (acknowledged[0] != Parcel.ABSENT) {
       out.accept(
-          new Parcel(self, incarnation, false, false, acknowledged[0], Parcel.ABSENT, false, new byte[0]));
+          new Parcel(
+              self, incarnation, false, false, acknowledged[0], Parcel.ABSENT, false, new byte[0]));
     }
     if (stream.awaitsAcknowledgement() && resendAtMs == NEVER) {
       resendAtMs = pace.nowMs() + RESEND_MS;
@@ -172,7 +176,8 @@ boolean urgent = letterDueMs <= pace.soonMs();
     if (!greeted) {
       greeted = true;
       resendAtMs = pace.nowMs() + RESEND_MS;
-      out.accept(new Parcel(self, 0, true, onDetour(), Parcel.ABSENT, Parcel.ABSENT, false, new byte[0]));
+      out.accept(
+          new Parcel(self, 0, true, onDetour(), Parcel.ABSENT, Parcel.ABSENT, false, new byte[0]));
     }
   }
 

@@ -217,7 +217,7 @@ public final class Post {
       Hop hop = hop(lastLeg ? frame.destination() : routes.nextHop(frame.destination(), false));
       post(hop, frame);
       long holdMs = pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE);
-hurry(hop, Parcel.isUrgent(frame.body()) ? pace.soonMs() : pace.nowMs() + holdMs);
+      hurry(hop, Parcel.isUrgent(frame.body()) ? pace.soonMs() : pace.nowMs() + holdMs);
     } else if (incarnation > 0) {
       boolean direct = frame.origin() == arrival.from.participant();
       open(
@@ -231,7 +231,7 @@ hurry(hop, Parcel.isUrgent(frame.body()) ? pace.soonMs() : pace.nowMs() + holdMs
 
   private void open(int origin, int seat, Parcel parcel) {
     meet(self, parcel.receiver(), seat);
-meet(origin, parcel.sender(), seat);
+    meet(origin, parcel.sender(), seat);
     Peer peer = peer(origin);
     if (parcel.sender() == peer.incarnation()) {
       if (parcel.receiver() == incarnation) {

@@ -28,7 +28,7 @@ public final class Pace {
   private long epoch = -1;
   private long epochEndMs;
   private boolean onBeat;
-private boolean prefersOdd;
+  private boolean prefersOdd;
 
   public Pace(int epochMs, int patiencePercent) {
     this.epochMs = epochMs;
@@ -90,20 +90,23 @@ private boolean prefersOdd;
 
   /**
    * Those who mostly ask send when an even epoch ends, and those who mostly answer when an odd one
-   * does. Each then hears from all the others between two of its own packets, and sends half as many.
+   * does. Each then hears from all the others between two of its own packets, and sends half as
+   * many.
    */
-  public void preferOddEpochs(boolean odd) { prefersOdd = odd; }
-
-  
+  public void preferOddEpochs(boolean odd) {
+    prefersOdd = odd;
+  }
 
   /**
    * What is due by this time leaves now. When an epoch has just ended, nothing new will come before
    * the next one does, so there is no point in waiting for a deadline before that; and on its own
- * turn a monitor sends every answer that it has.
+   * turn a monitor sends every answer that it has.
    */
   public long horizonMs() {
-    if (!onBeat) { return nowMs; }
-boolean ownTurn = (epoch % 2 == 1) == prefersOdd;
-return nowMs + (ownTurn ? Math.max(epochMs, patientMs(Leg.ANSWER.hundredths)) : epochMs);
+    if (!onBeat) {
+      return nowMs;
+    }
+    boolean ownTurn = (epoch % 2 == 1) == prefersOdd;
+    return nowMs + (ownTurn ? Math.max(epochMs, patientMs(Leg.ANSWER.hundredths)) : epochMs);
   }
 }
