@@ -27,15 +27,16 @@ def position_in(exchange):
         return None
 
 
-def check_exchanges(record, node, violations):
+def check_exchanges(record, node, retention, violations):
     exchanges = record.read(f"exchanges-{node}")
     losses = [loss["at"] for loss in record.read("losses") if loss["node"] == node]
     sent = record.read(f"batches-{node}")
     sent_at = [entry["at"] for entry in sent]
-    told = [(x["at"], position_in(x)) for x in exchanges if x["status"] in (200, 409) and position_in(x)]
+    told = sorted((x["at"], position_in(x)) for x in exchanges if x["status"] in (200, 409) and position_in(x))
     told_at = [at for at, _ in told]
     for exchange in exchanges:
-        _check_status(node, exchange, bool(losses) and losses[0] < exchange["at"], violations)
+        if not _expired(exchange, retention):
+            _check_status(node, exchange, bool(losses) and losses[0] < exchange["at"], violations)
         if exchange["status"] not in (200, 409):
             continue
         position = position_in(exchange)
@@ -51,6 +52,12 @@ def check_exchanges(record, node, violations):
             violations.add("position-never-goes-back", f"{node} had saved up to {floor}, then {exchange}")
         if position > position_after(sent[max(0, bisect_left(sent_at, exchange["at"]) - 1)]["batch"]):
             violations.add("only-what-was-sent-is-saved", f"{node}: {exchange}")
+
+
+def _expired(exchange, retention):
+    """A batch older than the retention may be refused."""
+    position = position_in(exchange) if exchange["kind"] == "repeat" and exchange["status"] == 409 else None
+    return position and exchange["batch"]["epoch"] < position[0] - retention
 
 
 def _check_status(node, exchange, disk_was_lost, violations):
@@ -109,7 +116,7 @@ def check(deployment, record, owed):
     """Gives the violations, and the earliest delivery of each verdict."""
     violations, first_heard = Violations(), {}
     for node in deployment.seats:
-        check_exchanges(record, node, violations)
+        check_exchanges(record, node, deployment.retention, violations)
     complete = any(entry["phase"] == "settled" for entry in record.read("phases"))
     for stream in record.streams("subscriber-"):
         check_subscriber(stream, record.read(stream), owed, complete, first_heard, violations)

@@ -7,7 +7,7 @@ from .rules import rules_text
 from .workload import topology
 
 
-def prepare(obligo, folder, nodes, journal, machines):
+def prepare(obligo, folder, nodes, journal, machines, retention):
     workload, cluster = folder / "workload", folder / "cluster"
     workload.mkdir(parents=True)
     shape = topology(nodes)
@@ -21,6 +21,11 @@ def prepare(obligo, folder, nodes, journal, machines):
         return done.stdout.strip()
 
     run("place", workload, "--data", cluster, "--journal", journal, *(f"--machine={m}" for m in machines))
+    if retention:
+        plan = json.loads((cluster / "deployment.json").read_text())
+        plan["settings"]["journal_retention_epochs"] = retention
+        plan["settings"]["tuning"]["checkpoint_epochs"] = max(1, retention // 2)
+        (cluster / "deployment.json").write_text(json.dumps(plan, indent=1))
     roles = ["reader", "operator", *(f"ledger:{node}" for node in shape["nodes"])]
     tokens = {role: run("token", cluster / "deployment.json", role) for role in roles}
     (folder / "tokens.json").write_text(json.dumps(tokens))
@@ -36,7 +41,7 @@ class Deployment:
 
     def reload(self):
         plan = json.loads(self.file.read_text())
-        self.journal = plan["settings"]["journal"]
+        self.journal, self.retention = plan["settings"]["journal"], plan["settings"]["journal_retention_epochs"]
         self.processes = {process["name"]: process for process in plan["processes"]}
         self.seats = {node["name"]: node["seats"] for node in plan["nodes"]}
         self.partition_of = {node["name"]: node["partition"] for node in plan["nodes"]}

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from .ledger import Ledger
 from .prober import Prober
 from .subscriber import Subscriber
-from .web import Caller
+from .web import NO_ANSWER, Caller
 from .workload import Workload
 
 # The only limit in time that can fail a run. It is there to tell 'never' from 'late', so it is far above every target.
@@ -47,6 +47,9 @@ class Driver:
             return False
         status = self.status()
         return status and all(p["up"] and set(p["replicas"].values()) <= {"leading", "following"} for p in status["processes"])
+
+    def await_listening(self, process):
+        self.wait_for(f"{process} listens", lambda: self._caller.call(process, "/healthz", None).status != NO_ANSWER)
 
     def await_health(self):
         self.wait_for("every replica leads or follows", self._whole)

@@ -166,6 +166,23 @@ class Nemesis:
                 time.sleep(3)
             self._spoil(victim, how)
             self._cluster.start(victim)
+            self._driver.await_health()
+
+    def relapse(self, kind, how):
+        """A disk goes bad while everything is down, and its process is killed again and again as it catches up."""
+        victim = self._group(kind)[0]
+        with self._fault(f"all are killed, and a {kind} leader returns in fits with its disk {how}", self._everyone):
+            if how == "old":
+                self._cluster.back_up(victim)
+                time.sleep(3)
+            self._cluster.kill(*self._others(victim))
+            self._spoil(victim, how)
+            self._cluster.start(*self._everyone)
+            for _ in range(4):
+                self._driver.await_listening(victim)
+                time.sleep(self._random.uniform(0, 2))
+                self._cluster.kill(victim)
+                self._cluster.start(victim)
 
     def amnesia(self, kind, how):
         """Two replicas save what the third misses. One forgets, and meets the third while the other is away."""
@@ -209,7 +226,7 @@ class Nemesis:
             with self._fault("a restart, onto a small disk", [victim]):
                 self._cluster.move_to_small_disk(victim)
                 self._driver.await_health()
-        with self._fault(f"{len(victims)} of a {kind} group's disks are full", victims):
+        with self._fault(f"{len(victims)} of a {kind} group's disks are full", victims, takeover=count == 1):
             for victim in victims:
                 self._cluster.fill_disk(victim)
             time.sleep(2 * OUTAGE_S)
@@ -244,7 +261,7 @@ class Nemesis:
                 began = recorder.now()
                 reply = caller.call(victim, "/v1/batches", token, body if number else b"\n".join([body] * 3), timeout=10)
                 recorder.write(f"exchanges-{ledger.node}", kind=kind, began=began, process=victim, status=reply.status,
-                               reply=reply.text, content_type=reply.content_type)
+                               batch={"epoch": batch["epoch"]}, reply=reply.text, content_type=reply.content_type)
                 time.sleep(0.05)
 
         with self._fault("a flood", [victim]), ThreadPoolExecutor(48) as pool:
@@ -273,10 +290,11 @@ SCENARIOS = {
     "storm": [N.storm],
     "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],
     "amnesia": [fault for how in ("empty", "old", "torn") for fault in each(N.amnesia, KINDS[1:], how=how)],
+    "relapse": [fault for how in ("empty", "old", "corrupted") for fault in each(N.relapse, KINDS[1:], how=how)],
     "replace": each(N.replace),
     "full": [*each(N.full_disks, KINDS[1:], count=1), *each(N.full_disks, KINDS[1:], count=3)],
     "overload": [N.flood, partial(N.ledger_ahead, group="regions"), partial(N.ledger_ahead, group="settlement")],
     "loss": [*each(N.lose_only_disk, KINDS[:2], how="empty", repair="resend"), *each(N.lose_only_disk, KINDS[:2], how="old", repair="resend")],
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
 }
-ONLY_WITH = {"disk": "replicated", "amnesia": "replicated", "replace": "replicated", "loss": "local", "loss-gap": "local"}
+ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace"], "replicated"), "loss": "local", "loss-gap": "local"}

@@ -24,7 +24,6 @@ class Ledger(threading.Thread):
         self._seats, self._token = deployment.seats[node], deployment.tokens[f"ledger:{node}"]
         self._caller, self._target, self._failures = Caller(deployment), self._seats[0], 0
         self.sent, self.acknowledged = [], 0  # the batches sent at least once, and how many of them are saved
-        self._drawn = 0
         self.silent = self.closing = self.closed = False
         self.ahead_through = 0  # epochs up to this one are sent without waiting for the clock
         self.after_loss = None  # or "resend", or "gap"
@@ -47,13 +46,17 @@ class Ledger(threading.Thread):
 
     def _draw(self):
         while len(self.sent) - self.acknowledged < MOST_BATCHES_A_REQUEST and not (self.sent and self.sent[-1].get("close")):
-            batch = self._workload.batch(self.node, self._drawn)
-            due = self._origin + (last_epoch_of(batch) + 1) * EPOCH_S
-            if due > self._recorder.now() and batch["epoch"] > self.ahead_through and not self.closing:
+            batch = self._workload.batch(self.node, len(self.sent))
+            if self._due(batch) > self._recorder.now() and batch["epoch"] > self.ahead_through and not self.closing:
                 return
-            self._drawn += 1
-            self.sent.append({**batch, "close": True} if self.closing else batch)
-            self._recorder.write(f"batches-{self.node}", due=due, batch=self.sent[-1])
+            self._append({**batch, "close": True} if self.closing else batch)
+
+    def _append(self, batch):
+        self._recorder.write(f"batches-{self.node}", due=self._due(batch), batch=batch)
+        self.sent.append(batch)
+
+    def _due(self, batch):
+        return self._origin + (last_epoch_of(batch) + 1) * EPOCH_S
 
     def _send(self, batches):
         reply = self._post(batches)
@@ -85,7 +88,7 @@ class Ledger(threading.Thread):
             self.acknowledged = starts.index(position)
             return
         while self.sent[-1]["end"] == "more":
-            self._draw()
+            self._append(self._workload.batch(self.node, len(self.sent)))
         through = last_epoch_of(self.sent[-1])
         gap = {"node": self.node, "epoch": position[0], "offset": position[1], "end": "gap", "events": []}
         if through > position[0]:

@@ -34,6 +34,7 @@ def parse_options():
     option("--seconds", type=int, default=20, help="go on for at least this long")
     option("--nodes", type=int, default=8)
     option("--rate", type=int, default=2000, help="events a second")
+    option("--retention", type=int, default=0, metavar="EPOCHS", help="shorten the journal's, so that a short run purges too")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
     option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
     option("--obligo", type=Path, default=Path(__file__).resolve().parents[2] / "obligo", help="the program to check")
@@ -83,10 +84,10 @@ def drive(options):
 def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
     print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
-          f" --nodes {options.nodes} --rate {options.rate}", flush=True)
+          f" --nodes {options.nodes} --rate {options.rate} --retention {options.retention}", flush=True)
     hosts = network.Network()
     machines = [f"m{n},main,{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES)]
-    prepare(options.obligo, folder, options.nodes, journal, machines)
+    prepare(options.obligo, folder, options.nodes, journal, machines, options.retention)
     deployment, recorder = Deployment(folder), Recorder(folder / "record")
     cluster, driver = Cluster(options.obligo, deployment, hosts, recorder), Driver(deployment, recorder, options.seed, options.rate)
     try:
@@ -120,7 +121,7 @@ def run_all(options):
 def main():
     options = parse_options()
     if options.step == "prepare":
-        prepare(options.obligo, options.folder, options.nodes, options.journal or "replicated", options.machine)
+        prepare(options.obligo, options.folder, options.nodes, options.journal or "replicated", options.machine, options.retention)
         return True
     if options.step == "drive":
         drive(options)
