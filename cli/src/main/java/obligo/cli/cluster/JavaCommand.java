@@ -33,9 +33,13 @@ public final class JavaCommand {
   public List<String> of(ProcessSpec process) {
     List<String> options = new ArrayList<>(cacheOptions);
     if (process.busy()) {
-      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms256m"));
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "-Xms256m"));
+      // What outlives one collection lives for seconds, so copying it again is wasted. And G1 would
+      // answer that cost by growing the heap to its limit, with garbage.
+      options.addAll(List.of("-XX:MaxTenuringThreshold=1", "-XX:GCTimeRatio=4"));
     } else {
-      options.addAll(List.of("-XX:+UseSerialGC", "-Xms48m", "-XX:ActiveProcessorCount=2"));
+      options.addAll(
+          List.of("-XX:+UseSerialGC", "-Xms96m", "-XX:NewSize=48m", "-XX:ActiveProcessorCount=2"));
       if (crowded) {
         // Several optimising compilers to a core would starve the work that they are to speed up.
         options.add("-XX:TieredStopAtLevel=1");

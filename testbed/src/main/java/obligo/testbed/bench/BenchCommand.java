@@ -48,7 +48,7 @@ public final class BenchCommand implements Subcommand {
     if (report != null) {
       Documents.requireWritable(report);
     }
-    Meridian workload = new Meridian(plan.sizing());
+    Meridian workload = plan.workload();
     List<String> named = driving.named(workload.topology());
     try (LocalCluster cluster = start(workload, settings)) {
       Results results =

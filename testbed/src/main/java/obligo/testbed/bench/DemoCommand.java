@@ -47,7 +47,7 @@ public final class DemoCommand implements Subcommand {
         Plan.of(
             new Sizing(Variant.MERIDIAN, NODES, rate, RULES, seconds, 1),
             Plan.DEFINED_WARMUP_EPOCHS);
-    Meridian workload = new Meridian(plan.sizing());
+    Meridian workload = plan.workload();
     VerdictQuery onlyBroken = VerdictQuery.ALL.following().withOnly(Verdict.BROKEN);
     try (var cluster =
             LocalCluster.startTemporary(workload.asFolder(), Settings.DEFAULT, Set.of());

@@ -45,7 +45,7 @@ final class DriveCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Documents.requireWritable(file);
     Plan plan = Documents.read(data.resolve(PlanCommand.PLAN_FILE), Plan.class);
-    Meridian workload = new Meridian(plan.sizing());
+    Meridian workload = plan.workload();
     List<String> named = options.named(workload.topology());
     Connection connection = Connection.to(new DataFolder(data));
     try (var assignment =

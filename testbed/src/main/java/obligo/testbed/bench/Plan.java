@@ -3,6 +3,7 @@ package obligo.testbed.bench;
 import static obligo.testbed.workload.Sizing.EPOCHS_PER_SECOND;
 
 import obligo.model.BadInput;
+import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 
 /**
@@ -39,6 +40,11 @@ record Plan(Sizing sizing, int warmupEpochs) {
             seconds,
             steady.seed()),
         warmupEpochs);
+  }
+
+  /** Priming raises the rate gradually, so that compiling and connecting need not race the load. */
+  Meridian workload() {
+    return new Meridian(sizing, (warmupEpochs - DEFINED_WARMUP_EPOCHS) * 3 / 4);
   }
 
   int warmupSeconds() {

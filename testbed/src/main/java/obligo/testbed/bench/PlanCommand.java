@@ -78,7 +78,7 @@ final class PlanCommand implements Callable<Integer> {
     if (all.stream().map(Machine::name).distinct().count() < all.size()) {
       throw new BadInput("two machines have the same name");
     }
-    Meridian workload = new Meridian(plan.sizing());
+    Meridian workload = plan.workload();
     var homes = Homes.spread(workload, parse(general), parse(forSettlement));
     Deployment placed =
         Placement.plan(DataFolder.WORKLOAD, homes, all, settings, PortPlan.counting());

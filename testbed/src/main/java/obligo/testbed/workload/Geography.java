@@ -25,12 +25,14 @@ final class Geography {
   final int firstSettler;
 
   private final Sizing sizing;
+  private final int rampEpochs;
   private final double[] shares;
   private final int[][] routes;
   private final int burstingRegions;
   private final double calmPaymentsPerEpoch;
 
-  Geography(Sizing sizing) {
+  Geography(Sizing sizing, int rampEpochs) {
+    this.rampEpochs = rampEpochs;
     this.sizing = sizing;
     settlers =
         switch (sizing.variant()) {
@@ -105,8 +107,9 @@ final class Geography {
   /** For each region, how many payments it starts in this epoch on average. */
   double[] paymentsIn(long epoch) {
     BitSet bursting = burstingIn(epoch);
+    double calm = calmPaymentsPerEpoch * Math.min(1, Math.pow((epoch + 1.0) / (rampEpochs + 1), 2));
     return IntStream.range(0, regions)
-        .mapToDouble(r -> calmPaymentsPerEpoch * shares[r] * (bursting.get(r) ? BURST_FACTOR : 1))
+        .mapToDouble(r -> calm * shares[r] * (bursting.get(r) ? BURST_FACTOR : 1))
         .toArray();
   }
 

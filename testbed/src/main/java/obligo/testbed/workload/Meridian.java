@@ -21,8 +21,13 @@ public final class Meridian {
   private final RuleSet rules;
 
   public Meridian(Sizing sizing) {
+    this(sizing, 0);
+  }
+
+  /** With a rate that rises from nothing over the first epochs, slowly at first. */
+  public Meridian(Sizing sizing, int rampEpochs) {
     this.sizing = sizing;
-    geography = new Geography(sizing);
+    geography = new Geography(sizing, rampEpochs);
     arrivals = new Arrivals(sizing, geography);
     handovers = Primaries.draw(sizing, geography.regions);
     policies = Policies.write(sizing, geography);
