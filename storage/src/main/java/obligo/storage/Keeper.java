@@ -116,7 +116,7 @@ final class Keeper implements Archive.Repairs, AutoCloseable {
       running.checkHealth();
       measureRoom();
       askAround(running);
-      succession.review(running);
+      succession.review(running, roomy);
       cut(running);
       Optional<Snapshot> fetched = fetchIfBehind(running);
       if (fetched.isPresent()) {
@@ -134,7 +134,7 @@ final class Keeper implements Archive.Repairs, AutoCloseable {
 
   private void askAround(Member running) {
     Gate gate = running.gate();
-    if (gate.covers(running.standing().last())) {
+    if (gate.covers(running.standing(roomy).last())) {
       givenUp.clear();
       return;
     }

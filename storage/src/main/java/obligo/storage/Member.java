@@ -104,11 +104,11 @@ final class Member implements AutoCloseable {
     return applier.whenApplied(index);
   }
 
-  Standing standing() {
+  Standing standing(boolean roomy) {
     TermIndex last = log().getLastEntryTermIndex();
     // The term is read after the entry, so that it is never the older of the two.
     return new Standing(
-        term(), last == null ? snapshotEntry() : last, phase(), applied().getIndex());
+        term(), last == null ? snapshotEntry() : last, phase(), applied().getIndex(), roomy);
   }
 
   ReplicaStatus status() {

@@ -124,7 +124,7 @@ final class Replica implements AutoCloseable {
       case APPEND -> receiver.append(in, out);
       case VOTE -> receiver.vote(in, out);
       case TAKE_OVER -> receiver.takeOver(in, out);
-      case STANDING -> member.standing().write(out);
+      case STANDING -> member.standing(keeper.isRoomy()).write(out);
       case SNAPSHOT -> Fetcher.serve(disk.snapshotFile(), in, out);
       case CHUNK -> Fetcher.serve(disk.chunkFile(in.readVarint()), in, out);
       case BARRIER -> throw new IllegalArgumentException("a barrier must not hold this thread");

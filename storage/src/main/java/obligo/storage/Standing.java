@@ -10,9 +10,10 @@ import org.apache.ratis.server.protocol.TermIndex;
  * How far a replica is. It tells this to any other member, even from behind its gate.
  *
  * @param last its last entry
+ * @param roomy whether its disk has more free than the reserve
  */
-record Standing(long term, TermIndex last, Phase phase, long applied) {
-  static final Standing NOTHING = new Standing(0, TermIndex.INITIAL_VALUE, Phase.DOWN, -1);
+record Standing(long term, TermIndex last, Phase phase, long applied, boolean roomy) {
+  static final Standing NOTHING = new Standing(0, TermIndex.INITIAL_VALUE, Phase.DOWN, -1, false);
 
   static Standing ask(Peers peers, int seat) throws IOException {
     return peers.ask(seat, Peers.Call.STANDING, _ -> {}, Standing::read);
@@ -23,7 +24,8 @@ record Standing(long term, TermIndex last, Phase phase, long applied) {
         in.readVarint(),
         readEntry(in),
         Phase.values()[in.readBelow(Phase.values().length)],
-        in.readZigzag());
+        in.readZigzag(),
+        in.readBool());
   }
 
   void write(ByteWriter out) {
@@ -31,6 +33,7 @@ record Standing(long term, TermIndex last, Phase phase, long applied) {
     writeEntry(last, out);
     out.writeVarint(phase.ordinal());
     out.writeZigzag(applied);
+    out.writeBool(roomy);
   }
 
   static TermIndex readEntry(ByteReader in) {

@@ -2,12 +2,16 @@ package obligo.storage;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalInt;
 import obligo.storage.ReplicaStatus.Phase;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when a leader gives up its lead: when it is stuck, or when seat 0 is fit again. */
+/**
+ * Decides when a leader gives up its lead: when it is stuck or short of room, or seat 0 is fit
+ * again.
+ */
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
   private static final int STEADY_IN_ELECTION_TIMEOUTS = 8;
@@ -23,7 +27,7 @@ final class Succession {
     this.steadyNanos = STEADY_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
   }
 
-  void review(Member member) {
+  void review(Member member, boolean roomy) {
     member
         .tenure()
         .filter(tenure -> isStuck(member, tenure))
@@ -32,9 +36,10 @@ final class Succession {
     try {
       if (member.leadsInVain()) {
         member.handOver(OptionalInt.empty());
-      } else if (isFirstSeatFit(member)) {
-        LOG.info("{} hands the lead back to seat 0", peers);
-        member.handOver(OptionalInt.of(0));
+      } else if (!roomy) {
+        handToFirstFit(member, peers.others(), 0);
+      } else if (peers.seat() != 0) {
+        handToFirstFit(member, List.of(0), steadyNanos);
       }
     } catch (IOException e) {
       LOG.debug("{} could not hand over", peers, e);
@@ -52,12 +57,25 @@ final class Succession {
     return !peers.alone() && Duration.ofNanos(stuckNanos).toMillis() > peers.patienceMs();
   }
 
-  private boolean isFirstSeatFit(Member member) throws IOException {
-    if (member.tenure().filter(tenure -> tenure.ageNanos() > steadyNanos).isEmpty()
-        || member.senderTo(0).filter(sender -> sender.isSteadyFor(steadyNanos)).isEmpty()) {
+  private void handToFirstFit(Member member, List<Integer> seats, long forNanos)
+      throws IOException {
+    for (int seat : seats) {
+      if (isFit(member, seat, forNanos)) {
+        LOG.info("{} hands the lead to seat {}", peers, seat);
+        member.handOver(OptionalInt.of(seat));
+        return;
+      }
+    }
+  }
+
+  private boolean isFit(Member member, int seat, long forNanos) throws IOException {
+    if (member.tenure().filter(tenure -> tenure.ageNanos() > forNanos).isEmpty()
+        || member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isEmpty()) {
       return false;
     }
-    Standing first = Standing.ask(peers, 0);
-    return first.phase() == Phase.FOLLOWING && first.applied() >= applied - MAX_LAG_ENTRIES;
+    Standing heir = Standing.ask(peers, seat);
+    return heir.phase() == Phase.FOLLOWING
+        && heir.roomy()
+        && heir.applied() >= applied - MAX_LAG_ENTRIES;
   }
 }

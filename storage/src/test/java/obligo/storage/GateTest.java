@@ -113,10 +113,10 @@ class GateTest {
   void theHigherOfTheTwoAnswersIsTheFloor() {
     Gate gate = new Gate(List.of(1, 2));
     TermIndex last = TermIndex.valueOf(4, 10);
-    gate.heard(1, new Standing(4, last, Phase.FOLLOWING, 10));
+    gate.heard(1, new Standing(4, last, Phase.FOLLOWING, 10, true));
     assertThat(gate.mayFollow(9)).isFalse();
     assertThat(gate.mayBack(9, last, true)).isFalse();
-    gate.heard(2, new Standing(5, TermIndex.valueOf(3, 20), Phase.FOLLOWING, 8));
+    gate.heard(2, new Standing(5, TermIndex.valueOf(3, 20), Phase.FOLLOWING, 8, true));
     assertThat(gate.mayFollow(4)).isFalse();
     assertThat(gate.mayFollow(5)).isTrue();
     assertThat(gate.mayBack(5, last, false)).isFalse();

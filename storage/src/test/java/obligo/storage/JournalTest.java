@@ -161,6 +161,17 @@ class JournalTest {
   }
 
   @Test
+  void aLeaderWhoseDiskIsNearlyFullHandsOverToOneWithRoom() {
+    try (var cluster = Journals.cluster(root, 3)) {
+      cluster.tuning =
+          settings ->
+              settings.withReserveBytes(settings.process().equals("p2") ? 0 : Long.MAX_VALUE);
+      feed(cluster.startAll(), 0, 5);
+      assertHolds(cluster, 0, 0, 5);
+    }
+  }
+
+  @Test
   void aReplicaWhoseDiskFailsStartsAgainWhenItIsBack() throws IOException {
     try (var cluster = Journals.cluster(root, 1).startAll()) {
       feed(cluster, 0, 2);
