@@ -54,7 +54,8 @@ final class Compilation {
               .thenComparingInt(Diagnostic::column));
       throw new BadRules(diagnostics);
     }
-    return declared.with(families.stream().flatMap(family -> family.rules().stream()).toList());
+    return declared.with(
+        families.stream().flatMap(family -> family.rules().stream()).toList(), sources);
   }
 
   private void take(DeclarationContext declaration) {

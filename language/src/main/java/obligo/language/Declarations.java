@@ -51,9 +51,9 @@ final class Declarations {
     return topology;
   }
 
-  RuleSet with(List<Rule> rules) {
+  RuleSet with(List<Rule> rules, List<Source> sources) {
     var schema = new Schema(List.copyOf(events.values()));
-    return new RuleSet(topology, schema, List.copyOf(states.values()), rules);
+    return new RuleSet(topology, schema, List.copyOf(states.values()), rules, List.copyOf(sources));
   }
 
   void declare(EventDeclarationContext event) {

@@ -4,5 +4,10 @@ import java.util.List;
 import obligo.model.Schema;
 import obligo.model.Topology;
 
-/** Rules and declarations, checked against a topology. A rule's number is its place in the list. */
-public record RuleSet(Topology topology, Schema schema, List<State> states, List<Rule> rules) {}
+/**
+ * Rules and declarations, checked against a topology. A rule's number is its place in the list.
+ *
+ * @param sources what they were compiled from
+ */
+public record RuleSet(
+    Topology topology, Schema schema, List<State> states, List<Rule> rules, List<Source> sources) {}

@@ -13,17 +13,28 @@ public record Rulebook(List<Edition> editions) {
    * A rule set, which starts the instances of the epochs from {@code start} to the next edition.
    *
    * @param version counts from 1
+   * @param notice no owner gets to this epoch without knowing the edition. It is before {@code
+   *     start} if journals must begin to keep more
    */
-  public record Edition(int version, long start, RuleSet ruleSet) {}
+  public record Edition(int version, long notice, long start, RuleSet ruleSet) {}
 
   public static Rulebook of(RuleSet first) {
-    return new Rulebook(List.of(new Edition(1, 0, first)));
+    return new Rulebook(List.of(new Edition(1, 0, 0, first)));
   }
 
   /** This book with one more edition, which must start after the last one does. */
-  public Rulebook extend(long start, RuleSet next) {
-    Edition edition = new Edition(editions.size() + 1, start, next);
+  public Rulebook extend(long notice, long start, RuleSet next) {
+    Edition edition = new Edition(version() + 1, notice, start, next);
     return new Rulebook(Stream.concat(editions.stream(), Stream.of(edition)).toList());
+  }
+
+  /** The version of the newest edition, which may not be in force yet. */
+  public int version() {
+    return editions.size();
+  }
+
+  public Edition edition(int version) {
+    return editions.get(version - 1);
   }
 
   public Edition inForceAt(long epoch) {

@@ -12,6 +12,7 @@ import obligo.monitor.post.Correspondent;
 import obligo.monitor.post.Post;
 import obligo.monitor.time.Pace;
 import obligo.verdicts.Partition;
+import obligo.verdicts.Proposal;
 import obligo.verdicts.Registrar;
 import obligo.verdicts.Reporter;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +57,21 @@ public final class HubMonitor implements Monitor {
     plans = new Plans(seating.rulebook());
     reporter = Reports.open(seating);
     registrar =
-        new Registrar(seating.layout(), seating.layout().partitionOf(self), partition, desk);
+        new Registrar(
+            seating.layout(),
+            seating.layout().partitionOf(self),
+            tuning.epochMs(),
+            partition,
+            desk);
     post = new Post(seating.layout(), self, tuning.relay(), wire, pace, desk);
     conversations = new Conversations(seating, plans, null, post, pace, desk);
-    roster = new Roster(seating.layout(), self, conversations);
+    roster = new Roster(seating.layout(), self, conversations, this::ownsNothing);
     checkpoints = new Checkpoints(tuning, pace, reporter);
+  }
+
+  /** See {@link Registrar#amend}. Call {@link #step} afterwards. */
+  public void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {
+    fromRegistrar.add(() -> registrar.amend(proposal, pace.nowMs(), done));
   }
 
   @Override
@@ -87,6 +98,9 @@ public final class HubMonitor implements Monitor {
           nowMs, message -> registrar.receive(self, seating.self().seat(), message, nowMs));
     }
     long nextMs = Math.min(registrar.step(nowMs), Math.min(post.flush(), reporter.retryAtMs()));
+    if (!fromRegistrar.isEmpty()) {
+      return nowMs;
+    }
     return Math.min(
         nextMs, hasNews ? Math.max(nowMs, progressAtMs) : nowMs + 10L * seating.tuning().epochMs());
   }
@@ -131,6 +145,13 @@ public final class HubMonitor implements Monitor {
     saving = new Saving(reporter.newsStamp(), whenSaved);
   }
 
+  /** Whether a hub has no rules, and cannot be given any without this partition's word. */
+  private boolean ownsNothing(int hub) {
+    return registrar.isSettledAt(plans.latestVersion())
+        && plans.globalRules().stream()
+            .noneMatch(name -> seating.layout().ownerOfGlobalRule(name) == hub);
+  }
+
   private void learn(Notices.Lease lease) {
     roster.add(lease);
     post.meet(lease.participant(), lease.incarnation(), lease.seat());
@@ -145,8 +166,9 @@ public final class HubMonitor implements Monitor {
 
     @Override
     public void logMessage(Address from, byte[] message) {
-      if (roster.isOwn(from.participant()) && from.participant() != self) {
-        registrar.receive(from.participant(), from.seat(), message, pace.nowMs());
+      int sender = from.participant();
+      if ((roster.isOwn(sender) || seating.layout().isHub(sender)) && sender != self) {
+        registrar.receive(sender, from.seat(), message, pace.nowMs());
       }
     }
 
@@ -183,6 +205,11 @@ public final class HubMonitor implements Monitor {
                       new Address(owner, seat),
                       message,
                       pace.nowMs() + (urgent ? 0 : ACKNOWLEDGE_MS)));
+    }
+
+    @Override
+    public void sendToHub(int hub, byte[] message) {
+      send(hub, Address.EVERY_SEAT, message, true);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static obligo.model.Epochs.FOREVER;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import obligo.model.Layout;
 import obligo.monitor.letters.Conversation;
@@ -19,6 +20,7 @@ final class Roster {
   private final Layout layout;
   private final int self;
   private final Conversations conversations;
+  private final IntPredicate ownsNothing;
   private final int[] otherHubs;
   private final int[] ownNodes;
   private final Map<Integer, Notices.Lease> leases = new TreeMap<>();
@@ -29,10 +31,11 @@ final class Roster {
   private long partitionFloor;
   private long sharedFloor;
 
-  Roster(Layout layout, int self, Conversations conversations) {
+  Roster(Layout layout, int self, Conversations conversations, IntPredicate ownsNothing) {
     this.layout = layout;
     this.self = self;
     this.conversations = conversations;
+    this.ownsNothing = ownsNothing;
     otherHubs =
         IntStream.range(layout.nodes(), layout.participants()).filter(hub -> hub != self).toArray();
     ownNodes = IntStream.range(0, layout.nodes()).filter(this::isOwn).toArray();
@@ -66,7 +69,7 @@ final class Roster {
   /** For another hub, this is the floor of its whole partition. */
   void setFloor(int participant, long floor) {
     floors[participant] = floor;
-    long own = Math.min(floors[self], lowest(ownNodes));
+    long own = Math.min(floorOf(self), lowest(ownNodes));
     long shared = Math.min(own, lowest(otherHubs));
     for (int hub : own != partitionFloor ? otherHubs : new int[0]) {
       conversations.with(hub).tellFloor(own);
@@ -89,6 +92,15 @@ final class Roster {
   }
 
   private long lowest(int[] participants) {
-    return IntStream.of(participants).mapToLong(each -> floors[each]).min().orElse(FOREVER);
+    return IntStream.of(participants).mapToLong(this::floorOf).min().orElse(FOREVER);
+  }
+
+  /** A hub that said that it will never ask anything may have been given rules since. */
+  private long floorOf(int participant) {
+    boolean outdated =
+        floors[participant] == FOREVER
+            && layout.isHub(participant)
+            && !ownsNothing.test(participant);
+    return outdated ? 0 : floors[participant];
   }
 }

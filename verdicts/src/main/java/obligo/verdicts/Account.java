@@ -16,6 +16,7 @@ final class Account {
 
   private final int owner;
   private final Docket docket;
+  private final Amendments amendments;
   private byte @Nullable [] checkpoint;
 
   private int incarnation;
@@ -37,10 +38,18 @@ final class Account {
   /** The size that {@link #partial} must reach before it is worth reading again. */
   private int awaited;
 
-  Account(int owner, Docket docket) {
+  /** Whether the first record in {@link #partial} waits for a change of rules to be settled. */
+  private boolean held;
+
+  Account(int owner, Docket docket, Amendments amendments) {
     this.owner = owner;
     this.docket = docket;
+    this.amendments = amendments;
     codec = new RecordCodec(docket);
+  }
+
+  long next() {
+    return docket.next();
   }
 
   Envelope holder() {
@@ -64,7 +73,14 @@ final class Account {
     if (offset == 0) {
       var out = new ByteWriter();
       writeDocket(out);
-      var grant = new Message.Grant(request.nonce(), incarnation, out.size(), 0, out.toByteArray());
+      var grant =
+          new Message.Grant(
+              request.nonce(),
+              incarnation,
+              docket.rulebook().version(),
+              out.size(),
+              0,
+              out.toByteArray());
       reply.accept(new Envelope(owner, seat, grant));
     }
   }
@@ -83,8 +99,21 @@ final class Account {
         applyWholeRecords(sink);
       }
     }
+    return receipt();
+  }
+
+  /** Takes up a new edition, if there is one, and tries again what was held back. */
+  void resume(VerdictSink sink, Consumer<Envelope> reply) {
+    docket.learn(amendments.rulebook());
+    if (held) {
+      applyWholeRecords(sink);
+      reply.accept(new Envelope(owner, seat, receipt()));
+    }
+  }
+
+  private Message receipt() {
     return revoked.isEmpty()
-        ? new Message.Ack(incarnation, offset)
+        ? new Message.Ack(incarnation, held ? offset - partial.size() : offset)
         : new Message.Deposed(incarnation, revoked);
   }
 
@@ -97,6 +126,7 @@ final class Account {
     nonces.forEach(out::writeLong);
     out.writeText(revoked);
     out.writeVarint(offset);
+    out.writeBool(held);
     out.writeBytes(partial.toByteArray());
     codec.save(out);
   }
@@ -112,6 +142,7 @@ final class Account {
     }
     revoked = in.readText();
     offset = in.readVarint();
+    held = in.readBool();
     byte[] bytes = in.readBytes();
     partial.writeRaw(bytes, 0, bytes.length);
     codec = new RecordCodec(docket);
@@ -144,6 +175,7 @@ final class Account {
     offset = 0;
     partial = new ByteWriter();
     awaited = 0;
+    held = false;
     codec = new RecordCodec(docket);
   }
 
@@ -151,6 +183,7 @@ final class Account {
     byte[] bytes = partial.toByteArray();
     int from = 0;
     awaited = 0;
+    held = false;
     while (hasLength(bytes, from)) {
       Report report;
       try {
@@ -160,7 +193,12 @@ final class Account {
           awaited = in.position() - from + length;
           break;
         }
-        report = codec.decode(in.readRaw(length));
+        byte[] record = in.readRaw(length);
+        held = codec.goesBeyond(amendments.limit(), record);
+        if (held) {
+          break;
+        }
+        report = codec.decode(record);
         docket.check(report);
         from = in.position();
       } catch (RuntimeException e) {

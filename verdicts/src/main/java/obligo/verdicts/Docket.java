@@ -29,13 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class Docket {
   private final Layout layout;
   private final int owner;
-  private final Rulebook rulebook;
   private final Int2ObjectMap<Triggers> triggersByVersion = new Int2ObjectArrayMap<>();
 
   /** A skip list, so that a caller may decide pages while it goes through them. */
   private final NavigableMap<Long, Page> pages = new ConcurrentSkipListMap<>();
 
   private final News news = new News();
+  private Rulebook rulebook;
   private long next;
   private boolean started;
   private long openInstances;
@@ -103,6 +103,14 @@ public final class Docket {
     return announce(global(Page.START), Page.START, IntList.of());
   }
 
+  /** Declares that a hub has no instances in the epochs from {@link #next} up to this one. */
+  public void skipTo(long epoch) {
+    if (epoch > next) {
+      next = epoch;
+      news.advanced();
+    }
+  }
+
   /** Whether this event triggers exactly the entry's rules. */
   public boolean triggers(Page page, int entry, Event event) {
     return Arrays.equals(page.rules(entry), triggersAt(page.epoch()).rulesOf(event));
@@ -157,6 +165,11 @@ public final class Docket {
 
   Rulebook rulebook() {
     return rulebook;
+  }
+
+  /** Takes a longer book. Nothing that its new editions govern may have been declared. */
+  void learn(Rulebook longer) {
+    rulebook = longer;
   }
 
   News news() {

@@ -2,6 +2,7 @@ package obligo.verdicts;
 
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
 
 /** What a reporter, a registrar and a register say to each other. Any of it may be said twice. */
 sealed interface Message {
@@ -14,8 +15,8 @@ sealed interface Message {
   /** A piece of a lease's stream, in which each record follows its length. */
   record Segment(int incarnation, long offset, byte[] bytes) implements FromOwner {}
 
-  /** The lease, with a piece of the docket, which has {@code total} bytes. */
-  record Grant(long nonce, int incarnation, int total, int offset, byte[] bytes)
+  /** The lease, with a piece of the docket: {@code total} bytes, to be read under this version. */
+  record Grant(long nonce, int incarnation, int version, int total, int offset, byte[] bytes)
       implements Message {}
 
   /** The stream is committed up to here. */
@@ -34,6 +35,45 @@ sealed interface Message {
   record RollCall() implements Message {}
 
   record Holder(int incarnation) implements Message {}
+
+  /** Asks an owner which editions it has. */
+  record Inquiry() implements Message {}
+
+  /** The holder of this lease has the editions up to this version. */
+  record Knows(int incarnation, int version) implements FromOwner {}
+
+  /** An edition that is in the log, with its rule set as {@code RuleSetBytes} writes it. */
+  record Edition(int version, long notice, long start, byte[] text) implements Message {}
+
+  /** What the {@link Coordinator} asks of a partition, which answers with its {@link Stance}. */
+  sealed interface Motion extends Message {
+    int attempt();
+  }
+
+  /**
+   * Asks a partition at this version to name a limit, and to hold back what goes beyond it.
+   *
+   * @param margin how far beyond its furthest docket; the partition's own hub fills this in
+   */
+  record Prepare(int attempt, int version, int margin) implements Motion {}
+
+  /** The attempt has made this edition. */
+  record Enact(int attempt, Edition edition) implements Motion {}
+
+  /** The attempt is over, and the log is at this version. */
+  record Conclude(int attempt, int version) implements Motion {}
+
+  /**
+   * Where a partition stands.
+   *
+   * @param attempt the last that it has heard of
+   * @param limit while that is open, the first epoch that it will not log; else {@code FOREVER}
+   */
+  record Stance(int attempt, int version, long limit) implements Message {
+    boolean isOpen() {
+      return limit != Epochs.FOREVER;
+    }
+  }
 
   /** A message from or for an owner. Commands and their replies are runs of these. */
   record Envelope(int owner, int seat, Message message) {
@@ -76,10 +116,11 @@ sealed interface Message {
         out.writeVarint(offset);
         out.writeBytes(bytes);
       }
-      case Grant(long nonce, int incarnation, int total, int offset, byte[] bytes) -> {
+      case Grant(long nonce, int incarnation, int version, int total, int offset, byte[] bytes) -> {
         out.writeByte(2);
         out.writeLong(nonce);
         out.writeVarint(incarnation);
+        out.writeVarint(version);
         out.writeVarint(total);
         out.writeVarint(offset);
         out.writeBytes(bytes);
@@ -108,20 +149,63 @@ sealed interface Message {
         out.writeByte(8);
         out.writeVarint(incarnation);
       }
+      case Inquiry() -> out.writeByte(9);
+      case Knows(int incarnation, int version) -> write(out, 10, incarnation, version);
+      case Edition(int version, long notice, long start, byte[] text) -> {
+        write(out, 11, version, notice, start);
+        out.writeBytes(text);
+      }
+      case Prepare(int attempt, int version, int margin) ->
+          write(out, 12, attempt, version, margin);
+      case Enact(int attempt, Edition edition) -> {
+        write(out, 13, attempt, edition.version, edition.notice, edition.start);
+        out.writeBytes(edition.text);
+      }
+      case Conclude(int attempt, int version) -> write(out, 14, attempt, version);
+      case Stance(int attempt, int version, long limit) -> write(out, 15, attempt, version, limit);
     }
+  }
+
+  private static void write(ByteWriter out, int kind, long... numbers) {
+    out.writeByte(kind);
+    for (long number : numbers) {
+      out.writeVarint(number);
+    }
+  }
+
+  private static long readEpoch(ByteReader in) {
+    return in.readAtMost(Epochs.FOREVER);
+  }
+
+  private static Edition readEdition(ByteReader in) {
+    return new Edition(in.readInt(), readEpoch(in), readEpoch(in), in.readBytes());
   }
 
   private static Message read(ByteReader in) {
     return switch (in.readByte()) {
       case 0 -> new Request(in.readZigzag(), in.readLong(), in.readLong(), in.readInt());
       case 1 -> new Segment(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2), in.readBytes());
-      case 2 -> new Grant(in.readLong(), in.readInt(), in.readInt(), in.readInt(), in.readBytes());
+      case 2 ->
+          new Grant(
+              in.readLong(),
+              in.readInt(),
+              in.readInt(),
+              in.readInt(),
+              in.readInt(),
+              in.readBytes());
       case 3 -> new Ack(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2));
       case 4 -> new Deposed(in.readInt(), in.readText());
       case 5 -> new Denied(in.readLong());
       case 6 -> new Refused(in.readLong(), in.readText());
       case 7 -> new RollCall();
       case 8 -> new Holder(in.readInt());
+      case 9 -> new Inquiry();
+      case 10 -> new Knows(in.readInt(), in.readInt());
+      case 11 -> readEdition(in);
+      case 12 -> new Prepare(in.readInt(), in.readInt(), in.readInt());
+      case 13 -> new Enact(in.readInt(), readEdition(in));
+      case 14 -> new Conclude(in.readInt(), in.readInt());
+      case 15 -> new Stance(in.readInt(), in.readInt(), readEpoch(in));
       default -> throw in.bad("no message about verdicts is of this kind");
     };
   }

@@ -24,6 +24,12 @@ final class Odds {
     states = new int[contexts];
   }
 
+  Odds copy() {
+    var copy = new Odds(states.length);
+    System.arraycopy(states, 0, copy.states, 0, states.length);
+    return copy;
+  }
+
   int chance(int context) {
     return (states[context] >> 16) + 32_768;
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Coder}, whose odds carry on from record to record, so each must be read once and in order.
  *
  * <pre>
- * record   = epochs-declared started edition count declared... count decided... checkpoint check
+ * record   = epochs-declared started version count declared... count decided... checkpoint check
  * declared = epoch {@link EntryCodec entries}                  a hub's entry is implied
  * decided  = epoch {@link DecisionCodec decisions} {@link FailureCodec failures}
  * </pre>
@@ -122,6 +123,14 @@ final class RecordCodec {
     return report;
   }
 
+  /** Whether the next record declares this epoch, or a later one. It is not taken. */
+  boolean goesBeyond(long limit, byte[] record) {
+    long most = Epochs.FOREVER - next;
+    return limit != Epochs.FOREVER
+        && next + Coder.reader(record).number(counts.copy(), Count.EPOCHS.ordinal(), most, 0)
+            > limit;
+  }
+
   void save(ByteWriter out) {
     out.writeVarint(entryCodec.triggers().edition().start());
     entryCodec.save(out);
@@ -144,9 +153,12 @@ final class RecordCodec {
   private boolean head(Coder coder, long newNext, boolean started) {
     decisionCodec.beginRecord();
     next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
-    int version = docket.triggersAt(next - 1).edition().version();
-    if (count(coder, Count.EDITION, Integer.MAX_VALUE, version) != version) {
-      throw new BadInput("it was declared under another edition of the rules");
+    Rulebook book = docket.rulebook();
+    int known = (int) count(coder, Count.EDITION, Integer.MAX_VALUE, book.version());
+    if (known < 1
+        || known > book.version()
+        || (known < book.version() && next > book.edition(known + 1).notice())) {
+      throw new BadInput("it was made without an edition of the rules that it needs");
     }
     return count(coder, Count.STARTED, 1, started ? 1 : 0) == 1;
   }

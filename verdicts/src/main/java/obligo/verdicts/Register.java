@@ -19,22 +19,24 @@ import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
 
 /**
- * The replicated state of one partition: each owner's lease and docket. It is deterministic, and
- * lets each instance's verdict through once.
+ * The replicated state of one partition: the editions, and each owner's lease and docket. It is
+ * deterministic, and lets each instance's verdict through once.
  */
 public final class Register {
-  private static final int SNAPSHOT_FORMAT = 1;
+  private static final int SNAPSHOT_FORMAT = 2;
 
   private final Layout layout;
   private final int partition;
-  private final Rulebook rulebook;
+  private final Rulebook first;
   private final long fingerprint;
+  private Amendments amendments;
   private SortedMap<Integer, Account> accounts = new TreeMap<>();
 
   public Register(Layout layout, int partition, Rulebook first) {
     this.layout = layout;
     this.partition = partition;
-    this.rulebook = first;
+    this.first = first;
+    amendments = new Amendments(first);
     fingerprint = Fingerprint.of(layout, first);
   }
 
@@ -52,15 +54,18 @@ public final class Register {
 
   /** The editions that this partition knows. */
   public Rulebook rulebook() {
-    return rulebook;
+    return amendments.rulebook();
   }
 
   public void save(OutputStream snapshot) throws IOException {
     var out = new DataOutputStream(snapshot);
     out.writeInt(SNAPSHOT_FORMAT);
     out.writeLong(fingerprint);
-    out.writeInt(accounts.size());
     var bytes = new ByteWriter();
+    amendments.save(bytes);
+    out.writeInt(bytes.size());
+    bytes.writeTo(out);
+    out.writeInt(accounts.size());
     for (var entry : accounts.entrySet()) {
       bytes.clear();
       bytes.writeVarint(entry.getKey());
@@ -81,30 +86,49 @@ public final class Register {
       throw new BadInput(mismatch("this process"));
     }
     SortedMap<Integer, Account> loaded = new TreeMap<>();
+    var amended = new Amendments(first);
     try {
+      amended.load(readPart(in));
       for (int left = in.readInt(); left > 0; left--) {
-        var bytes = new ByteReader(in.readNBytes(Math.max(0, in.readInt())));
+        ByteReader bytes = readPart(in);
         int owner = bytes.readBelow(layout.participants());
-        loaded.computeIfAbsent(owner, this::newAccount).load(bytes);
+        loaded.computeIfAbsent(owner, _ -> newAccount(owner, amended)).load(bytes);
         bytes.expectEnd();
       }
     } catch (BadInput e) {
       throw new IOException("The verdict log's snapshot is damaged: " + e.getMessage(), e);
     }
+    amendments = amended;
     accounts = loaded;
+  }
+
+  private static ByteReader readPart(DataInputStream in) throws IOException {
+    return new ByteReader(in.readNBytes(Math.max(0, in.readInt())));
   }
 
   private void apply(Envelope envelope, VerdictSink sink, Consumer<Envelope> reply) {
     int owner = envelope.owner();
     int seat = envelope.seat();
     switch (envelope.message()) {
-      case Message.RollCall _ -> accounts.values().forEach(each -> reply.accept(each.holder()));
+      case Message.RollCall _ -> {
+        accounts.values().forEach(each -> reply.accept(each.holder()));
+        tellStance(0, reply);
+      }
+      case Message.Motion motion -> {
+        int known = amendments.editions().size();
+        amendments.apply(
+            motion, accounts.values().stream().mapToLong(Account::next).max().orElse(0));
+        tellStance(known, reply);
+        accounts.values().forEach(each -> each.resume(sink, reply));
+      }
       case Message.Request request when request.fingerprint() != fingerprint || !serves(owner) -> {
         var refused = new Message.Refused(request.nonce(), mismatch("participant " + owner));
         reply.accept(new Envelope(owner, seat, refused));
       }
       case Message.Request request ->
-          accounts.computeIfAbsent(owner, this::newAccount).request(seat, request, reply);
+          accounts
+              .computeIfAbsent(owner, _ -> newAccount(owner, amendments))
+              .request(seat, request, reply);
       case Message.Segment segment -> {
         Account account = accounts.get(owner);
         if (account != null) {
@@ -119,8 +143,17 @@ public final class Register {
     return owner < layout.participants() && layout.partitionOf(owner) == partition;
   }
 
-  private Account newAccount(int owner) {
-    return new Account(owner, new Docket(layout, owner, rulebook));
+  /** Tells the registrar of the editions that it lacks, and then where this partition stands. */
+  private void tellStance(int known, Consumer<Envelope> reply) {
+    int hub = layout.hub(partition);
+    amendments.editions().stream()
+        .skip(known)
+        .forEach(each -> reply.accept(new Envelope(hub, 0, each)));
+    reply.accept(new Envelope(hub, 0, amendments.stance()));
+  }
+
+  private Account newAccount(int owner, Amendments of) {
+    return new Account(owner, new Docket(layout, owner, of.rulebook()), of);
   }
 
   private String mismatch(String who) {

@@ -1,17 +1,22 @@
 package obligo.verdicts;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.verdicts.Message.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hub's end: it gathers what owners send into commands for the {@link Register}, and passes on
- * the replies. It keeps nothing that matters, so owners keep their leases when the hub moves.
+ * the replies. It spreads new editions too. It keeps nothing that matters, so owners keep their
+ * leases when the hub moves.
  */
 public final class Registrar {
   /** What a registrar needs of its hub. */
@@ -19,11 +24,21 @@ public final class Registrar {
     /** A message that is not urgent may wait up to 300 ms for company. */
     void send(int owner, int seat, byte[] message, boolean urgent);
 
+    /** Sends a message, at once, to the registrar of another partition, wherever that runs. */
+    void sendToHub(int hub, byte[] message);
+
     /** Called on each grant, and at the start for every lease that exists. */
     void leased(int owner, int seat, int incarnation);
   }
 
   private static final int GATHER_MS = 12;
+
+  /** How far ahead a busy partition puts a change: time to agree on it, send it and compile it. */
+  private static final int MARGIN_MS = Coordinator.PATIENCE_MS + 2_000;
+
+  /** A partition that has had no record for so long is idle, and needs no margin. */
+  private static final int IDLE_MS = 1_000;
+
   private static final int FULL_COMMAND_BYTES = 1 << 19;
   private static final int BULK_BYTES = 1 << 16;
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -36,6 +51,14 @@ public final class Registrar {
   private final int partition;
   private final Partition log;
   private final Listener listener;
+  private final int marginEpochs;
+
+  /** Those after the first, as the register has told of them. */
+  private final List<Message.Edition> editions = new ArrayList<>();
+
+  private final Herald herald;
+  private final Coordinator coordinator;
+  private Message.@Nullable Stance stance;
 
   /** By owner: the request that is on its way through the log. */
   private final Map<Integer, Message.Request> asked = new HashMap<>();
@@ -52,17 +75,22 @@ public final class Registrar {
   private long dueMs = Long.MIN_VALUE;
   private long uncommittedBytes;
   private long lastMs;
+  private long lastRecordMs = Long.MIN_VALUE;
 
-  public Registrar(Layout layout, int partition, Partition log, Listener listener) {
+  public Registrar(Layout layout, int partition, int epochMs, Partition log, Listener listener) {
     this.layout = layout;
     this.partition = partition;
     this.log = log;
     this.listener = listener;
+    marginEpochs = Math.ceilDiv(MARGIN_MS, epochMs);
+    herald = new Herald(editions, listener);
+    coordinator = new Coordinator(layout.partitions(), editions, this::move);
     new Envelope(0, 0, new Message.RollCall()).write(command);
   }
 
   /**
-   * Takes a message from an owner's {@link Reporter}. Call {@link #step} afterwards.
+   * Takes a message from an owner's {@link Reporter}, or from another hub's registrar. Call {@link
+   * #step} afterwards.
    *
    * @throws BadInput if it is malformed
    */
@@ -70,20 +98,48 @@ public final class Registrar {
     if (owner < 0 || owner >= layout.participants() || seat < 0) {
       throw new BadInput("Partition " + partition + " knows no participant " + owner);
     }
-    if (message.length > MAX_MESSAGE_BYTES
-        || !(Message.parse(message) instanceof Message.FromOwner parsed)) {
-      throw new BadInput("Participant " + owner + " sent what only the verdict log may say");
+    if (message.length > MAX_MESSAGE_BYTES) {
+      throw new BadInput("Participant " + owner + " sent a message that is too long");
     }
     lastMs = nowMs;
-    if (uncommittedBytes > MAX_UNCOMMITTED_BYTES
-        || (parsed instanceof Message.Request request && !needsTheLog(owner, seat, request))) {
-      return;
+    int sender = layout.partitionOf(owner);
+    boolean fromOtherHub = layout.isHub(owner) && sender != partition;
+    switch (Message.parse(message)) {
+      case Message.Motion motion when fromOtherHub && sender == 0 -> move(partition, motion);
+      case Message.Stance theirs when fromOtherHub && partition == 0 ->
+          coordinator.hear(sender, theirs, nowMs);
+      case Message.Knows knows -> herald.hear(owner, seat, knows, nowMs);
+      case Message.Request request -> {
+        if (hasRoom() && needsTheLog(owner, seat, request)) {
+          gather(new Envelope(owner, seat, request));
+        }
+      }
+      case Message.Segment segment -> {
+        lastRecordMs = nowMs;
+        if (hasRoom()) {
+          gather(new Envelope(owner, seat, segment));
+        }
+      }
+      default -> throw new BadInput("Participant " + owner + " sent what is not its to say");
     }
-    new Envelope(owner, seat, parsed).write(command);
-    dueMs = Math.min(dueMs, nowMs + GATHER_MS);
-    if (command.size() >= FULL_COMMAND_BYTES) {
-      propose();
+  }
+
+  /**
+   * Tries to change the rules. Only the registrar of partition 0 can. Call {@link #step}
+   * afterwards. If the lead is lost first, {@code done} may never be called; making the same
+   * proposal again then tells what became of it.
+   */
+  public void amend(Proposal proposal, long nowMs, Consumer<Proposal.Outcome> done) {
+    if (partition != 0) {
+      throw new IllegalStateException("Partition " + partition + " cannot change the rules");
     }
+    lastMs = nowMs;
+    coordinator.propose(proposal, nowMs, done);
+  }
+
+  /** Whether no edition after this version exists, or can come without this partition's word. */
+  public boolean isSettledAt(int version) {
+    return stance != null && !stance.isOpen() && stance.version() == version;
   }
 
   /** Proposes what has waited long enough. Returns when to call again, or Long.MAX_VALUE. */
@@ -92,7 +148,50 @@ public final class Registrar {
     if (nowMs >= dueMs) {
       propose();
     }
-    return dueMs;
+    long nextMs = Math.min(herald.step(nowMs), coordinator.step(nowMs));
+    return Math.min(nextMs, dueMs);
+  }
+
+  private boolean hasRoom() {
+    return uncommittedBytes <= MAX_UNCOMMITTED_BYTES;
+  }
+
+  private void gather(Envelope envelope) {
+    envelope.write(command);
+    dueMs = Math.min(dueMs, lastMs + GATHER_MS);
+    if (command.size() >= FULL_COMMAND_BYTES) {
+      propose();
+    }
+  }
+
+  private void move(int to, Message.Motion motion) {
+    if (to != partition) {
+      listener.sendToHub(layout.hub(to), motion.toBytes());
+    } else if (partition == 0 || hasRoom()) {
+      int margin = lastMs - IDLE_MS < lastRecordMs ? marginEpochs : 0;
+      Message own =
+          motion instanceof Message.Prepare(int attempt, int version, _)
+              ? new Message.Prepare(attempt, version, margin)
+              : motion;
+      gather(new Envelope(layout.hub(partition), 0, own));
+    }
+  }
+
+  private void stand(Message.Stance taken) {
+    if (stance == null) {
+      lastRecordMs = lastMs; // The owners may not have found this hub yet.
+    }
+    stance = taken;
+    if (partition == 0) {
+      coordinator.hear(0, taken, lastMs);
+    } else if (taken.attempt() > 0) {
+      listener.sendToHub(layout.hub(0), taken.toBytes());
+    }
+  }
+
+  private void leased(int owner, int seat, int incarnation) {
+    listener.leased(owner, seat, incarnation);
+    herald.leased(owner, seat, incarnation);
   }
 
   private boolean needsTheLog(int owner, int seat, Message.Request request) {
@@ -126,9 +225,16 @@ public final class Registrar {
     int seat = envelope.seat();
     Message message = envelope.message();
     switch (message) {
-      case Message.Holder(int incarnation) -> listener.leased(owner, seat, incarnation);
+      case Message.Holder(int incarnation) -> leased(owner, seat, incarnation);
+      case Message.Stance taken -> stand(taken);
+      case Message.Edition edition -> {
+        if (edition.version() == editions.size() + 2) {
+          editions.add(edition);
+          herald.announce();
+        }
+      }
       case Message.Grant grant -> {
-        listener.leased(owner, seat, grant.incarnation());
+        leased(owner, seat, grant.incarnation());
         transfers.put(owner, grant);
         Message.Request request = asked.remove(owner);
         int offset = request != null && request.nonce() == grant.nonce() ? request.offset() : 0;
@@ -149,13 +255,15 @@ public final class Registrar {
   }
 
   private void sendChunk(int owner, int seat, Message.Grant whole, int offset) {
-    int from = offset < whole.total() ? offset : 0;
+    int from = offset <= whole.total() ? offset : 0;
     int to = from + Math.min(CHUNK_BYTES, whole.total() - from);
     if (!chunks.allows(owner, whole.nonce() + from, to - from, lastMs)) {
       return;
     }
     byte[] bytes = Arrays.copyOfRange(whole.bytes(), from, to);
-    var chunk = new Message.Grant(whole.nonce(), whole.incarnation(), whole.total(), from, bytes);
+    var chunk =
+        new Message.Grant(
+            whole.nonce(), whole.incarnation(), whole.version(), whole.total(), from, bytes);
     listener.send(owner, seat, chunk.toBytes(), true);
   }
 }

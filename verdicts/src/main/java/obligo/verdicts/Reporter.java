@@ -21,10 +21,11 @@ public final class Reporter {
   private final int owner;
   private final long term;
   private final long nonce;
-  private final Rulebook rulebook;
   private final long fingerprint;
   private final Outbox outbox = new Outbox();
 
+  private Rulebook rulebook;
+  private boolean owesVersion;
   private long requestAtMs;
   private int incarnation;
   private ByteWriter image = new ByteWriter();
@@ -80,6 +81,12 @@ public final class Reporter {
           refusal = reason;
         }
       }
+      case Message.Inquiry _ -> owesVersion = true;
+      case Message.Edition edition -> {
+        if (edition.version() == rulebook.version() + 1 && !stopped()) {
+          learn(edition);
+        }
+      }
       default -> throw new BadInput("A hub sent what only an owner may say");
     }
   }
@@ -90,6 +97,10 @@ public final class Reporter {
   public void drain(long nowMs, Consumer<byte[]> toHub) {
     if (stopped()) {
       return;
+    }
+    if (owesVersion) {
+      owesVersion = false;
+      toHub.accept(new Message.Knows(incarnation, rulebook.version()).toBytes());
     }
     if (lease != null) {
       if (hasNews()) {
@@ -112,12 +123,15 @@ public final class Reporter {
     if (stopped()) {
       return Long.MAX_VALUE;
     }
+    if (owesVersion) {
+      return 0;
+    }
     return lease == null ? requestAtMs : outbox.dueMs();
   }
 
   /** Whether what is due should go to every seat of the hub, because none is known to answer. */
   public boolean seeksHub(long nowMs) {
-    return lease == null || outbox.isOverdue(nowMs);
+    return lease == null || owesVersion || outbox.isOverdue(nowMs);
   }
 
   /** Makes all that is not acknowledged due again, as when the hub has moved. */
@@ -144,6 +158,7 @@ public final class Reporter {
     return lease.docket;
   }
 
+  /** The editions that the log has told of. With the lease come all that its docket needs. */
   public Rulebook rulebook() {
     return rulebook;
   }
@@ -191,6 +206,20 @@ public final class Reporter {
     return deposedBecause != null || refusal != null;
   }
 
+  private void learn(Message.Edition edition) {
+    if (lease != null && lease.docket.next() > edition.notice()) {
+      deposedBecause = "it learnt of edition " + edition.version() + " of the rules too late";
+      return;
+    }
+    rulebook = Amendments.extend(rulebook, edition);
+    owesVersion = true;
+    if (lease != null) {
+      lease.docket.learn(rulebook);
+    } else {
+      requestAtMs = 0;
+    }
+  }
+
   private void assemble(Message.Grant grant) {
     if (grant.incarnation() > incarnation) {
       incarnation = grant.incarnation();
@@ -203,6 +232,9 @@ public final class Reporter {
     if (image.size() < grant.total()) {
       requestAtMs = 0;
       return;
+    }
+    if (rulebook.version() < grant.version()) {
+      return; // The editions are on their way, and the next request will be answered with no bytes.
     }
     var in = new ByteReader(image.toByteArray());
     image = new ByteWriter();

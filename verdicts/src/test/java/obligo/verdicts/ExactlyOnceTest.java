@@ -55,9 +55,9 @@ class ExactlyOnceTest {
     World(int seed) {
       this.seed = seed;
       random = new Random(seed);
-      rulebook =
-          Rulebook.of(Samples.rules(random, 1 + random.nextInt(seed % 4 == 0 ? 300 : 30)))
-              .extend(1 + random.nextInt(EPOCHS), Samples.rules(random, 20));
+      var first = Rulebook.of(Samples.rules(random, 1 + random.nextInt(seed % 4 == 0 ? 300 : 30)));
+      int start = 1 + random.nextInt(EPOCHS);
+      rulebook = first.extend(start, start, Samples.rules(random, 20));
       log = new Log(rulebook);
       twin = new Log(rulebook);
       registrar = newRegistrar();
@@ -94,6 +94,9 @@ class ExactlyOnceTest {
     }
 
     @Override
+    public void sendToHub(int hub, byte[] message) {}
+
+    @Override
     public void leased(int owner, int seat, int incarnation) {}
 
     private Registrar newRegistrar() {
@@ -105,7 +108,7 @@ class ExactlyOnceTest {
                     assertThat(twin.apply(command)).isEqualTo(reply);
                     onReply.accept(reply);
                   });
-      return new Registrar(Samples.LAYOUT, 0, partition, this);
+      return new Registrar(Samples.LAYOUT, 0, 100, partition, this);
     }
 
     private void start(int owner) {

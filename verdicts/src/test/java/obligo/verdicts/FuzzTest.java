@@ -90,7 +90,7 @@ class FuzzTest {
     var docket = new Docket(Samples.LAYOUT, seed % 4, rulebook);
     work(random, docket);
     byte[] image = Arrays.copyOf(image(docket), image(docket).length + 1);
-    byte[] grant = new Message.Grant(7, 1, image.length, 0, image).toBytes();
+    byte[] grant = new Message.Grant(7, 1, 1, image.length, 0, image).toBytes();
     for (int round = 0; round < 3 * ROUNDS; round++) {
       var reporter = new Reporter(Samples.LAYOUT, seed % 4, 0, 7, rulebook);
       offer(damage(random, grant), message -> reporter.receive(message, 0));

@@ -61,14 +61,46 @@ class LeaseTest {
 
   @Test
   void anEpochDeclaredUnderTheWrongEditionIsRefused() {
-    var ahead = new Log(rulebook.extend(1, Samples.compile(RULE.formatted(6))));
-    Reporter behind = ahead.serve(0, new Reporter(Samples.LAYOUT, 0, 1, 1, rulebook));
+    Reporter behind = log.lease(0, 1, 1);
     declareOne(behind);
-    assertThat(ahead.serve(0, behind).deposed()).isFalse();
-    declareOne(behind);
+    assertThat(log.serve(0, behind).deposed()).isFalse();
+    log.amend(1, Samples.compile(RULE.formatted(6)));
+    Page wrong = declareOne(behind);
+    behind.docket().decide(wrong, 0, 0, Verdict.MET, null);
 
-    assertThat(ahead.serve(0, behind).deposedBecause().orElseThrow()).contains("edition");
-    assertThat(ahead.lease(0, 1, 2).docket().next()).isEqualTo(1);
+    assertThat(log.serve(0, behind).deposedBecause().orElseThrow()).contains("refused", "edition");
+    assertThat(log.verdicts).isEmpty();
+    Reporter next = log.lease(0, 1, 2);
+    assertThat(next.docket().next()).isEqualTo(1);
+    assertThat(next.rulebook().version()).isEqualTo(2);
+  }
+
+  @Test
+  void anOwnerThatHearsOfAnEditionInTimeKeepsItsLease() {
+    Reporter reporter = log.lease(0, 1, 1);
+    log.amend(1, Samples.compile(RULE.formatted(6)));
+    declareOne(reporter);
+    log.serve(0, reporter);
+    declareOne(reporter);
+
+    assertThat(log.serve(0, reporter).logged(reporter.newsStamp())).isTrue();
+    assertThat(reporter.rulebook().version()).isEqualTo(2);
+  }
+
+  @Test
+  void recordsBeyondTheLimitWaitUntilTheChangeIsSettled() {
+    Reporter reporter = log.lease(0, 1, 1);
+    log.apply(new Message.Prepare(1, 1, 1));
+    reporter.docket().decide(declareOne(reporter), 0, 0, Verdict.MET, null);
+    log.serve(0, reporter);
+    reporter.docket().decide(declareOne(reporter), 0, 0, Verdict.MET, null);
+
+    assertThat(log.serve(0, reporter).logged(reporter.newsStamp())).isFalse();
+    log.restartFromSnapshot();
+    assertThat(log.verdicts).hasSize(1);
+    log.apply(new Message.Conclude(1, 1));
+    assertThat(log.verdicts).hasSize(2);
+    assertThat(log.serve(0, reporter).logged(reporter.newsStamp())).isTrue();
   }
 
   @Test

@@ -11,6 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import obligo.formats.ByteWriter;
+import obligo.language.RuleSet;
+import obligo.language.RuleSetBytes;
 import obligo.language.Rulebook;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
@@ -79,10 +82,13 @@ final class Log {
           }
 
           @Override
+          public void sendToHub(int hub, byte[] message) {}
+
+          @Override
           public void leased(int holder, int seat, int incarnation) {}
         };
     Partition partition = (command, onReply) -> onReply.accept(apply(tamper.apply(command)));
-    var registrar = new Registrar(Samples.LAYOUT, 0, partition, listener);
+    var registrar = new Registrar(Samples.LAYOUT, 0, 100, partition, listener);
     reporter.resendNow();
     do {
       reporter.drain(0, message -> registrar.receive(owner, 0, message, 0));
@@ -91,6 +97,21 @@ final class Log {
       replies.clear();
     } while (reporter.retryAtMs() == 0);
     return reporter;
+  }
+
+  /** Adds an edition, of which no owner hears. */
+  void amend(long start, RuleSet next) {
+    int version = register.rulebook().version();
+    var edition = new Message.Edition(version + 1, start, start, RuleSetBytes.write(next));
+    apply(new Message.Prepare(version, version, 0));
+    apply(new Message.Enact(version, edition));
+    assertThat(register.rulebook().version()).isEqualTo(version + 1);
+  }
+
+  void apply(Message.Motion motion) {
+    var command = new ByteWriter();
+    new Message.Envelope(Samples.HUB, 0, motion).write(command);
+    apply(command.toByteArray());
   }
 
   Reporter lease(int owner, long term, long nonce) {

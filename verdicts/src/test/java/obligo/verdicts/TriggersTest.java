@@ -53,7 +53,7 @@ class TriggersTest {
         """;
     Rulebook book =
         Rulebook.of(Samples.compile(rules.formatted("a")))
-            .extend(1, Samples.compile(rules.formatted("b")));
+            .extend(1, 1, Samples.compile(rules.formatted("b")));
     var docket = new Docket(Samples.LAYOUT, Samples.HUB, book);
     for (int epoch = 0; epoch < 3; epoch++) {
       docket.declareGlobal(epoch);

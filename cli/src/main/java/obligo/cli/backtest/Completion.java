@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.language.Rule;
+import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Layout;
 import obligo.monitor.MonitorStatus;
@@ -57,15 +58,24 @@ public final class Completion {
             .mapToLong(node -> cluster.journal(node).position().epoch() - 1)
             .max()
             .orElse(-1);
-    return cluster.plan().ruleSet().rules().stream()
-        .filter(rule -> layout.ownerOfGlobalRule(rule.name()) == participant)
+    return cluster.rulebook(0).editions().stream()
+        .filter(edition -> edition.start() <= lastEnded)
+        .mapToLong(edition -> lastEpochUnder(edition, participant, lastEnded))
+        .max()
+        .orElse(-1);
+  }
+
+  private long lastEpochUnder(Rulebook.Edition edition, int hub, long lastEnded) {
+    return edition.ruleSet().rules().stream()
+        .filter(rule -> layout.ownerOfGlobalRule(rule.name()) == hub)
         .map(Rule::trigger)
         .mapToLong(
             trigger ->
                 switch (trigger) {
                   case Trigger.OnEvent _ -> -1;
                   case Trigger.OnEpoch _ -> lastEnded;
-                  case Trigger.OnStart _ -> -1; // It is open from the start.
+                  // Those of the first edition are open before any epoch has ended.
+                  case Trigger.OnStart _ -> edition.version() == 1 ? -1 : edition.start();
                 })
         .max()
         .orElse(-1);

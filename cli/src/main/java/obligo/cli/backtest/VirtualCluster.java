@@ -24,6 +24,7 @@ import obligo.monitor.Seating;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
 import obligo.storage.Admission;
+import obligo.verdicts.Proposal;
 import obligo.verdicts.Register;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,23 @@ public final class VirtualCluster {
           e);
     }
     leader(node).ifPresent(leader -> agenda.after(0, leader::wake));
+  }
+
+  /** The editions that a partition has logged. */
+  public Rulebook rulebook(int partition) {
+    return partitions.get(partition).register().rulebook();
+  }
+
+  /** Puts a proposal to the hub of partition 0, if it has one. There may be no answer. */
+  public void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {
+    leader(layout.hub(0))
+        .ifPresent(
+            hub ->
+                hub.post(
+                    () ->
+                        ((HubMonitor) hub.monitor())
+                            .amend(
+                                proposal, outcome -> hub.afterTurn(() -> done.accept(outcome)))));
   }
 
   /**

@@ -90,8 +90,21 @@ final class Case implements Knowledge, Obligation.Reader {
     return closed;
   }
 
-  /** Waits for what its residuals need, and lets go of the obligations that they no longer read. */
-  void await(Progression progression) {
+  /** How far all that its residuals wait for has been answered. */
+  long answeredThrough(Progression progression) {
+    long through = FOREVER;
+    for (int i = 0; i < progression.awaited(); i++) {
+      through = Math.min(through, Progression.through(along(progression.awaitedProbe(i))));
+    }
+    return through;
+  }
+
+  /**
+   * Waits for what its residuals need, and lets go of the obligations that they no longer read.
+   *
+   * @param lastChance an epoch whose progress marks it needs too, or {@code FOREVER}
+   */
+  void await(Progression progression, long lastChance) {
     for (Obligation[] strand : obligations) {
       for (Obligation obligation : strand) {
         obligation.awaited = NOT_AWAITED;
@@ -100,6 +113,9 @@ final class Case implements Knowledge, Obligation.Reader {
     for (int i = 0; i < progression.awaited(); i++) {
       for (Obligation obligation : along(progression.awaitedProbe(i))) {
         obligation.awaited = Math.min(obligation.awaited, progression.awaitedEpoch(i));
+        if (lastChance != FOREVER && obligation.through() < lastChance) {
+          obligation.awaited = Math.min(obligation.awaited, lastChance);
+        }
       }
     }
     for (Obligation[] strand : obligations) {

@@ -1,5 +1,7 @@
 package obligo.monitor.owner;
 
+import static obligo.model.Epochs.FOREVER;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
@@ -102,13 +104,13 @@ final class Cases {
   }
 
   /** Progresses every case that has been woken. Returns how many there were. */
-  int progressWoken(long epoch) {
+  int progressWoken() {
     justAsked.clear();
     int count = woken.size();
     for (int i = 0; i < count; i++) {
       Case each = woken.get(i);
       if (!each.isClosed()) {
-        progress(each, each.takeNews(), epoch);
+        progress(each, each.takeNews());
       }
     }
     woken.clear();
@@ -145,10 +147,9 @@ final class Cases {
     }
   }
 
-  private void progress(Case open, long newsEpoch, long epoch) {
+  private void progress(Case open, long newsEpoch) {
     Plan plan = open.sheet.plan;
     int[] rules = open.sheet.page.rules(open.entry);
-    boolean superseded = plan.version() != plans.latestVersion();
     boolean undecided = false;
     progression.begin(open, open.anchor());
     for (int slot = 0; slot < rules.length; slot++) {
@@ -162,17 +163,39 @@ final class Cases {
         String reason =
             truth == Term.Truth.TRUE ? null : Reasons.of(plan, rule, open, open.anchor());
         decide(open, slot, Reasons.verdictOf(truth), reason, newsEpoch);
-      } else if (superseded
-          && !rule.reach().bounded()
-          && plans.retirement(plan, rule.rule()) <= epoch) {
-        decide(open, slot, Verdict.UNDECIDED, Reasons.RETIRED, newsEpoch);
       } else {
         open.residuals[slot] = left;
         undecided = true;
       }
     }
-    if (undecided) {
-      open.await(progression);
+    if (!undecided) {
+      close(open);
+    } else if (plan.version() == plans.latestVersion()) {
+      open.await(progression, FOREVER);
+    } else {
+      retireOrAwait(open, newsEpoch);
+    }
+  }
+
+  /** Ends the instances that have had their last chance. A slow node makes even these wait. */
+  private void retireOrAwait(Case open, long newsEpoch) {
+    Plan plan = open.sheet.plan;
+    int[] rules = open.sheet.page.rules(open.entry);
+    long answered = open.answeredThrough(progression);
+    long nextChance = FOREVER;
+    for (int slot = 0; slot < rules.length; slot++) {
+      long last =
+          open.residuals[slot] == null
+              ? FOREVER
+              : plans.lastChance(plan, plan.rules().get(rules[slot]));
+      if (last != FOREVER && last <= answered) {
+        decide(open, slot, Verdict.UNDECIDED, Reasons.RETIRED, newsEpoch);
+      } else {
+        nextChance = Math.min(nextChance, last);
+      }
+    }
+    if (open.sheet.page.isOpen(open.entry)) {
+      open.await(progression, nextChance);
     } else {
       close(open);
     }

@@ -45,7 +45,7 @@ public final class EventOwner {
   private final Deque<Page> unrecovered;
   private final BatchBytes events;
   private long lastShelving;
-  private int versionInForce = 1;
+  private int versionSeen = 1;
 
   public EventOwner(
       LocalSource local,
@@ -103,12 +103,11 @@ public final class EventOwner {
   /** Progresses the cases that have news. Returns its work. */
   public long progress() {
     long epoch = docket.next() - 1;
-    int version = epoch < 0 ? 1 : plans.rulebook().inForceAt(epoch).version();
-    if (version != versionInForce) {
-      versionInForce = version;
+    if (versionSeen != plans.latestVersion()) {
+      versionSeen = plans.latestVersion();
       wakeBefore(FOREVER, epoch);
     }
-    long work = local.settle() + cases.progressWoken(epoch);
+    long work = local.settle() + cases.progressWoken();
     if (cases.size() > limits.liveCases && epoch > lastShelving + limits.overdueEpochs / 8) {
       lastShelving = epoch;
       shelveOverdue(epoch - limits.overdueEpochs);

@@ -51,6 +51,10 @@ public final class GlobalOwner {
   private final Map<Numbered, Obligation[]> standing = new HashMap<>();
   private final Progression progression = new Progression();
   private int versionsSeen;
+
+  /** The start of the first edition that gives this hub rules, once there is one. */
+  private long firstOwnEpoch;
+
   private int versionsStarted;
   private boolean unasked;
 
@@ -89,6 +93,7 @@ public final class GlobalOwner {
     followNodesIfNeeded();
     startOnEpochRules();
     long ended = lastEnded();
+    docket.skipTo(Math.min(firstOwnEpoch, ended + 1));
     long last = Math.min(ended, docket.next() + MOST_EPOCHS_A_STEP);
     while (docket.next() <= last && docket.openInstances() < MOST_OPEN_INSTANCES) {
       Page page = docket.declareGlobal(docket.next());
@@ -101,9 +106,8 @@ public final class GlobalOwner {
     boolean begun =
         docket.next() > 0 || followed.stream().anyMatch(source -> source.mark() == FOREVER);
     for (GlobalRule each : begun ? rules.values() : List.<GlobalRule>of()) {
-      each.progress(
-          !each.rule.reach().bounded()
-              && plans.retirement(each.plan, each.rule.rule()) < docket.next());
+      long lastChance = plans.lastChance(each.plan, each.rule);
+      each.progress(lastChance != FOREVER && each.answeredThrough() >= lastChance);
     }
     return docket.next() > last && last < ended;
   }
@@ -160,6 +164,7 @@ public final class GlobalOwner {
       var ruleSet = plans.rulebook().editions().get(versionsSeen).ruleSet();
       if (ruleSet.rules().stream()
           .anyMatch(rule -> !(rule.trigger() instanceof Trigger.OnEvent) && isMine.test(rule))) {
+        firstOwnEpoch = plans.rulebook().editions().get(versionsSeen).start();
         for (int node = 0; node < ruleSet.topology().nodes().size(); node++) {
           followed.add(sourceOf.apply(node));
           followed.getLast().follow();
@@ -250,8 +255,8 @@ public final class GlobalOwner {
   /** For each probe in use, the first epoch that an instance, open or still to come, can read. */
   private Map<Numbered, Long> firstReads() {
     Map<Numbered, Long> firstReads = new LinkedHashMap<>();
-    long toCome = plans.firstReadFrom(docket.next());
     for (GlobalRule each : rules.values()) {
+      long toCome = plans.firstReadFrom(Math.max(docket.next(), each.plan.edition().start()));
       long first = Math.max(0, Math.min(each.firstRead(), toCome));
       for (int probe : each.rule.probes()) {
         firstReads.merge(new Numbered(each.plan.version(), probe), first, Math::min);

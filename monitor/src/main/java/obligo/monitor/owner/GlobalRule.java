@@ -45,6 +45,15 @@ abstract sealed class GlobalRule {
   /** Decides what can be decided. With {@code retired}, the rest becomes undecided. */
   abstract void progress(boolean retired);
 
+  /** How far every node has answered all that the rule asks. */
+  final long answeredThrough() {
+    long through = FOREVER;
+    for (int probe : rule.probes()) {
+      through = Math.min(through, Progression.through(knowledge.witnesses(probe)));
+    }
+    return through;
+  }
+
   final void decide(Page page, Verdict verdict, boolean retired) {
     Evidence evidence = null;
     if (verdict != Verdict.MET) {
@@ -150,10 +159,7 @@ abstract sealed class GlobalRule {
 
     /** The instances for which no node has anything left to say. */
     private EpochSet fullyAnswered() {
-      long through = FOREVER;
-      for (int probe : rule.probes()) {
-        through = Math.min(through, Progression.through(knowledge.witnesses(probe)));
-      }
+      long through = answeredThrough();
       return through == FOREVER
           ? EpochSet.ALL
           : EpochSet.of(0, plus(through + 1, -rule.reach().last()));

@@ -4,11 +4,17 @@ import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import obligo.language.Rule;
+import obligo.language.RuleSet;
+import obligo.language.RuleSetBytes;
 import obligo.language.Rulebook;
+import obligo.language.Trigger;
 import obligo.model.Field;
+import obligo.verdicts.Proposal;
 
 /** The plans of a rulebook's editions. Each is compiled when it is first needed. */
 public final class Plans {
@@ -21,12 +27,23 @@ public final class Plans {
   private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
   private final Map<IndexKey, KeyIndex> indexes = new HashMap<>();
   private final List<Plan> compiled = new ArrayList<>();
+  private final Set<String> globalRules = new HashSet<>();
+  private int versionsScanned;
   private Rulebook rulebook;
   private long lookBack;
 
   public Plans(Rulebook rulebook) {
     this.rulebook = rulebook;
     follow(rulebook);
+  }
+
+  /** Prepares the change to a rule set. This takes a while, so keep it off a monitor's thread. */
+  public static Proposal propose(Rulebook.Edition base, RuleSet next) {
+    return new Proposal(
+        base.version(),
+        RuleSetBytes.write(next),
+        new Plans(Rulebook.of(base.ruleSet())).lookBack(),
+        new Plans(Rulebook.of(next)).lookBack());
   }
 
   public Rulebook rulebook() {
@@ -84,16 +101,33 @@ public final class Plans {
     return Math.max(0, epoch - lookBack);
   }
 
-  /** The epoch from which a rule of this plan is changed or removed, or {@code FOREVER}. */
-  public long retirement(Plan plan, Rule rule) {
+  /**
+   * The last epoch before a rule with no deadline is changed or removed, or else {@code FOREVER}.
+   * An instance that the epochs up to this one do not decide is undecided.
+   */
+  public long lastChance(Plan plan, RulePlan planned) {
+    if (plan.version() == latestVersion() || planned.reach().bounded()) {
+      return FOREVER;
+    }
+    Rule rule = planned.rule();
     for (Rulebook.Edition later : rulebook.editions().subList(plan.version(), latestVersion())) {
       Rule successor =
           rulesByName.computeIfAbsent(later.version(), _ -> byName(later)).get(rule.name());
       if (successor == null || !successor.meansTheSameAs(rule)) {
-        return later.start();
+        return later.start() - 1;
       }
     }
     return FOREVER;
+  }
+
+  /** The names of the rules that no event triggers, in any edition. */
+  public Set<String> globalRules() {
+    while (versionsScanned < latestVersion()) {
+      rulebook.edition(++versionsScanned).ruleSet().rules().stream()
+          .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
+          .forEach(rule -> globalRules.add(rule.name()));
+    }
+    return globalRules;
   }
 
   private static Map<String, Rule> byName(Rulebook.Edition edition) {

@@ -63,7 +63,8 @@ enum Strain {
       origins.addAll(Collections.nCopies(made.size(), number));
     }
     return new Strained(
-        new RuleSet(written.topology(), written.schema(), written.states(), rules), origins);
+        new RuleSet(written.topology(), written.schema(), written.states(), rules, List.of()),
+        origins);
   }
 
   private List<Rule> apply(Rule rule, int variant) {

@@ -1,9 +1,11 @@
 package obligo.testbed.oracle;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -57,6 +59,44 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
       rules.add("rule e" + number + " " + RuleFamilies.enduring(dice));
     }
     return new RandomCase(usual.topology, List.copyOf(rules), usual.batches);
+  }
+
+  /** A case whose trace is long enough for a change of rules to come into force. */
+  public static RandomCase lengthy(long seed) {
+    return LongStream.iterate(seed, other -> other + (1L << 41))
+        .mapToObj(other -> seed % 3 == 0 ? enduring(other) : of(other))
+        .filter(each -> new Trace(each.batches).length() >= 100)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * The same trace, with some rules kept, changed, removed, added and moved, and perhaps other
+   * groups.
+   */
+  public RandomCase revised(Dice dice) {
+    List<String> nodes = topology.nodes();
+    Topology next =
+        dice.chance(0.7)
+            ? topology
+            : new Topology(
+                nodes,
+                Map.of(
+                    "front", nodes.subList(dice.below(2), nodes.size() - dice.below(2)),
+                    "back", nodes.subList(dice.below(nodes.size() - 2), nodes.size())));
+    var writer =
+        new RandomRules(dice, new RandomValues(dice, nodes), Rules.compile(DECLARATIONS, next));
+    double kept = dice.oneOf(0.0, 0.5, 0.9);
+    Map<String, String> byName = new LinkedHashMap<>();
+    for (String rule : rules(dice, writer).reversed()) {
+      if (dice.chance(0.6)) {
+        byName.put(rule.split(" ", 3)[1], rule);
+      }
+    }
+    rules.stream()
+        .filter(_ -> dice.chance(kept))
+        .forEach(rule -> byName.put(rule.split(" ", 3)[1], rule));
+    return new RandomCase(next, List.copyOf(byName.values()), batches);
   }
 
   /** Few rules let journals forget sooner, and many share more work, so both are common. */

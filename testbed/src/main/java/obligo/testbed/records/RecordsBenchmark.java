@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
+import obligo.monitor.Tuning;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.Variant;
@@ -61,6 +62,7 @@ public final class RecordsBenchmark implements Registrar.Listener {
         new Registrar(
             layout,
             0,
+            Tuning.DEFAULT.epochMs(),
             (command, onReply) -> {
               long start = System.nanoTime();
               byte[] reply = register.apply(command, (_, _, _, _, _, _) -> cost.verdicts++);
@@ -97,6 +99,9 @@ public final class RecordsBenchmark implements Registrar.Listener {
     cost.bytes += message.length;
     reporters.get(owner).receive(message, 0);
   }
+
+  @Override
+  public void sendToHub(int hub, byte[] message) {}
 
   @Override
   public void leased(int owner, int seat, int incarnation) {}

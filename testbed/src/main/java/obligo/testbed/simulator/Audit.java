@@ -1,7 +1,6 @@
 package obligo.testbed.simulator;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
+import obligo.model.Epochs;
 import obligo.model.Evidence;
 import obligo.model.Position;
 import obligo.model.Verdict;
@@ -16,10 +16,11 @@ import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
 import obligo.testbed.oracle.Oracle;
+import obligo.testbed.oracle.Reign;
 import obligo.testbed.oracle.Trace;
 import org.jspecify.annotations.Nullable;
 
-/** Holds what a run logged, and when, against each {@link Invariant}. */
+/** Holds what a run logged under one edition, and when, against each {@link Invariant}. */
 final class Audit {
   private static final long PROMISED_MS = 5L * Ledger.EPOCH_MS;
 
@@ -35,19 +36,23 @@ final class Audit {
   record Logged(Instance instance, Verdict verdict, @Nullable Evidence evidence, long atMs) {}
 
   private final Scenario scenario;
+  private final Reign reign;
   private final RuleSet ruleSet;
   private final List<Ledger> ledgers;
   private final Trace trace;
   private final Oracle asSaved;
   private final Oracle asPaced;
+  private final Oracle byEpoch;
   private final List<Violation> violations = new ArrayList<>();
 
-  Audit(Scenario scenario, RuleSet ruleSet, List<Ledger> ledgers) {
+  Audit(Scenario scenario, Reign reign, List<Ledger> ledgers) {
     this.scenario = scenario;
-    this.ruleSet = ruleSet;
+    this.reign = reign;
+    this.ruleSet = reign.edition().ruleSet();
     this.ledgers = ledgers;
     this.trace = new Trace(scenario.workload().batches());
     this.asSaved = new Oracle(ruleSet, trace, (node, epoch) -> ledgers.get(node).savedAtMs(epoch));
+    this.byEpoch = new Oracle(ruleSet, trace, Knowledge.BY_EPOCH);
     Knowledge paced = (node, epoch) -> ledgers.get(node).endOfEpochMs(epoch);
     this.asPaced = new Oracle(ruleSet, trace, silentNode().map(paced::without).orElse(paced));
   }
@@ -59,16 +64,19 @@ final class Audit {
         .findFirst();
   }
 
-  /** The violations, gravest first. */
   List<Violation> check(List<Logged> log) {
-    Set<Instance> awaited = new LinkedHashSet<>(asSaved.instances());
+    Set<Instance> awaited = new LinkedHashSet<>(reign.instances(asSaved.instances(), trace));
     Set<Instance> decided = new HashSet<>();
     List<Logged> undecided = new ArrayList<>();
-    for (Logged logged : log) {
+    for (Logged logged :
+        log.stream().filter(each -> reign.covers(each.instance().epoch())).toList()) {
       if (!decided.add(logged.instance())) {
         report(Invariant.EXACTLY_ONE_VERDICT, logged, "but it has a verdict already");
       } else if (!awaited.remove(logged.instance())) {
         violations.add(new Violation(Invariant.EXACTLY_ONE_VERDICT, "no such instance: " + logged));
+      } else if (isRetired(logged)) {
+        checkEvidence(logged);
+        checkRetiredOnTime(logged);
       } else if (isRight(logged)) {
         checkEvidence(logged);
         checkDelay(logged);
@@ -84,8 +92,26 @@ final class Audit {
         .limit(MOST_FUTURES)
         .forEach(
             instance -> report(Invariant.NOTHING_SAVED_IS_DROPPED, instance, "has no verdict"));
-    violations.sort(Comparator.comparing(Violation::invariant));
     return violations;
+  }
+
+  /** Whether it is undecided because its rule is gone, and the epochs before that left it open. */
+  private boolean isRetired(Logged logged) {
+    long lastChance = reign.lastChance(logged.instance());
+    if (logged.verdict() != Verdict.UNDECIDED || lastChance == Epochs.FOREVER) {
+      return false;
+    }
+    Oracle.Ruling right = byEpoch.rule(logged.instance());
+    return right.verdict() == Verdict.UNDECIDED || right.knownAt() > lastChance;
+  }
+
+  private void checkRetiredOnTime(Logged logged) {
+    long lastChance = reign.lastChance(logged.instance());
+    long endedMs =
+        ledgers.stream().mapToLong(each -> each.endOfEpochMs(lastChance)).max().orElse(0);
+    if (scenario.mode().isHealthy() && logged.atMs() > endedMs + PROMISED_MS + ALLOWANCE_MS) {
+      report(Invariant.UNDECIDED_IS_NOT_OVERDUE, logged, "though its rule ended at " + endedMs);
+    }
   }
 
   private boolean isRight(Logged logged) {
@@ -116,7 +142,7 @@ final class Audit {
     Oracle.Ruling ruling = asPaced.rule(logged.instance());
     long delayMs = logged.atMs() + Sites.SUBSCRIBER_MS - ruling.knownAt();
     boolean decidable = ruling.verdict() != Verdict.UNDECIDED;
-    boolean healthy = scenario.mode() == Mode.HEALTHY;
+    boolean healthy = scenario.mode().isHealthy();
     String late = "a delay of " + delayMs + " ms";
     if (healthy && decidable && delayMs > PROMISED_MS) {
       report(Invariant.VERDICTS_ARE_ON_TIME, logged, late);
@@ -177,17 +203,30 @@ final class Audit {
   }
 
   private void report(Invariant invariant, Instance instance, String what) {
-    Oracle.Ruling right = new Oracle(ruleSet, trace, Knowledge.BY_EPOCH).rule(instance);
+    Oracle.Ruling right = byEpoch.rule(instance);
     String when = right.knownAt() == Knowledge.NEVER ? "the close" : "epoch " + right.knownAt();
     violations.add(
         new Violation(
             invariant,
-            "%s %s. It is %s by %s.\n  %s"
+            "%s %s. It is %s by %s.\n  %s (version %d, from epoch %d)"
                 .formatted(
                     instance.describe(ruleSet),
                     what,
                     right.verdict(),
                     when,
-                    scenario.workload().rules().get(instance.rule()))));
+                    textOf(instance),
+                    reign.edition().version(),
+                    reign.edition().start())));
+  }
+
+  private String textOf(Instance instance) {
+    return ruleSet
+        .sources()
+        .getFirst()
+        .text()
+        .lines()
+        .filter(line -> line.startsWith("rule "))
+        .toList()
+        .get(instance.rule());
   }
 }

@@ -37,6 +37,7 @@ public final class Campaign {
   private final Map<Invariant, Integer> failures = new EnumMap<>(Invariant.class);
   private long runs;
   private long faults;
+  private long changes;
   private long verdicts;
   private long forgottenEpochs;
   private long slowestSeed;
@@ -75,7 +76,7 @@ public final class Campaign {
       return task.get(LONGEST_RUN_S, TimeUnit.SECONDS);
     } catch (TimeoutException e) {
       Violation endless = Run.failure("the run does not end", thread.getStackTrace());
-      return new Run.Result(List.of(endless), 0, 0, 0);
+      return new Run.Result(List.of(endless), 0, 0, 0, 0);
     } catch (ExecutionException e) {
       throw new IllegalStateException("seed " + seed + ": " + e.getCause(), e);
     } catch (InterruptedException e) {
@@ -87,6 +88,7 @@ public final class Campaign {
   private synchronized void score(long seed, Mode its, Run.Result result) {
     runs++;
     faults += result.faults();
+    changes += result.changes();
     verdicts += result.verdicts();
     forgottenEpochs += result.forgottenEpochs();
     if (!result.violations().isEmpty()) {
@@ -104,10 +106,11 @@ public final class Campaign {
   }
 
   public synchronized String summary() {
-    return "%d runs, %d faults, %d verdicts audited, %d epochs forgotten by journals; seed %d took longest, %d s; %s"
+    return "%d runs, %d faults, %d changes of rules, %d verdicts audited, %d epochs forgotten by journals; seed %d took longest, %d s; %s"
         .formatted(
             runs,
             faults,
+            changes,
             verdicts,
             forgottenEpochs,
             slowestSeed,

@@ -32,6 +32,9 @@ public enum Invariant {
   /** Evidence shows the event that did trigger the instance. */
   EVIDENCE_IS_TRUE,
 
+  /** A change of rules is in every partition or in none, and its operator is told the truth. */
+  CHANGES_ARE_ALL_OR_NOTHING,
+
   /** After every node has closed, every monitor reports that it is done. */
   MONITORS_COME_TO_REST
 }

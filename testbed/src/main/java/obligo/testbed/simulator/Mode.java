@@ -15,19 +15,34 @@ public enum Mode {
   SIEGE,
 
   /** As faulty, but under a synthetic Meridian, so that queues fill and records come in pieces. */
-  LOADED;
+  LOADED,
+
+  /** As faulty, while operators change the rules, and hubs take extra blows just then. */
+  CHANGING,
+
+  /** As healthy, while operators change the rules. */
+  CHANGING_HEALTHY;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
     return switch (Math.floorMod(seed, 8)) {
       case 0 -> HEALTHY;
       case 1 -> SILENT;
+      case 6 -> CHANGING;
       case 7 -> SIEGE;
       default -> FAULTY;
     };
   }
 
   boolean isTimed() {
-    return this == HEALTHY || this == SILENT;
+    return isHealthy() || this == SILENT;
+  }
+
+  boolean isHealthy() {
+    return this == HEALTHY || this == CHANGING_HEALTHY;
+  }
+
+  boolean changesRules() {
+    return this == CHANGING || this == CHANGING_HEALTHY;
   }
 }

@@ -9,6 +9,7 @@ import obligo.cli.backtest.Agenda;
 import obligo.cli.backtest.Completion;
 import obligo.cli.backtest.VirtualCluster;
 import obligo.language.RuleSet;
+import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
@@ -28,13 +29,15 @@ final class Run {
   private static final int STACK_LINES = 12;
 
   /** What a run came to. The counts show that it did exercise something. */
-  record Result(List<Violation> violations, int faults, long verdicts, long forgottenEpochs) {}
+  record Result(
+      List<Violation> violations, int faults, long verdicts, long forgottenEpochs, long changes) {}
 
   private final Trouble trouble;
   private final int traceEpochs;
   private final Agenda agenda = new Agenda();
   private final Network network;
   private final VirtualCluster cluster;
+  private final Operators operators;
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Audit.Logged> log = new ArrayList<>();
 
@@ -57,6 +60,7 @@ final class Run {
                         verdict,
                         evidence,
                         agenda.nowMs())));
+    this.operators = new Operators(agenda, cluster);
     for (int node = 0; node < batches.size(); node++) {
       ledgers.add(new Ledger(node, batches.get(node), traceEpochs, agenda, cluster));
     }
@@ -65,7 +69,12 @@ final class Run {
   /** Finds what is amiss in the log of a run in which no monitor failed. */
   @FunctionalInterface
   interface Auditor {
-    List<Violation> check(List<Audit.Logged> log, List<Ledger> ledgers);
+    List<Violation> check(List<Audit.Logged> log, List<Ledger> ledgers, Rulebook rulebook);
+  }
+
+  Run changing(List<Operators.Change> changes) {
+    changes.forEach(operators::plan);
+    return this;
   }
 
   Result run(Auditor auditor) {
@@ -79,7 +88,8 @@ final class Run {
       Throwable cause = e.getCause() == null ? e : e.getCause();
       return resultOf(List.of(failure(String.valueOf(e.getMessage()), cause.getStackTrace())));
     }
-    violations.addAll(0, auditor.check(log, ledgers));
+    violations.addAll(0, auditor.check(log, ledgers, cluster.rulebook(0)));
+    violations.addAll(operators.check());
     return resultOf(violations);
   }
 
@@ -95,7 +105,12 @@ final class Run {
   private Result resultOf(List<Violation> violations) {
     long forgotten =
         IntStream.range(0, ledgers.size()).mapToLong(node -> cluster.journal(node).first()).sum();
-    return new Result(violations, trouble.faults().size(), log.size(), forgotten);
+    long changes =
+        cluster.rulebook(0).editions().stream()
+            .skip(1)
+            .filter(edition -> edition.start() < traceEpochs)
+            .count();
+    return new Result(violations, trouble.faults().size(), log.size(), forgotten, changes);
   }
 
   private List<Violation> runToRest() {
@@ -103,7 +118,9 @@ final class Run {
     long faultsOverMs = trouble.faults().stream().mapToLong(Fault::overAtMs).max().orElse(0);
     cluster.runFor(Math.max(traceOverMs, faultsOverMs));
     var completion = new Completion(cluster);
-    for (long waitedMs = 0; !completion.reached(); waitedMs += LOOK_EVERY_MS) {
+    for (long waitedMs = 0;
+        !completion.reached() || !operators.atRest();
+        waitedMs += LOOK_EVERY_MS) {
       if (waitedMs >= PATIENCE_MS) {
         return List.of(new Violation(Invariant.MONITORS_COME_TO_REST, completion.whatIsLeft()));
       }

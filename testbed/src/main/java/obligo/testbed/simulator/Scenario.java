@@ -1,21 +1,44 @@
 package obligo.testbed.simulator;
 
+import java.util.ArrayList;
+import java.util.List;
+import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.RandomCase;
 import obligo.testbed.oracle.Trace;
+import obligo.testbed.simulator.Operators.Change;
 
 /** All that a run on random rules depends on. */
-record Scenario(Mode mode, RandomCase workload, Trouble trouble) {
+record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> changes) {
   static Scenario of(long seed, Mode mode) {
-    RandomCase workload = mode == Mode.SIEGE ? RandomCase.enduring(seed) : RandomCase.of(seed);
+    RandomCase workload =
+        switch (mode) {
+          case SIEGE -> RandomCase.enduring(seed);
+          case CHANGING, CHANGING_HEALTHY -> RandomCase.lengthy(seed);
+          default -> RandomCase.of(seed);
+        };
     int epochs = new Trace(workload.batches()).length();
-    return new Scenario(mode, workload, Trouble.of(seed, mode, workload.batches().size(), epochs));
+    Trouble trouble = Trouble.of(seed, mode, workload.batches().size(), epochs);
+    List<Change> changes = new ArrayList<>();
+    Dice dice = new Dice(seed + 3);
+    RandomCase rules = workload;
+    for (int left = mode.changesRules() ? dice.oneOf(1, 1, 2, 4) : 0; left > 0; left--) {
+      long atMs = dice.between(0, epochs * Ledger.EPOCH_MS * dice.oneOf(1, 2, 4) / 4);
+      rules = rules.revised(dice);
+      changes.add(new Change(atMs, rules, dice.chance(0.7)));
+      trouble = mode.isHealthy() ? trouble : trouble.strikingAt(atMs, dice);
+    }
+    return new Scenario(mode, workload, trouble, changes);
   }
 
   Scenario with(RandomCase other) {
-    return new Scenario(mode, other, trouble);
+    return new Scenario(mode, other, trouble, changes);
   }
 
   Scenario with(Trouble other) {
-    return new Scenario(mode, workload, other);
+    return new Scenario(mode, workload, other, changes);
+  }
+
+  Scenario with(List<Change> others) {
+    return new Scenario(mode, workload, trouble, others);
   }
 }

@@ -33,6 +33,12 @@ final class Shrinker {
 
   private void shrinkOnce() {
     dropWhatCanGo(scenario -> scenario.workload().rules(), Shrinker::withRules);
+    dropWhatCanGo(Scenario::changes, Scenario::with);
+    for (int i = 0; i < least.changes().size(); i++) {
+      int at = i;
+      dropWhatCanGo(
+          s -> s.changes().get(at).rules().rules(), (s, rules) -> withRules(s, at, rules));
+    }
     accept(least.with(least.trouble().with(Weather.CALM)));
     dropWhatCanGo(s -> s.trouble().faults(), (s, faults) -> s.with(s.trouble().with(faults)));
     accept(least.with(least.trouble().with(Tuning.DEFAULT)));
@@ -68,6 +74,14 @@ final class Shrinker {
   private static Scenario withRules(Scenario scenario, List<String> rules) {
     RandomCase workload = scenario.workload();
     return scenario.with(new RandomCase(workload.topology(), rules, workload.batches()));
+  }
+
+  private static Scenario withRules(Scenario scenario, int change, List<String> rules) {
+    List<Operators.Change> changes = new ArrayList<>(scenario.changes());
+    Operators.Change old = changes.get(change);
+    var fewer = new RandomCase(old.rules().topology(), rules, List.of());
+    changes.set(change, new Operators.Change(old.atMs(), fewer, old.insistent()));
+    return scenario.with(changes);
   }
 
   private static Scenario withBatches(Scenario scenario, List<List<Batch>> batches) {

@@ -49,7 +49,8 @@ public final class SimulateCommand implements Subcommand {
   @Option(
       names = "--mode",
       paramLabel = "MODE",
-      description = "healthy, silent, faulty, siege or loaded. Default: a mix of the first four.")
+      description =
+          "healthy, silent, faulty, siege, changing, changing_healthy or loaded. Default: a mix of the first five.")
   @Nullable Mode mode;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")

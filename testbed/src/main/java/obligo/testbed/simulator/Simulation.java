@@ -1,6 +1,7 @@
 package obligo.testbed.simulator;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.language.RuleSet;
@@ -9,6 +10,7 @@ import obligo.model.Position;
 import obligo.testbed.bench.Scorecard;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
+import obligo.testbed.oracle.Reign;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sheet;
 import obligo.testbed.workload.Sizing;
@@ -25,7 +27,16 @@ final class Simulation {
   static Run.Result run(Scenario scenario) {
     RuleSet rules = scenario.workload().compile();
     return new Run(rules, scenario.workload().batches(), scenario.trouble())
-        .run((log, ledgers) -> new Audit(scenario, rules, ledgers).check(log));
+        .changing(scenario.changes())
+        .run(
+            (log, ledgers, rulebook) ->
+                rulebook.editions().stream()
+                    .flatMap(
+                        edition ->
+                            new Audit(scenario, new Reign(rulebook, edition), ledgers)
+                                .check(log).stream())
+                    .sorted(Comparator.comparing(Violation::invariant))
+                    .toList());
   }
 
   /** The naive oracle is too slow for so many events, so the workload's own is used. */
@@ -48,7 +59,7 @@ final class Simulation {
             .toList();
     Trouble trouble = Trouble.of(seed, Mode.LOADED, sizing.nodes(), sizing.epochs());
     return new Run(workload.rules(), batches, trouble)
-        .run((log, _) -> check(log, scorecard, sizing + "\n  " + trouble));
+        .run((log, _, _) -> check(log, scorecard, sizing + "\n  " + trouble));
   }
 
   private static List<Batch> batchesOf(int node, Meridian workload, Scorecard scorecard) {

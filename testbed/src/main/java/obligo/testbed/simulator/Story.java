@@ -36,6 +36,12 @@ final class Story {
         scenario.trouble().weather());
     scenario.trouble().faults().forEach(out::println);
     workload.rules().forEach(out::println);
+    for (Operators.Change change : scenario.changes()) {
+      out.printf(
+          "at %d ms, a change to groups %s and%n",
+          change.atMs(), change.rules().topology().groups());
+      change.rules().rules().forEach(out::println);
+    }
     for (int node = 0; node < workload.batches().size(); node++) {
       for (Batch batch : workload.batches().get(node)) {
         String news = newsOf(batch);

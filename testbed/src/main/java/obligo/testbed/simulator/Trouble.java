@@ -24,13 +24,13 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     int traceOverMs = (int) START_MS + epochs * EPOCH_MS;
     List<Fault> faults =
         switch (mode) {
-          case HEALTHY -> List.of();
+          case HEALTHY, CHANGING_HEALTHY -> List.of();
           case SILENT -> {
             long atMs = dice.between(0, traceOverMs);
             var crash = new Fault.Crash(dice.below(nodes));
             yield List.of(new Fault(atMs, traceOverMs + 2 * CLOSE_AFTER_MS - atMs, crash));
           }
-          case FAULTY, LOADED ->
+          case FAULTY, LOADED, CHANGING ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();
@@ -122,6 +122,20 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         .filter(participant -> participant == member || dice.chance(others))
         .boxed()
         .toList();
+  }
+
+  /** With more faults, mostly of hubs, in the second or so that a change of rules takes. */
+  Trouble strikingAt(long atMs, Dice dice) {
+    Layout layout = setup.layout();
+    List<Fault> more = new ArrayList<>(faults);
+    for (int left = dice.oneOf(0, 1, 1, 3); left > 0; left--) {
+      int node = dice.below(layout.nodes());
+      int victim = dice.chance(0.7) ? layout.hub(dice.below(layout.partitions())) : node;
+      long fromMs = atMs + dice.below(dice.oneOf(100, 300, 1_500));
+      long forMs = dice.between(1, dice.oneOf(200, 3_000, 15_000));
+      more.add(new Fault(fromMs, forMs, kind(dice, setup, node, victim, dice.below(12))));
+    }
+    return with(more);
   }
 
   Trouble with(Tuning other) {

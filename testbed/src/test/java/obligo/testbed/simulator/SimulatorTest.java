@@ -38,6 +38,11 @@ class SimulatorTest {
   }
 
   @Test
+  void rulesChangeAtOneEpochEverywhereWhateverGoesWrong() {
+    assertEveryInvariantHolds(Mode.CHANGING, 60);
+  }
+
+  @Test
   void aSeedFixesTheWholeRun() {
     for (long seed = firstSeed; seed < firstSeed + 10; seed++) {
       assertThat(logOf(seed)).as("seed %d", seed).isEqualTo(logOf(seed));
@@ -49,7 +54,7 @@ class SimulatorTest {
     List<Audit.Logged> copy = new ArrayList<>();
     new Run(scenario.workload().compile(), scenario.workload().batches(), scenario.trouble())
         .run(
-            (log, _) -> {
+            (log, _, _) -> {
               copy.addAll(log);
               return List.of();
             });

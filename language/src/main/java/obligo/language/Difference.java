@@ -1,0 +1,100 @@
+package obligo.language;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Function;
+import obligo.model.BadInput;
+import obligo.model.EventType;
+import obligo.model.Topology;
+
+/**
+ * What a change from one rule set to another comes to. The lists hold the names of rules.
+ *
+ * @param changed those that ask something else, or ask it of other nodes
+ * @param reworded those of which only the description or the labels differ
+ */
+public record Difference(
+    List<String> added,
+    List<String> changed,
+    List<String> reworded,
+    List<String> removed,
+    List<Group> groups) {
+
+  /** A group whose members differ. */
+  public record Group(String name, List<String> joining, List<String> leaving) {}
+
+  /**
+   * Compares two rule sets.
+   *
+   * @throws BadInput if a running cluster cannot go from the one to the other
+   */
+  public static Difference between(RuleSet before, RuleSet after) {
+    requireSame("node", before.topology().nodes(), after.topology().nodes(), name -> name);
+    requireSame("event", before.schema().types(), after.schema().types(), EventType::name);
+    requireSame("state", before.states(), after.states(), State::name);
+    Map<String, Rule> left = new LinkedHashMap<>();
+    before.rules().forEach(rule -> left.put(rule.name(), rule));
+    List<String> added = new ArrayList<>();
+    List<String> changed = new ArrayList<>();
+    List<String> reworded = new ArrayList<>();
+    for (Rule rule : after.rules()) {
+      Rule old = left.remove(rule.name());
+      if (old == null) {
+        added.add(rule.name());
+      } else if (!old.equals(rule)) {
+        (old.meansTheSameAs(rule) ? reworded : changed).add(rule.name());
+      }
+    }
+    return new Difference(
+        added,
+        changed,
+        reworded,
+        List.copyOf(left.keySet()),
+        groups(before.topology(), after.topology()));
+  }
+
+  public boolean isEmpty() {
+    return List.of(added, changed, reworded, removed, groups).stream().allMatch(List::isEmpty);
+  }
+
+  private static List<Group> groups(Topology before, Topology after) {
+    var names = new TreeSet<>(before.groups().keySet());
+    names.addAll(after.groups().keySet());
+    return names.stream()
+        .map(name -> new Group(name, onlyIn(after, before, name), onlyIn(before, after, name)))
+        .filter(group -> !group.joining.isEmpty() || !group.leaving.isEmpty())
+        .toList();
+  }
+
+  private static List<String> onlyIn(Topology one, Topology other, String group) {
+    return one.groups().getOrDefault(group, List.of()).stream()
+        .filter(node -> !other.groups().getOrDefault(group, List.of()).contains(node))
+        .map(one.nodes()::get)
+        .toList();
+  }
+
+  /** Journals hold these by number, and hold nothing of what was not declared. */
+  private static <T> void requireSame(
+      String kind, List<T> before, List<T> after, Function<T, String> nameOf) {
+    int at = 0;
+    while (at < before.size() && at < after.size() && before.get(at).equals(after.get(at))) {
+      at++;
+    }
+    if (at == before.size() && at == after.size()) {
+      return;
+    }
+    List<String> oldNames = before.stream().map(nameOf).toList();
+    boolean isNew = at < after.size() && !oldNames.contains(nameOf.apply(after.get(at)));
+    throw new BadInput(
+        ("the %s '%s' %s, but a running cluster keeps its %ss as they were first listed, in that"
+                + " order; only rules and groups can change")
+            .formatted(
+                kind,
+                nameOf.apply((isNew ? after : before).get(at)),
+                isNew ? "is new" : "is changed, moved or missing",
+                kind));
+  }
+}

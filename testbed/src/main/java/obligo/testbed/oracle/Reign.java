@@ -1,0 +1,61 @@
+package obligo.testbed.oracle;
+
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.VerdictSink.NONE;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.language.Rule;
+import obligo.language.Rulebook;
+import obligo.language.Rulebook.Edition;
+import obligo.language.Trigger;
+
+/** What changes of rules mean for the instances of one edition. */
+public record Reign(Rulebook rulebook, Edition edition) {
+  public boolean covers(long epoch) {
+    return rulebook.inForceAt(epoch).version() == edition.version();
+  }
+
+  /**
+   * Those that the edition starts, of all that its rules would start if they were always in force.
+   */
+  public List<Instance> instances(List<Instance> always, Trace trace) {
+    long start = edition.start();
+    boolean begun =
+        start == 0
+            || IntStream.range(0, trace.nodes()).anyMatch(node -> trace.at(node, start).ended());
+    return always.stream()
+        .filter(
+            each ->
+                isOnStart(each)
+                    ? begun && !has(edition.version() - 1, ruleOf(each))
+                    : covers(each.epoch()))
+        .map(each -> isOnStart(each) ? new Instance(each.rule(), NONE, start, NONE) : each)
+        .toList();
+  }
+
+  /** The last epoch before the instance's rule is changed or removed, if it has no deadline. */
+  public long lastChance(Instance instance) {
+    Rule rule = ruleOf(instance);
+    if (Reach.of(rule.formula()).ahead() < FOREVER) {
+      return FOREVER;
+    }
+    return IntStream.rangeClosed(edition.version() + 1, rulebook.version())
+        .filter(version -> !has(version, rule))
+        .mapToLong(version -> rulebook.edition(version).start() - 1)
+        .findFirst()
+        .orElse(FOREVER);
+  }
+
+  private boolean has(int version, Rule rule) {
+    return version > 0 && rulebook.edition(version).ruleSet().rules().contains(rule);
+  }
+
+  private boolean isOnStart(Instance instance) {
+    return ruleOf(instance).trigger() instanceof Trigger.OnStart;
+  }
+
+  private Rule ruleOf(Instance instance) {
+    return edition.ruleSet().rules().get(instance.rule());
+  }
+}

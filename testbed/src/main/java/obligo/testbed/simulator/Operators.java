@@ -1,0 +1,118 @@
+package obligo.testbed.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.cli.backtest.Agenda;
+import obligo.cli.backtest.VirtualCluster;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.language.Rules;
+import obligo.language.Source;
+import obligo.monitor.plan.Plans;
+import obligo.testbed.oracle.RandomCase;
+import obligo.verdicts.Proposal;
+import org.jspecify.annotations.Nullable;
+
+/** People who each change the rules, unaware of one another, and who check what they were told. */
+final class Operators {
+  private static final long RETRY_MS = 1_500;
+
+  /**
+   * A change that is first tried at one moment.
+   *
+   * @param insistent whether it is tried until it is made. If not, the cluster is left to itself
+   */
+  record Change(long atMs, RandomCase rules, boolean insistent) {}
+
+  private final Agenda agenda;
+  private final VirtualCluster cluster;
+  private final List<Operator> operators = new ArrayList<>();
+
+  Operators(Agenda agenda, VirtualCluster cluster) {
+    this.agenda = agenda;
+    this.cluster = cluster;
+  }
+
+  void plan(Change change) {
+    var operator = new Operator(change);
+    operators.add(operator);
+    agenda.at(change.atMs(), operator::attempt);
+  }
+
+  /** Whether nobody will try again, and all partitions have the same editions. */
+  boolean atRest() {
+    return operators.stream().allMatch(each -> each.over)
+        && IntStream.range(0, cluster.plan().layout().partitions())
+            .allMatch(partition -> summary(partition).equals(summary(0)));
+  }
+
+  List<Violation> check() {
+    return operators.stream()
+        .filter(each -> !each.wasToldTheTruth())
+        .map(
+            each ->
+                new Violation(
+                    Invariant.CHANGES_ARE_ALL_OR_NOTHING,
+                    "the change of "
+                        + each.change.atMs()
+                        + " ms got "
+                        + each.outcome
+                        + ", but the log has "
+                        + summary(0)))
+        .toList();
+  }
+
+  private List<String> summary(int partition) {
+    return cluster.rulebook(partition).editions().stream()
+        .map(edition -> edition.start() + ": " + nameOf(edition.ruleSet()))
+        .toList();
+  }
+
+  private static String nameOf(RuleSet rules) {
+    return rules.sources().getFirst().name();
+  }
+
+  private final class Operator {
+    private final Change change;
+    private final RuleSet rules;
+    private @Nullable Proposal proposal;
+    private Proposal.@Nullable Outcome outcome;
+    private boolean over;
+
+    Operator(Change change) {
+      this.change = change;
+      var source = new Source("change-" + operators.size(), change.rules().rulesText());
+      rules = Rules.compile(List.of(source), change.rules().topology());
+    }
+
+    void attempt() {
+      if (outcome instanceof Proposal.Enacted || (proposal != null && !change.insistent())) {
+        over = true;
+        return;
+      }
+      if (proposal == null || outcome instanceof Proposal.Stale) {
+        proposal = Plans.propose(cluster.rulebook(0).editions().getLast(), rules);
+      }
+      outcome = null;
+      cluster.amend(
+          proposal, answer -> outcome = outcome instanceof Proposal.Enacted ? outcome : answer);
+      agenda.after(RETRY_MS, this::attempt);
+    }
+
+    boolean wasToldTheTruth() {
+      List<Rulebook.Edition> own =
+          cluster.rulebook(0).editions().stream()
+              .filter(edition -> nameOf(edition.ruleSet()).equals(nameOf(rules)))
+              .toList();
+      return switch (outcome) {
+        case null -> own.size() <= 1;
+        case Proposal.Enacted(int version, long start) ->
+            own.size() == 1
+                && own.getFirst().version() == version
+                && own.getFirst().start() == start;
+        case Proposal.Stale _, Proposal.Failed _ -> own.isEmpty();
+      };
+    }
+  }
+}

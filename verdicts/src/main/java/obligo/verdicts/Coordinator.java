@@ -1,0 +1,168 @@
+package obligo.verdicts;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import obligo.model.Epochs;
+import obligo.verdicts.Message.Stance;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds an edition to every partition or to none, by a commit in two phases. It runs at the hub of
+ * partition 0, whose register is the authority: the others are only ever told to take its stance.
+ * So it keeps nothing that matters. A successor ends an attempt that it finds open, and spreads
+ * whatever was enacted.
+ */
+final class Coordinator {
+  /** How long partitions have to name their limits. Their margins should outlast it. */
+  static final int PATIENCE_MS = 3_000;
+
+  private static final int REPEAT_MS = 400;
+  private static final Stance UNTOUCHED = new Stance(0, 1, Epochs.FOREVER);
+
+  private record Attempt(
+      int number, Proposal proposal, long deadlineMs, Consumer<Proposal.Outcome> done) {}
+
+  private final List<Message.Edition> editions;
+  private final BiConsumer<Integer, Message.Motion> toPartition;
+  private final Stance[] stances;
+  private final Backoff backoff = new Backoff();
+  private boolean informed;
+  private @Nullable Attempt attempt;
+
+  /** Whether the end of the attempt that is open is on its way through partition 0's log. */
+  private boolean ending;
+
+  private long dueMs = Long.MAX_VALUE;
+
+  /** The list holds partition 0's editions after the first, and grows. */
+  Coordinator(
+      int partitions,
+      List<Message.Edition> editions,
+      BiConsumer<Integer, Message.Motion> toPartition) {
+    this.editions = editions;
+    this.toPartition = toPartition;
+    stances = new Stance[partitions];
+    Arrays.fill(stances, UNTOUCHED);
+  }
+
+  void propose(Proposal proposal, long nowMs, Consumer<Proposal.Outcome> done) {
+    Stance own = stances[0];
+    if (!informed) {
+      done.accept(new Proposal.Failed("partition 0 of the verdict log has only just got a leader"));
+    } else if (proposal.base() != own.version()) {
+      done.accept(outcomeOf(proposal));
+    } else if (attempt != null || own.isOpen()) {
+      done.accept(new Proposal.Failed("another change is under way"));
+    } else {
+      attempt = new Attempt(own.attempt() + 1, proposal, nowMs + PATIENCE_MS, done);
+      toPartition.accept(0, new Message.Prepare(attempt.number, own.version(), 0));
+    }
+  }
+
+  void hear(int partition, Stance stance, long nowMs) {
+    Stance before = stances[partition];
+    stances[partition] = stance;
+    if (partition == 0) {
+      informed = true;
+      ending &= stance.equals(before);
+      dueMs = 0;
+      finishIfOver(stance);
+      IntStream.range(1, stances.length).forEach(other -> bringUpToDate(other, nowMs));
+    } else {
+      bringUpToDate(partition, nowMs);
+      dueMs = Math.min(dueMs, nowMs + REPEAT_MS);
+    }
+  }
+
+  /** Returns when to call again. */
+  long step(long nowMs) {
+    Stance own = stances[0];
+    if (own.isOpen() && !ending) {
+      endIfDue(own, nowMs);
+    }
+    if (informed && nowMs >= dueMs) {
+      List<Integer> behind = behind();
+      behind.forEach(
+          partition ->
+              toPartition.accept(
+                  partition,
+                  own.isOpen()
+                      ? new Message.Prepare(own.attempt(), own.version(), 0)
+                      : new Message.Conclude(own.attempt(), own.version())));
+      dueMs = behind.isEmpty() ? Long.MAX_VALUE : nowMs + REPEAT_MS;
+    }
+    return informed ? dueMs : Long.MAX_VALUE;
+  }
+
+  private void endIfDue(Stance own, long nowMs) {
+    Attempt mine = attempt != null && attempt.number == own.attempt() ? attempt : null;
+    if (mine != null && behind().isEmpty()) {
+      ending = true;
+      toPartition.accept(0, new Message.Enact(mine.number, edition(mine.proposal)));
+    } else if (mine == null || nowMs >= mine.deadlineMs) {
+      ending = true;
+      if (mine != null) {
+        attempt = null;
+        mine.done.accept(
+            new Proposal.Failed(
+                "no answer came from these partitions of the verdict log: " + behind()));
+      }
+      toPartition.accept(0, new Message.Conclude(own.attempt(), own.version()));
+    }
+  }
+
+  private Message.Edition edition(Proposal proposal) {
+    long earliest = (editions.isEmpty() ? 0 : editions.getLast().start()) + 1;
+    long notice = Arrays.stream(stances).mapToLong(Stance::limit).reduce(earliest, Math::max);
+    return new Message.Edition(
+        proposal.base() + 1, notice, proposal.startAfter(notice), proposal.text());
+  }
+
+  private void finishIfOver(Stance own) {
+    Attempt mine = attempt;
+    if (mine != null && own.attempt() >= mine.number + (own.isOpen() ? 1 : 0)) {
+      attempt = null;
+      mine.done.accept(outcomeOf(mine.proposal));
+    }
+  }
+
+  /** A proposal that is made again, because its answer was lost, gets the same answer. */
+  private Proposal.Outcome outcomeOf(Proposal proposal) {
+    int base = proposal.base();
+    if (base == stances[0].version()) {
+      return new Proposal.Failed("another change got in the way");
+    }
+    return base >= 1
+            && base <= editions.size()
+            && Arrays.equals(editions.get(base - 1).text(), proposal.text())
+        ? new Proposal.Enacted(base + 1, editions.get(base - 1).start())
+        : new Proposal.Stale(stances[0].version());
+  }
+
+  /** A partition that lacks an edition is still in the attempt that made it. */
+  private void bringUpToDate(int partition, long nowMs) {
+    Stance stance = stances[partition];
+    if (stance.isOpen() && stance.version() >= 1 && stance.version() <= editions.size()) {
+      Message.Edition next = editions.get(stance.version() - 1);
+      if (backoff.allows(partition, stance.attempt(), next.text().length, nowMs)) {
+        toPartition.accept(partition, new Message.Enact(stance.attempt(), next));
+      }
+    }
+  }
+
+  /** The partitions that are not known to have taken partition 0's stance. */
+  private List<Integer> behind() {
+    Stance own = stances[0];
+    return IntStream.range(1, stances.length)
+        .filter(
+            other ->
+                stances[other].attempt() != own.attempt()
+                    || stances[other].version() != own.version()
+                    || stances[other].isOpen() != own.isOpen())
+        .boxed()
+        .toList();
+  }
+}
