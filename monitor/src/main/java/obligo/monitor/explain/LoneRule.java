@@ -20,7 +20,8 @@ public final class LoneRule {
   final Wording wording;
 
   public LoneRule(RuleSet among, Rule rule) {
-    RuleSet alone = new RuleSet(among.topology(), among.schema(), among.states(), List.of(rule));
+    RuleSet alone =
+        new RuleSet(among.topology(), among.schema(), among.states(), List.of(rule), List.of());
     plans = new Plans(Rulebook.of(alone));
     plan = plans.version(1);
     compiled = plan.rules().getFirst();
