@@ -102,6 +102,7 @@ class CommandsTest {
         "up ../examples/response --data pom.xml",
         "feed ../examples/response --data missing",
         "verdicts",
+        "alert --data missing --alertmanager http://localhost --cursor-file missing/c.json",
         "status --url nonsense --token-file pom.xml",
         "node missing.json r0"
       })

@@ -22,12 +22,14 @@ public final class Server implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
   private final Host host;
+  private final Api api;
   private final HttpPort http;
   private final ScheduledExecutorService chores =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("chores").daemon().factory());
 
-  private Server(Host host, HttpPort http) {
+  private Server(Host host, Api api, HttpPort http) {
+    this.api = api;
     this.host = host;
     this.http = http;
     var _ = chores.scheduleWithFixedDelay(this::tend, 1, 1, TimeUnit.SECONDS);
@@ -53,11 +55,15 @@ public final class Server implements AutoCloseable {
       Api api = new Api(host, directory, identity, tokens);
       HttpPort http = new HttpPort(process.httpPort(), deployment.settings(), identity, api);
       LOG.info("{} listens at {}", name, directory.url(name));
-      return new Server(host, http);
+      return new Server(host, api, http);
     } catch (RuntimeException e) {
       host.close();
       throw e;
     }
+  }
+
+  Api api() {
+    return api;
   }
 
   private void tend() {

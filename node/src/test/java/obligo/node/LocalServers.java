@@ -78,6 +78,10 @@ final class LocalServers implements AutoCloseable {
     running.put(process, Server.start(file, process));
   }
 
+  Server server(String process) {
+    return Objects.requireNonNull(running.get(process));
+  }
+
   void stop(String process) {
     Objects.requireNonNull(running.remove(process)).close();
   }

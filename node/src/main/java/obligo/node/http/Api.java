@@ -58,6 +58,7 @@ public final class Api implements HttpHandler {
             get("/v1/catalog", READER, (request, _) -> watch.catalog(request)),
             get("/v1/counts", READER, (request, _) -> watch.counts(request)),
             get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),
+            get("/openapi\\.yaml", ANYONE, (request, _) -> Pages.send(request, "openapi.yaml")),
             get("/", ANYONE, (request, _) -> Pages.send(request, "console/index.html")),
             get(
                 Pages.FILE,
@@ -65,6 +66,11 @@ public final class Api implements HttpHandler {
                 (request, path) -> Pages.send(request, "console/" + path.group(1))),
             get("/metrics", READER, (request, _) -> metrics.scrape(request)),
             get("/healthz", ANYONE, (request, _) -> status.health(request)));
+  }
+
+  /** A pattern for the method, a space and the path of each request. */
+  public List<String> requests() {
+    return routes.stream().map(route -> route.method() + " " + route.path()).toList();
   }
 
   @Override

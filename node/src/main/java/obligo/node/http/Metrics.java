@@ -25,6 +25,7 @@ import obligo.node.host.JournalReplica;
 import obligo.node.host.PartitionReplica;
 import obligo.node.host.Replica;
 import obligo.node.link.Traffic;
+import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport;
 
 /**
@@ -36,6 +37,8 @@ final class Metrics {
   private enum Counted {
     EVENTS("obligo_events", "Events acknowledged."),
     BATCHES("obligo_batches", "Batches acknowledged."),
+    LEAN(
+        "obligo_estimated_lean_central_bytes", "What their declared fields would cost to forward."),
     MESSAGES("obligo_sent_messages", "Messages sent to other processes."),
     SEGMENTS("obligo_sent_segments", "TCP segments sent to other processes."),
     BYTES("obligo_sent_bytes", "Bytes sent to other processes, as IP packets."),
@@ -64,6 +67,10 @@ final class Metrics {
     LAG("obligo_lag_epochs", "Saved epochs that the node's monitor has not come to."),
     OPEN("obligo_open_instances", "Instances without a verdict."),
     WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
+    LEDGER_ORIGIN(
+        "obligo_ledger_origin_seconds", "When the last epoch ended, less all epochs' length."),
+    VERDICT_ORIGIN(
+        "obligo_verdict_origin_seconds", "The same for verdicts; the difference is their delay."),
     RSS("process_resident_memory_bytes", "Resident memory."),
     MAX_RSS("obligo_peak_resident_memory_bytes", "The most resident memory so far."),
     HEAP("obligo_heap_used_bytes", "The heap in use, garbage included.");
@@ -134,6 +141,28 @@ final class Metrics {
       traffic("monitoring", report.monitoring());
       traffic("copy", report.copy());
       report.replicas().forEach(this::standing);
+      Activity activity = report.activity();
+      if (activity != null) {
+        activity.nodes().forEach(this::intake);
+        activity.partitions().forEach(this::output);
+      }
+    }
+
+    private void intake(Activity.Intake node) {
+      add(Counted.LEAN, node.leanCentralBytes(), "node", node.node());
+      if (node.originMs() != null) {
+        add(Gauged.LEDGER_ORIGIN, node.originMs() / 1e3, "node", node.node());
+      }
+    }
+
+    /** With no recent verdict the origins are NaN, as a summary's quantiles would be. */
+    private void output(Activity.Output log) {
+      Activity.Percentiles origins = log.origins();
+      String partition = String.valueOf(log.partition());
+      double p99 = origins == null ? Double.NaN : origins.p99() / 1e3;
+      double max = origins == null ? Double.NaN : origins.max() / 1e3;
+      add(Gauged.VERDICT_ORIGIN, p99, "partition", partition, "statistic", "p99");
+      add(Gauged.VERDICT_ORIGIN, max, "partition", partition, "statistic", "max");
     }
 
     private void traffic(String kind, Traffic traffic) {

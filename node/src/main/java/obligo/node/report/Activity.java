@@ -29,6 +29,6 @@ public record Activity(List<Intake> nodes, List<Output> partitions) {
   public record Output(
       int partition, long first, long end, Counts counts, @Nullable Percentiles origins) {}
 
-  /** In milliseconds. */
-  public record Percentiles(long p50, long p99, long max) {}
+  /** In milliseconds. There is no median: most verdicts that can be timed are local, and quick. */
+  public record Percentiles(long p99, long max) {}
 }

@@ -96,9 +96,7 @@ public record Look(long atMs, List<ProcessReport> reports) {
     long originMs = ledgers.get((ledgers.size() - 1) / 2);
     return Optional.of(
         new Percentiles(
-            slowest(hubs, Percentiles::p50, originMs),
-            slowest(hubs, Percentiles::p99, originMs),
-            slowest(hubs, Percentiles::max, originMs)));
+            slowest(hubs, Percentiles::p99, originMs), slowest(hubs, Percentiles::max, originMs)));
   }
 
   private static long slowest(

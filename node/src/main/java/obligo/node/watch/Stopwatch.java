@@ -90,7 +90,7 @@ public final class Stopwatch {
     slices.forEach(slice -> slice.origins.forEach((at, count) -> all.merge(at, count, Long::sum)));
     return all.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Percentiles(quantile(all, .5), quantile(all, .99), quantile(all, 1)));
+        : Optional.of(new Percentiles(quantile(all, .99), quantile(all, 1)));
   }
 
   private void expire(long nowMs) {

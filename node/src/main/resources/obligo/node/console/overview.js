@@ -34,7 +34,6 @@ const delay = (epochMs) => ({
   format: duration,
   limit: { name: `promised: ${PROMISED_EPOCHS} epochs`, value: PROMISED_EPOCHS * epochMs },
   series: [
-    { name: "median", read: (sample) => sample.delay_ms?.p50, tone: "second" },
     { name: "p99", read: (sample) => sample.delay_ms?.p99, tone: "first" },
     { name: "most", read: (sample) => sample.delay_ms?.max, tone: "closed" },
   ],
@@ -53,7 +52,7 @@ function figures({ history, nodes, partitions }) {
     figure("Events a second", compact(now.events_per_s), `saved by ${counted(nodes.length, "node")}`),
     figure("Verdicts a second", compact(verdicts(now)), `${compact(now.broken_per_s)} broken`),
     figure("Open instances", compact(open), `${compact(waiting)} wait on a late node`),
-    figure("Delay, p99", duration(now.delay_ms?.p99), `estimate; median ${duration(now.delay_ms?.p50)}`),
+    figure("Delay, p99", duration(now.delay_ms?.p99), `estimate; at most ${duration(now.delay_ms?.max)}`),
     figure(
       "Monitoring, an event",
       perEvent(now.monitoring_bytes_per_s),

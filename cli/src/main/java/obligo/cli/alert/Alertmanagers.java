@@ -1,0 +1,109 @@
+package obligo.cli.alert;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import obligo.formats.Json;
+import obligo.model.BadInput;
+import tools.jackson.core.JsonGenerator;
+
+/** The replicas of one Alertmanager, by its API v2. Each is told everything, as it expects. */
+final class Alertmanagers implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private final List<URI> urls;
+  private final Map<String, String> commonLabels;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PATIENCE).build();
+
+  /** The common labels go on every alert that has no label of that name. */
+  Alertmanagers(List<String> urls, Map<String, String> commonLabels) {
+    this.urls = urls.stream().map(Alertmanagers::endpoint).toList();
+    this.commonLabels = commonLabels;
+  }
+
+  /** Returns once at least one replica has taken the alerts. */
+  void send(List<Alert> alerts) throws IOException {
+    if (alerts.isEmpty()) {
+      return;
+    }
+    String body =
+        Json.write(
+            out -> {
+              out.writeStartArray();
+              alerts.forEach(alert -> write(alert, out));
+              out.writeEndArray();
+            });
+    var answers = urls.stream().map(url -> post(url, body)).toList();
+    List<String> failures = answers.stream().flatMap(answer -> answer.join().stream()).toList();
+    if (failures.size() == urls.size()) {
+      throw new IOException(String.join("; ", failures));
+    }
+  }
+
+  /** Gives what went wrong, if anything did. */
+  private CompletableFuture<Optional<String>> post(URI url, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .timeout(PATIENCE)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .orTimeout(2 * PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(
+            answer ->
+                answer.statusCode() == 200
+                    ? Optional.<String>empty()
+                    : Optional.of(
+                        "%s answers %d: %.200s"
+                            .formatted(url, answer.statusCode(), answer.body().strip())))
+        .exceptionally(_ -> Optional.of(url + " does not answer"));
+  }
+
+  private void write(Alert alert, JsonGenerator out) {
+    Map<String, String> labels = new HashMap<>(commonLabels);
+    labels.putAll(alert.labels());
+    out.writeStartObject();
+    write("labels", labels, out);
+    write("annotations", alert.annotations(), out);
+    out.writeStringProperty("startsAt", Instant.ofEpochMilli(alert.startsMs()).toString());
+    out.writeStringProperty("endsAt", Instant.ofEpochMilli(alert.endsMs()).toString());
+    out.writeEndObject();
+  }
+
+  /** A rule's label may have a hyphen in its name, and Alertmanager's may not. */
+  private static void write(String property, Map<String, String> pairs, JsonGenerator out) {
+    Map<String, String> renamed = new TreeMap<>();
+    new TreeMap<>(pairs).forEach((name, value) -> renamed.put(name.replace('-', '_'), value));
+    out.writeObjectPropertyStart(property);
+    renamed.forEach(out::writeStringProperty);
+    out.writeEndObject();
+  }
+
+  private static URI endpoint(String url) {
+    try {
+      URI endpoint = URI.create(url.replaceFirst("/*$", "") + "/api/v2/alerts");
+      var _ = HttpRequest.newBuilder(endpoint);
+      return endpoint;
+    } catch (IllegalArgumentException e) {
+      throw new BadInput(Json.quote(url) + " is not a URL such as http://localhost:9093");
+    }
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}

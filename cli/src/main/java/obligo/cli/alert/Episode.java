@@ -1,0 +1,82 @@
+package obligo.cli.alert;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import obligo.client.LoggedVerdict;
+import obligo.node.watch.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule's broken verdicts since it was last quiet. They are one alert.
+ *
+ * @param version the newest edition of the rules that any of them belongs to
+ * @param latest a line for each of the last few, newest first
+ * @param endsMs absent until Alertmanager has heard of them all, so that none expires unheard
+ */
+record Episode(
+    String rule,
+    int version,
+    long broken,
+    List<String> latest,
+    long startsMs,
+    @Nullable Long endsMs) {
+  private static final int LINES = 3;
+
+  static Episode of(LoggedVerdict verdict, long nowMs) {
+    return new Episode(verdict.rule(), verdict.version(), 1, List.of(line(verdict)), nowMs, null);
+  }
+
+  Episode followedBy(Episode next) {
+    return new Episode(
+        rule,
+        Math.max(version, next.version),
+        broken + next.broken,
+        Stream.concat(next.latest.stream(), latest.stream()).limit(LINES).toList(),
+        startsMs,
+        null);
+  }
+
+  Episode endingAt(long atMs) {
+    return new Episode(rule, version, broken, latest, startsMs, atMs);
+  }
+
+  boolean unheard() {
+    return endsMs == null;
+  }
+
+  boolean over(long nowMs) {
+    return endsMs != null && endsMs <= nowMs;
+  }
+
+  /** The end is for an episode that has none yet. */
+  Alert alert(Catalog.Entry entry, long orEndsMs) {
+    Map<String, String> labels = new HashMap<>(entry.labels());
+    labels.put("alertname", "ObligoRuleBroken");
+    labels.put("rule", rule);
+    Map<String, String> annotations =
+        Map.of(
+            "summary", "Broken: " + (entry.description().isEmpty() ? rule : entry.description()),
+            "broken", String.valueOf(broken),
+            "description", String.join("\n", latest));
+    return new Alert(labels, annotations, startsMs, endsMs != null ? endsMs : orEndsMs);
+  }
+
+  private static String line(LoggedVerdict verdict) {
+    String instance =
+        verdict.node().map(node -> node + ", ").orElse("")
+            + "epoch "
+            + verdict.epoch()
+            + (verdict.index().isPresent() ? ", index " + verdict.index().getAsInt() : "");
+    String trigger =
+        verdict.trigger().entrySet().stream()
+            .map(field -> "%s=%.64s".formatted(field.getKey(), field.getValue()))
+            .collect(joining(" "));
+    return instance
+        + verdict.reason().map(reason -> ": " + reason).orElse("")
+        + (trigger.isEmpty() ? "" : " (" + trigger + ")");
+  }
+}

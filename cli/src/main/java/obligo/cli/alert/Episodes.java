@@ -1,0 +1,54 @@
+package obligo.cli.alert;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import obligo.client.LoggedVerdict;
+import obligo.formats.Cursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The broken verdicts up to a cursor, folded into one episode for each rule. So it takes no more
+ * room however many break, and however long Alertmanager is away. Threads may share it.
+ */
+final class Episodes {
+  private final Map<String, Episode> byRule = new TreeMap<>();
+  private @Nullable Cursor cursor;
+
+  Episodes(Bookmark bookmark) {
+    cursor = bookmark.after().orElse(null);
+    bookmark.episodes().forEach(episode -> byRule.put(episode.rule(), episode));
+  }
+
+  synchronized void add(LoggedVerdict verdict, long nowMs) {
+    byRule.merge(
+        verdict.rule(),
+        Episode.of(verdict, nowMs),
+        (old, next) -> old.over(nowMs) ? next : old.followedBy(next));
+    cursor = verdict.cursor();
+  }
+
+  /** Every broken verdict before this cursor has been added, and perhaps some after it. */
+  synchronized void readTo(Cursor read) {
+    Cursor furthest = Optional.ofNullable(cursor).orElse(read);
+    for (int partition = 0; partition < read.partitions(); partition++) {
+      furthest =
+          furthest.with(partition, Math.max(furthest.count(partition), read.count(partition)));
+    }
+    cursor = furthest;
+  }
+
+  /** Alertmanager has taken these. One that has grown since then is still unheard. */
+  synchronized void heard(List<Episode> sent, long endsMs) {
+    sent.stream()
+        .filter(Episode::unheard)
+        .forEach(episode -> byRule.replace(episode.rule(), episode, episode.endingAt(endsMs)));
+  }
+
+  /** Forgets what is over, and gives the rest. */
+  synchronized Bookmark bookmark(long nowMs) {
+    byRule.values().removeIf(episode -> episode.over(nowMs));
+    return new Bookmark(cursor == null ? null : cursor.toString(), List.copyOf(byRule.values()));
+  }
+}

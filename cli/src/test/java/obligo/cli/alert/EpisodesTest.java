@@ -1,0 +1,80 @@
+package obligo.cli.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import obligo.client.LoggedVerdict;
+import obligo.formats.Cursor;
+import obligo.model.BadInput;
+import obligo.model.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EpisodesTest {
+  private final Episodes episodes = new Episodes(new Bookmark(null, List.of()));
+
+  @Test
+  void whatAlertmanagerHasNotHeardNeverExpires() {
+    episodes.add(broken(1), 0);
+
+    assertThat(episodes.bookmark(Long.MAX_VALUE).episodes()).hasSize(1);
+  }
+
+  @Test
+  void aVerdictThatComesDuringADeliveryIsDeliveredNext() {
+    episodes.add(broken(1), 0);
+    List<Episode> sent = episodes.bookmark(0).episodes();
+    episodes.add(broken(2), 1);
+    episodes.heard(sent, 100);
+
+    assertThat(episodes.bookmark(200).episodes()).singleElement().matches(Episode::unheard);
+  }
+
+  @Test
+  void aRuleThatHasBeenQuietBeginsANewEpisode() {
+    episodes.add(broken(1), 0);
+    episodes.heard(episodes.bookmark(0).episodes(), 100);
+    episodes.add(broken(2), 100);
+
+    assertThat(episodes.bookmark(100).episodes())
+        .singleElement()
+        .matches(episode -> episode.broken() == 1 && episode.startsMs() == 100);
+  }
+
+  @Test
+  void theCursorPassesVerdictsThatWereMetAndNeverGoesBack() {
+    episodes.add(broken(5), 0);
+    episodes.readTo(Cursor.of(3, 70));
+
+    assertThat(episodes.bookmark(0).after()).contains(Cursor.of(5, 70));
+  }
+
+  @Test
+  void aDamagedCursorFileIsRefusedRatherThanTakenForTheStart(@TempDir Path folder)
+      throws IOException {
+    for (String text : List.of("", "{}", "null", "{\"cursor\": \"c1_\", \"epis")) {
+      Path file = Files.writeString(folder.resolve("cursor.json"), text);
+      assertThatThrownBy(() -> Bookmark.read(file)).as(text).isInstanceOf(BadInput.class);
+    }
+  }
+
+  private static LoggedVerdict broken(long number) {
+    return new LoggedVerdict(
+        "r",
+        1,
+        Optional.empty(),
+        number,
+        OptionalInt.empty(),
+        Verdict.BROKEN,
+        Map.of(),
+        Optional.empty(),
+        Cursor.of(number, 0));
+  }
+}

@@ -1,0 +1,86 @@
+package obligo.cli.alert;
+
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import obligo.formats.Json;
+import org.jspecify.annotations.Nullable;
+
+/** Alertmanager itself, with the configuration in ops/. */
+final class RealAlertmanager implements AutoCloseable {
+  private static final String MISSING =
+      "Skipping a test that needs Alertmanager: apt-get install prometheus-alertmanager";
+
+  private final Path program = find();
+  private final Path folder;
+  private final String address;
+  private @Nullable Process process;
+
+  /** Skips the test if Alertmanager is not installed. */
+  RealAlertmanager(Path folder) throws IOException {
+    this.folder = folder;
+    try (ServerSocket free = new ServerSocket(0)) {
+      address = "127.0.0.1:" + free.getLocalPort();
+    }
+  }
+
+  private static Path find() {
+    return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+        .flatMap(
+            at -> Stream.of(Path.of(at, "prometheus-alertmanager"), Path.of(at, "alertmanager")))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseGet(
+            () -> {
+              System.err.println(MISSING);
+              return abort(MISSING);
+            });
+  }
+
+  String url() {
+    return "http://" + address;
+  }
+
+  void start() throws IOException {
+    process =
+        new ProcessBuilder(
+                program.toString(),
+                "--config.file=../ops/alertmanager.yml",
+                "--storage.path=" + folder.resolve("alertmanager"),
+                "--web.listen-address=" + address,
+                "--cluster.listen-address=",
+                "--log.level=error")
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+  }
+
+  /** Those that are firing, or none while it does not answer. */
+  List<Json> alerts(String name) {
+    URI url = URI.create(url() + "/api/v2/alerts?filter=alertname%3D" + name);
+    try (InputStream body = url.toURL().openStream()) {
+      return Json.parse(new String(body.readAllBytes(), StandardCharsets.UTF_8)).elements();
+    } catch (IOException notYet) {
+      return List.of();
+    }
+  }
+
+  void kill() {
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+}

@@ -1,0 +1,46 @@
+package obligo.cli.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import obligo.node.watch.Overview;
+import org.junit.jupiter.api.Test;
+
+class StallsTest {
+  private final Stalls stalls = new Stalls(50);
+
+  @Test
+  void oneBadLookIsNoAlert() {
+    assertThat(stalls.look(behind(51), 0)).isEmpty();
+    assertThat(stalls.look(behind(50), 1)).isEmpty();
+    assertThat(stalls.look(behind(51), 2)).isEmpty();
+  }
+
+  @Test
+  void aStallIsResolvedAsSoonAsItIsSeenToEnd() {
+    stalls.look(behind(51), 0);
+
+    assertThat(stalls.look(behind(90), 1)).singleElement().matches(alert -> alert.endsMs() > 1);
+    assertThat(stalls.look(behind(0), 2)).singleElement().matches(alert -> alert.endsMs() == 2);
+    assertThat(stalls.look(behind(0), 3)).isEmpty();
+  }
+
+  @Test
+  void losingSightOfTheClusterResolvesNothing() {
+    stalls.look(behind(51), 0);
+    stalls.look(behind(51), 1);
+    stalls.blind("no answer", 2);
+
+    assertThat(stalls.blind("no answer", 3))
+        .allMatch(alert -> alert.endsMs() > 3)
+        .map(alert -> alert.labels().get("alertname"))
+        .containsExactlyInAnyOrder("ObligoNodeStalled", "ObligoUnreachable");
+  }
+
+  private static Overview behind(long epochs) {
+    var node = new Overview.Node("a", "east", "a", false, 0L, epochs, 0L, 0, 0, Map.of());
+    return new Overview(
+        "local", 100, epochs, 1, List.of(), List.of(node), List.of(), List.of(), null, List.of());
+  }
+}

@@ -1,0 +1,505 @@
+openapi: 3.1.0
+info:
+  title: Obligo
+  version: "1"
+  description: |
+    Every process of a cluster serves all of this. `x-role` is the least that a request needs: `anyone`, any `token`,
+    a `ledger` of the node in question, a `reader` or an `operator`. Answers may gain fields.
+security: [{bearer: []}]
+
+paths:
+  /v1/batches:
+    post:
+      operationId: sendBatches
+      summary: Save batches of one node, all or none. Sending a saved batch again is harmless.
+      x-role: ledger
+      requestBody:
+        required: true
+        description: At most 16 MiB. As JSON, one batch a line.
+        content:
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/Batch"}
+            example: {node: a, epoch: 0, through: 3, events: [{type: ask, id: 1}, {type: ask, id: 2}]}
+          application/x-obligo-batches: {}
+      responses:
+        "200": {$ref: "#/components/responses/Position"}
+        "307": {$ref: "#/components/responses/Moved"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/nodes/{node}/position:
+    get:
+      operationId: position
+      summary: Where the node's next batch begins. The node's own ledger may ask too.
+      x-role: reader
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}, example: a}
+      responses:
+        "200": {$ref: "#/components/responses/Position"}
+        "307": {$ref: "#/components/responses/Moved"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/schema:
+    get:
+      operationId: schema
+      summary: The nodes and the declared events, in the order that numbers them in the binary forms.
+      x-role: token
+      responses:
+        "200": {description: The schema., content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/verdicts:
+    get:
+      operationId: verdicts
+      summary: The verdict log. Resuming from a cursor, at any process, repeats nothing and misses nothing.
+      x-role: reader
+      parameters:
+        - {name: after, in: query, description: A verdict's cursor., schema: {type: string}}
+        - {name: follow, in: query, description: Go on as verdicts are logged., schema: {type: boolean}, example: false}
+        - {name: only, in: query, description: Verdicts separated by commas., schema: {type: string}, example: "met,broken"}
+        - {name: rule, in: query, description: Rules separated by commas., schema: {type: string}, example: answered}
+        - {name: node, in: query, description: Triggering nodes separated by commas., schema: {type: string}, example: "a,c"}
+        - {name: partition, in: query, description: Read only this partition., schema: {type: integer}}
+      responses:
+        "200":
+          description: One verdict a line, unless `Accept` asks for the binary form. A read that fails is cut short.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/LoggedVerdict"}}
+            application/x-obligo-verdicts: {}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/catalog:
+    get:
+      operationId: catalog
+      summary: The description and labels of each rule that has ever been in force.
+      x-role: reader
+      responses:
+        "200": {description: The rules., content: {application/json: {schema: {$ref: "#/components/schemas/Catalog"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/counts:
+    get:
+      operationId: counts
+      summary: Verdicts by rule, since each process of the log started. Up to two seconds old.
+      x-role: reader
+      responses:
+        "200": {description: The counts., content: {application/json: {schema: {$ref: "#/components/schemas/RuleCounts"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: Every process, node and partition. It asks them all, so poll the overview instead.
+      x-role: reader
+      responses:
+        "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/overview:
+    get:
+      operationId: overview
+      summary: Lag, waits, rates and estimates, as the console shows them. Up to two seconds old.
+      x-role: reader
+      responses:
+        "200": {description: The overview., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/process:
+    get:
+      operationId: process
+      summary: This process's counters and replicas.
+      x-role: reader
+      parameters:
+        - {name: counters, in: query, description: Do not disturb the monitors., schema: {type: boolean}}
+      responses:
+        "200": {description: The report., content: {application/json: {schema: {$ref: "#/components/schemas/Process"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/processes/{process}/lost:
+    post:
+      operationId: giveUp
+      summary: Tell this process to stop waiting for one that is gone for good. It can lose saved events.
+      x-role: operator
+      parameters:
+        - {name: process, in: path, required: true, schema: {type: string}, example: log-2}
+      responses:
+        "200": {description: Noted., content: {application/json: {schema: {type: object, properties: {}}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/role:
+    get:
+      operationId: role
+      summary: The role of the token that asks.
+      x-role: token
+      responses:
+        "200":
+          description: The role.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [role]
+                properties: {role: {type: string, pattern: "^(operator|reader|ledger:.+)$"}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This process's metrics, for Prometheus.
+      x-role: reader
+      responses:
+        "200": {description: The metrics., content: {text/plain: {}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether what this process should lead has a leader, and the process has caught up.
+      x-role: anyone
+      security: []
+      responses:
+        "200": {description: It serves., content: {text/plain: {}}}
+        "503": {$ref: "#/components/responses/Later"}
+
+  /openapi.yaml:
+    get:
+      operationId: description
+      summary: This description.
+      x-role: anyone
+      security: []
+      responses:
+        "200": {description: The description., content: {application/yaml: {}}}
+
+  /:
+    get:
+      operationId: console
+      summary: The web console, which asks for a token itself.
+      x-role: anyone
+      security: []
+      responses:
+        "200": {description: The page., content: {text/html: {}}}
+
+  /console/{file}:
+    get:
+      operationId: consoleFile
+      summary: One of the console's files.
+      x-role: anyone
+      security: []
+      parameters:
+        - {name: file, in: path, required: true, schema: {type: string}, example: main.js}
+      responses:
+        "200": {description: The file., content: {text/javascript: {}, text/css: {}, text/html: {}, image/svg+xml: {}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+
+  responses:
+    Position:
+      description: Where the next batch begins.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Position"}}}
+    Moved:
+      description: Another process serves this node now.
+      headers: {Location: {required: true, schema: {type: string}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Conflict:
+      description: Out of order, too old, or contradicting what is saved. It gives the position.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    TooLarge:
+      description: 'Split the epoch with "end": "more".'
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Later:
+      description: Try again.
+      headers: {Retry-After: {required: true, schema: {type: integer}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Refused:
+      description: 400 malformed, 401 no known token, 403 not for this role, 404 no such thing.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Problem:
+      type: object
+      required: [title, status, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        epoch: {type: integer, format: int64}
+        offset: {type: integer}
+
+    Position:
+      type: object
+      required: [epoch, offset]
+      properties: {epoch: {type: integer, format: int64}, offset: {type: integer}}
+
+    Event:
+      description: Its type, its declared fields, and any payload.
+      type: object
+      required: [type]
+      properties: {type: {type: string}}
+      additionalProperties: true
+
+    Batch:
+      type: object
+      required: [node, epoch]
+      properties:
+        node: {type: string}
+        epoch: {type: integer, format: int64, minimum: 0}
+        offset: {type: integer, default: 0, description: The index of its first event within the epoch.}
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        end: {type: string, enum: [seal, more, gap], default: seal}
+        through: {type: integer, format: int64, description: The epochs up to this one are empty and end the same way.}
+        restate: {type: boolean, description: The epoch begins with every state off.}
+        close: {type: boolean, description: The node sends nothing more.}
+
+    Schema:
+      type: object
+      required: [nodes, allows_undeclared, events]
+      properties:
+        nodes: {$ref: "#/components/schemas/Texts"}
+        allows_undeclared: {type: boolean}
+        events:
+          type: array
+          items:
+            type: object
+            required: [name, fields]
+            properties:
+              name: {type: string}
+              fields:
+                type: array
+                items:
+                  type: object
+                  required: [name, type]
+                  properties: {name: {type: string}, type: {type: string, enum: [int, text, bool, uuid, node]}}
+
+    LoggedVerdict:
+      description: An instance of `on epoch` or `on start` has no node or index. Only what is not met has evidence.
+      type: object
+      required: [rule, epoch, verdict, version, cursor]
+      properties:
+        rule: {type: string}
+        node: {type: string}
+        epoch: {type: integer, format: int64}
+        index: {type: integer}
+        verdict: {type: string, enum: [met, broken, undecided]}
+        version: {type: integer, description: The edition of the rules.}
+        cursor: {type: string}
+        trigger: {$ref: "#/components/schemas/Event"}
+        reason: {type: string}
+
+    Catalog:
+      type: object
+      required: [version, rules]
+      properties:
+        version: {type: integer}
+        rules:
+          type: array
+          items:
+            type: object
+            required: [name, description, labels, removed]
+            properties:
+              name: {type: string}
+              description: {type: string}
+              labels: {type: object, additionalProperties: {type: string}}
+              removed: {type: boolean}
+
+    RuleCounts:
+      type: object
+      required: [version, rules, missing]
+      properties:
+        version: {type: integer}
+        rules: {type: object, additionalProperties: {$ref: "#/components/schemas/Counts"}}
+        missing: {$ref: "#/components/schemas/Texts", description: Processes whose counts are left out.}
+
+    Counts:
+      type: object
+      required: [met, broken, undecided]
+      properties: {met: {type: integer, format: int64}, broken: {type: integer, format: int64}, undecided: {type: integer, format: int64}}
+
+    Status:
+      description: What could not be found out is null.
+      type: object
+      required: [settled, processes, nodes, partitions]
+      properties:
+        settled: {type: boolean, description: Every instance of every saved epoch has its verdict in the log.}
+        processes:
+          type: array
+          items:
+            type: object
+            required: [name, machine, url, up, replicas]
+            properties:
+              name: {type: string}
+              machine: {type: string}
+              url: {type: string}
+              up: {type: boolean}
+              replicas: {type: object, additionalProperties: {$ref: "#/components/schemas/Phase"}}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, closed, waiting]
+            properties:
+              name: {type: string}
+              served_by: {type: [string, "null"]}
+              position: {oneOf: [{$ref: "#/components/schemas/Position"}, {type: "null"}]}
+              closed: {type: boolean}
+              progressed_through: {type: [integer, "null"], format: int64}
+              open_instances: {type: [integer, "null"], format: int64}
+              behind_epochs: {type: [integer, "null"], format: int64}
+              waiting: {$ref: "#/components/schemas/ByRule"}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+
+    Partition:
+      type: object
+      required: [partition]
+      properties:
+        partition: {type: integer}
+        led_by: {type: [string, "null"]}
+        progressed_through: {type: [integer, "null"], format: int64}
+        open_instances: {type: [integer, "null"], format: int64}
+
+    Overview:
+      description: What could not be found out is null.
+      type: object
+      required: [journal, epoch_ms, newest_epoch, processes, down, nodes, partitions, waits, history]
+      properties:
+        journal: {type: string, enum: [replicated, local]}
+        epoch_ms: {type: integer}
+        newest_epoch: {type: integer, format: int64}
+        processes: {type: integer}
+        down: {$ref: "#/components/schemas/Texts"}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, site, closed, events_per_s, waiting, waiting_rules]
+            properties:
+              name: {type: string}
+              site: {type: string}
+              served_by: {type: [string, "null"]}
+              closed: {type: boolean}
+              saved_through: {type: [integer, "null"], format: int64}
+              behind_epochs: {type: [integer, "null"], format: int64}
+              open_instances: {type: [integer, "null"], format: int64}
+              events_per_s: {type: number}
+              waiting: {type: integer, format: int64}
+              waiting_rules: {$ref: "#/components/schemas/ByRule", description: The five with most.}
+        partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
+        waits:
+          type: array
+          items:
+            type: object
+            required: [owner, node, instances]
+            properties: {owner: {type: string}, node: {type: string}, instances: {type: integer, format: int64}}
+        recent_cursor: {type: [string, "null"], description: A little before the end of the log.}
+        history: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+
+    Sample:
+      description: Rates between two looks at the cluster. The lean central bytes and the delay are estimates.
+      type: object
+      required: [at_ms, events_per_s, messages_per_s, monitoring_bytes_per_s, copy_bytes_per_s]
+      properties:
+        at_ms: {type: integer, format: int64}
+        events_per_s: {type: number}
+        messages_per_s: {type: number}
+        monitoring_bytes_per_s: {type: number}
+        copy_bytes_per_s: {type: number}
+        lean_central_bytes_per_s: {type: number}
+        met_per_s: {type: number}
+        broken_per_s: {type: number}
+        undecided_per_s: {type: number}
+        delay_ms: {$ref: "#/components/schemas/Percentiles"}
+
+    Percentiles:
+      type: [object, "null"]
+      required: [p99, max]
+      properties: {p99: {type: integer, format: int64}, max: {type: integer, format: int64}}
+
+    Process:
+      description: Counters start from zero when the process does.
+      type: object
+      required: [name, pid, events, batches, cpu_s, rss_mib, max_rss_mib, monitoring, copy, replicas]
+      properties:
+        name: {type: string}
+        pid: {type: integer, format: int64}
+        events: {type: integer, format: int64}
+        batches: {type: integer, format: int64}
+        cpu_s: {type: number}
+        rss_mib: {type: number}
+        max_rss_mib: {type: number}
+        monitoring: {$ref: "#/components/schemas/Traffic"}
+        copy: {$ref: "#/components/schemas/Traffic"}
+        replicas:
+          type: array
+          items:
+            type: object
+            required: [name, participant, seat, phase, term]
+            properties:
+              name: {type: string}
+              participant: {type: integer}
+              seat: {type: integer}
+              phase: {$ref: "#/components/schemas/Phase"}
+              term: {type: integer, format: int64}
+              lead: {$ref: "#/components/schemas/Lead"}
+        activity: {$ref: "#/components/schemas/Activity"}
+
+    Traffic:
+      description: What the process has sent. Bytes are of IP packets.
+      type: object
+      required: [messages, segments, bytes, dropped, connections]
+      properties: {messages: {type: integer, format: int64}, segments: {type: integer, format: int64}, bytes: {type: integer, format: int64}, dropped: {type: integer, format: int64}, connections: {type: integer}}
+
+    Lead:
+      description: What a replica's monitor knows, if the replica leads and the monitor answered in time.
+      type: [object, "null"]
+      required: [saved_through, closed, recovered, progressed_through, open_instances, logged, waits]
+      properties:
+        position: {oneOf: [{$ref: "#/components/schemas/Position"}, {type: "null"}]}
+        saved_through: {type: integer, format: int64}
+        closed: {type: boolean}
+        recovered: {type: boolean}
+        progressed_through: {type: integer, format: int64}
+        open_instances: {type: integer, format: int64}
+        logged: {type: boolean}
+        waits:
+          type: array
+          items:
+            type: object
+            required: [node, answered_through, instances]
+            properties: {node: {type: string}, answered_through: {type: integer, format: int64}, instances: {$ref: "#/components/schemas/ByRule"}}
+
+    Activity:
+      description: For the overview's estimates. An origin is a time less the length of all the epochs before it.
+      type: [object, "null"]
+      required: [nodes, partitions]
+      properties:
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [node, events, lean_central_bytes]
+            properties: {node: {type: string}, events: {type: integer, format: int64}, lean_central_bytes: {type: integer, format: int64}, origin_ms: {type: [integer, "null"], format: int64}}
+        partitions:
+          type: array
+          items:
+            type: object
+            required: [partition, first, end, counts]
+            properties:
+              partition: {type: integer}
+              first: {type: integer, format: int64}
+              end: {type: integer, format: int64}
+              counts: {$ref: "#/components/schemas/Counts"}
+              origins: {$ref: "#/components/schemas/Percentiles"}
+
+    Phase: {type: string, enum: [down, at_gate, catching_up, following, leading]}
+    ByRule: {type: object, description: Numbers of instances by the name of their rule., additionalProperties: {type: integer, format: int64}}
+    Texts: {type: array, items: {type: string}}

@@ -1,0 +1,52 @@
+# promtool test rules prometheus-rules.test.yml
+rule_files: [prometheus-rules.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: a healthy cluster has its figures and no alert
+    interval: 30s
+    input_series:
+      - {series: 'up{job="obligo", instance="a"}', values: 1x20}
+      - {series: 'obligo_serving{replica="a"}', values: 1x20}
+      - {series: 'obligo_monitor_failures_total{replica="a"}', values: 0x20}
+      - {series: 'obligo_saved_epoch{node="a"}', values: 0+300x20}
+      - {series: 'obligo_events_total{node="a"}', values: 0+4800x20}
+      - {series: 'obligo_sent_messages_total{kind="monitoring"}', values: 0+120x20}
+      - {series: 'obligo_sent_messages_total{kind="copy"}', values: 0+180x20}
+      - {series: 'obligo_sent_bytes_total{kind="monitoring"}', values: 0+300x20}
+      - {series: 'obligo_sent_bytes_total{kind="copy"}', values: 0+9000x20}
+      - {series: 'obligo_estimated_lean_central_bytes_total{node="a"}', values: 0+2400x20}
+      - {series: 'obligo_ledger_origin_seconds{node="a"}', values: 1000x20}
+      - {series: 'obligo_ledger_origin_seconds{node="b"}', values: 1000x20}
+      - {series: 'obligo_ledger_origin_seconds{node="late"}', values: 1009x20}
+      - {series: 'obligo_verdict_origin_seconds{partition="0", statistic="p99"}', values: 1000.25x20}
+      - {series: 'obligo_verdict_origin_seconds{partition="1", statistic="p99"}', values: 1000.125x20}
+    promql_expr_test:
+      - {expr: "obligo:message_share + 0", eval_time: 9m, exp_samples: [{value: 0.0625}]}
+      - {expr: "obligo:lean_share:estimate + 0", eval_time: 9m, exp_samples: [{value: 0.125}]}
+      - expr: obligo:delay_seconds:estimate + 0
+        eval_time: 9m
+        exp_samples: [{labels: '{statistic="p99"}', value: 0.25}]
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+
+  - name: each trouble raises its alert
+    interval: 30s
+    input_series:
+      - {series: 'up{job="obligo", instance="a"}', values: 0x20}
+      - {series: 'obligo_serving{replica="b"}', values: 0x20}
+      - {series: 'obligo_monitor_failures_total{replica="b"}', values: 0x10 1x10}
+      - {series: 'obligo_saved_epoch{node="b"}', values: 7x20}
+      - {series: 'obligo_saved_epoch{node="c"}', values: 7x20}
+      - {series: 'obligo_verdicts_total{verdict="undecided"}', values: 0+5x20}
+      - {series: 'obligo_ledger_origin_seconds{node="b"}', values: 1000x20}
+      - {series: 'obligo_verdict_origin_seconds{partition="0", statistic="p99"}', values: 1002x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="ObligoProcessDown"}', value: 1}
+          - {labels: '{alertname="ObligoReplicaNotServing"}', value: 1}
+          - {labels: '{alertname="ObligoMonitorFailed"}', value: 1}
+          - {labels: '{alertname="ObligoNoEpochs"}', value: 1}
+          - {labels: '{alertname="ObligoVerdictsLate"}', value: 1}
+          - {labels: '{alertname="ObligoVerdictsUndecided"}', value: 1}

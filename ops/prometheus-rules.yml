@@ -1,0 +1,60 @@
+# The health of the monitor itself. Broken rules and stalled nodes come from ./obligo alert.
+# These assume one cluster for each Prometheus.
+groups:
+  - name: obligo-figures
+    rules:
+      - record: obligo:message_share
+        expr: sum(rate(obligo_sent_messages_total[1m])) / sum(rate(obligo_events_total[1m]))
+
+      - record: obligo:lean_share:estimate
+        expr: |
+          sum(rate(obligo_sent_bytes_total{kind="monitoring"}[1m]))
+            / sum(rate(obligo_estimated_lean_central_bytes_total[1m]))
+
+      - record: obligo:delay_seconds:estimate
+        expr: |
+          clamp_min(
+            max by (statistic) (obligo_verdict_origin_seconds) - scalar(quantile(0.5, obligo_ledger_origin_seconds)), 0)
+
+  - name: obligo-alerts
+    rules:
+      - alert: ObligoProcessDown
+        expr: up{job="obligo"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. One more failure stops what it holds replicas of"
+
+      - alert: ObligoReplicaNotServing
+        expr: obligo_serving == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The replica of {{ $labels.replica }} at {{ $labels.instance }} neither leads nor follows"
+
+      - alert: ObligoMonitorFailed
+        expr: sum by (replica) (increase(obligo_monitor_failures_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The monitor of {{ $labels.replica }} failed and was replaced. The process's log says why"
+
+      # No node is behind another when all ledgers stop together.
+      - alert: ObligoNoEpochs
+        expr: sum(changes(obligo_saved_epoch[1m])) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No ledger has ended an epoch for two minutes
+
+      - alert: ObligoVerdictsLate
+        expr: obligo:delay_seconds:estimate{statistic="p99"} > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Verdicts take longer than five epochs of 100 ms
+
+      - alert: ObligoVerdictsUndecided
+        expr: sum(increase(obligo_verdicts_total{verdict="undecided"}[5m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Gaps, closed nodes or changed rules have left instances undecided
