@@ -111,7 +111,7 @@ public final class EventBuilder {
     boolean wellFormed = text.length() == UUID_CHARS;
     for (int i = 0; wellFormed && i < UUID_CHARS; i++) {
       char c = text.charAt(i);
-      wellFormed = i == 8 || i == 13 || i == 18 || i == 23 ? c == '-' : HexFormat.isHexDigit(c);
+      wellFormed = (i == 8 || i == 13 || i == 18 || i == 23) ? c == '-' : HexFormat.isHexDigit(c);
     }
     if (!wellFormed) {
       throw bad(field, "must be a uuid of 8-4-4-4-12 hex digits, but is " + Json.quote(text));

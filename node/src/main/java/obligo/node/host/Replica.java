@@ -72,7 +72,9 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   }
 
   Seating seating(long term, Rulebook rulebook) {
-    return new Seating(cluster.layout(), address, term, RANDOM.nextLong(), rulebook, tuning);
+    // A lone replica's term starts again when its disk is lost, and it has no rival to fence.
+    long rank = group().seats().size() == 1 ? 0 : term;
+    return new Seating(cluster.layout(), address, rank, RANDOM.nextLong(), rulebook, tuning);
   }
 
   ProcessReport.Replica report(Optional<Lead> lead) {
