@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * The monitor of a partition's leader: registrar, relay, and owner of rules that no event triggers.
  */
 public final class HubMonitor implements Monitor {
-  /** Marks come in from every node at about the same time, and one pass serves them all. */
-  private static final int PROGRESS_EVERY_MS = 25;
+  /**
+   * Marks come in from every node at about the same time, and one pass serves them all. This is how
+   * long it waits for the last, in hundredths of an epoch.
+   */
+  private static final int WAIT_FOR_MARKS = 70;
 
   /** How long an acknowledgement of a record may wait for a packet to ride on. */
   private static final int ACKNOWLEDGE_MS = 300;
@@ -45,8 +48,7 @@ public final class HubMonitor implements Monitor {
 
   private @Nullable GlobalOwner owner;
   private @Nullable Saving saving;
-  private boolean hasNews;
-  private long progressAtMs = Long.MIN_VALUE;
+  private long progressAtMs = Long.MAX_VALUE;
 
   public HubMonitor(Seating seating, Partition partition, Wire wire) {
     Tuning tuning = seating.tuning();
@@ -101,8 +103,7 @@ public final class HubMonitor implements Monitor {
     if (!fromRegistrar.isEmpty()) {
       return nowMs;
     }
-    return Math.min(
-        nextMs, hasNews ? Math.max(nowMs, progressAtMs) : nowMs + 10L * seating.tuning().epochMs());
+    return Math.min(nextMs, Math.min(progressAtMs, nowMs + 10L * seating.tuning().epochMs()));
   }
 
   @Override
@@ -125,11 +126,14 @@ public final class HubMonitor implements Monitor {
   }
 
   private void work(GlobalOwner owner) {
-    hasNews |= reporter.rulebook().editions().size() != plans.latestVersion();
+    if (reporter.rulebook().editions().size() != plans.latestVersion()) {
+      progressAtMs = pace.nowMs();
+    }
     plans.follow(reporter.rulebook());
-    if (hasNews && pace.nowMs() >= progressAtMs) {
-      progressAtMs = pace.nowMs() + PROGRESS_EVERY_MS;
-      hasNews = reporter.congested() || owner.progress();
+    if (progressAtMs != Long.MAX_VALUE
+        && (pace.nowMs() >= progressAtMs || owner.hasHeardFromAll())) {
+      boolean workIsLeft = reporter.congested() || owner.progress();
+      progressAtMs = workIsLeft ? pace.soonMs() : Long.MAX_VALUE;
       pace.follow(reporter.docket().next() - 1);
     }
     checkpoints.step(owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
@@ -177,7 +181,7 @@ public final class HubMonitor implements Monitor {
 
     @Override
     public void answered() {
-      hasNews = true;
+      progressAtMs = Math.min(progressAtMs, pace.nowMs() + pace.patientMs(WAIT_FOR_MARKS));
     }
 
     @Override

@@ -50,6 +50,7 @@ public final class GlobalOwner {
   private final Map<Numbered, GlobalRule> rules = new LinkedHashMap<>();
   private final Map<Numbered, Obligation[]> standing = new HashMap<>();
   private final Progression progression = new Progression();
+  private long lowestMark = -1;
   private int versionsSeen;
 
   /** The start of the first edition that gives this hub rules, once there is one. */
@@ -86,12 +87,23 @@ public final class GlobalOwner {
     return ended;
   }
 
+  /** Whether even the slowest node has come further since the last {@link #progress}. */
+  public boolean hasHeardFromAll() {
+    for (Source source : followed) {
+      if (source.mark() <= lowestMark) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * Starts the instances of newly ended epochs, and decides what can be. True if epochs are left.
    */
   public boolean progress() {
     followNodesIfNeeded();
     startOnEpochRules();
+    lowestMark = followed.stream().mapToLong(Source::mark).min().orElse(-1);
     long ended = lastEnded();
     docket.skipTo(Math.min(firstOwnEpoch, ended + 1));
     long last = Math.min(ended, docket.next() + MOST_EPOCHS_A_STEP);

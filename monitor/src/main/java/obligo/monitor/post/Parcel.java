@@ -8,7 +8,7 @@ import obligo.monitor.bits.BitWriter;
  * What travels from one monitor to another, whatever the route.
  *
  * <pre>
- * urgent? | sender's incarnation | receiver's | detour? | ack? [ack] | piece? [last? number] | padding | piece
+ * urgent? | detour? | sender's incarnation | receiver's | ack? [ack] | piece? [last? number] | padding | piece
  * </pre>
  *
  * @param receiver 0 if the sender does not know it
@@ -44,9 +44,10 @@ record Parcel(
   byte[] encode() {
     BitWriter out = new BitWriter();
     out.write(urgent);
+    out.write(detour);
     out.writeSmall(sender - 1);
     out.writeSmall(receiver == 0 ? 1 : receiver == 1 ? 0 : receiver);
-    out.write(detour);
+
     out.write(acknowledged != ABSENT);
     if (acknowledged != ABSENT) {
       writeCount(acknowledged, out);
@@ -62,17 +63,21 @@ record Parcel(
     return all;
   }
 
-  /** All that a hub needs to know of a parcel. */
-  static boolean isUrgent(byte[] bytes) {
-    return new BitReader(bytes).readBit();
+  /** All that a hub reads of a parcel. */
+  record Label(boolean urgent, boolean detour) {
+    static Label of(byte[] parcel) {
+      BitReader in = new BitReader(parcel);
+      return new Label(in.readBit(), in.readBit());
+    }
   }
 
   static Parcel decode(byte[] bytes) {
     BitReader in = new BitReader(bytes);
     boolean urgent = in.readBit();
+    boolean detour = in.readBit();
     int sender = in.readAtMost(Integer.MAX_VALUE - 1) + 1;
     int coded = in.readAtMost(Integer.MAX_VALUE);
-    boolean detour = in.readBit();
+
     long acknowledged = in.readBit() ? readCount(in) : ABSENT;
     boolean hasPiece = in.readBit();
     boolean endsLetter = hasPiece && in.readBit();

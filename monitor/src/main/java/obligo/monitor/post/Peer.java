@@ -24,7 +24,8 @@ final class Peer {
   private long resendAtMs = NEVER;
   private long readWhenAcknowledged;
   private int timeouts;
-  private long detourUntilMs = Long.MIN_VALUE;
+  private Route rerouted = Route.USUAL;
+  private long reroutedUntilMs = Long.MIN_VALUE;
   private long responsiveUntilMs = Long.MIN_VALUE;
   private boolean greeted;
 
@@ -54,14 +55,17 @@ final class Peer {
     return pace.nowMs() < responsiveUntilMs;
   }
 
-  /** Whether to take the other of its two routes, through hubs or not. */
-  boolean onDetour() {
-    return pace.nowMs() < detourUntilMs;
+  Route route() {
+    return pace.nowMs() < reroutedUntilMs ? rerouted : Route.USUAL;
+  }
+
+  private boolean onDetour() {
+    return route() != Route.USUAL;
   }
 
   /** Whether it has been silent for so long that it may have moved. */
   boolean isLost() {
-    return timeouts > 1 || incarnation == 0;
+    return timeouts > 3 || incarnation == 0;
   }
 
   /** True if the deadline is sooner than the one that it had. */
@@ -89,8 +93,8 @@ final class Peer {
   }
 
   void receive(Parcel parcel) {
-    if (parcel.detour() && !onDetour() && timeouts == 0) {
-      detourUntilMs = pace.nowMs() + RESEND_MS;
+    if (parcel.detour() && parcel.number() != Parcel.ABSENT && !onDetour() && timeouts == 0) {
+      reroute(Route.DETOUR, RESEND_MS);
     }
     if (parcel.acknowledged() != Parcel.ABSENT) {
       responsiveUntilMs = pace.nowMs() + RESPONSIVE_MS;
@@ -117,13 +121,13 @@ final class Peer {
     }
   }
 
-  /** If an acknowledgement is overdue, tries again by the other route. */
+  /** If an acknowledgement is overdue, tries again by another route. */
   void checkResend() {
     if (pace.nowMs() < resendAtMs) {
       return;
     }
     timeouts++;
-    detourUntilMs = onDetour() && timeouts > 1 ? Long.MIN_VALUE : pace.nowMs() + DETOUR_MS;
+    reroute(Route.afterTimeouts(timeouts), DETOUR_MS);
     resendAtMs = NEVER;
     greeted = false;
     stream.rewind();
@@ -165,7 +169,14 @@ final class Peer {
     if (acknowledged[0] != Parcel.ABSENT) {
       out.accept(
           new Parcel(
-              self, incarnation, false, false, acknowledged[0], Parcel.ABSENT, false, new byte[0]));
+              self,
+              incarnation,
+              false,
+              onDetour(),
+              acknowledged[0],
+              Parcel.ABSENT,
+              false,
+              new byte[0]));
     }
     if (stream.awaitsAcknowledgement() && resendAtMs == NEVER) {
       resendAtMs = pace.nowMs() + RESEND_MS;
@@ -190,6 +201,11 @@ final class Peer {
         hurry(pace.soonMs());
       }
     }
+  }
+
+  private void reroute(Route route, int forMs) {
+    rerouted = route;
+    reroutedUntilMs = pace.nowMs() + forMs;
   }
 
   private void acknowledgeBy(long deadlineMs) {

@@ -209,15 +209,11 @@ public final class Post {
 
   private void deliver(Arrival arrival) {
     Frame frame = arrival.frame;
+    routes.heardFrom(arrival.from.participant(), pace.nowMs());
     if (frame.forLog()) {
       office.logMessage(arrival.from, frame.body());
     } else if (frame.destination() != self) {
-      // A parcel from another hub goes no further round: it is for one of ours, or for a lost hub.
-      boolean lastLeg = layout.isHub(arrival.from.participant());
-      Hop hop = hop(lastLeg ? frame.destination() : routes.nextHop(frame.destination(), false));
-      post(hop, frame);
-      long holdMs = pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE);
-      hurry(hop, Parcel.isUrgent(frame.body()) ? pace.soonMs() : pace.nowMs() + holdMs);
+      relay(arrival.from.participant(), frame);
     } else if (incarnation > 0) {
       boolean direct = frame.origin() == arrival.from.participant();
       open(
@@ -227,6 +223,16 @@ public final class Post {
     } else if (arrivals.size() < MOST_ARRIVALS_BEFORE_LEASE) {
       arrivals.add(arrival);
     }
+  }
+
+  /** No parcel passes more than two hubs, so none can go round in circles. */
+  private void relay(int sender, Frame frame) {
+    Parcel.Label label = Parcel.Label.of(frame.body());
+    Route route = label.detour() || layout.isHub(sender) ? Route.DIRECT : Route.USUAL;
+    Hop hop = hop(routes.nextHop(frame.destination(), route, pace.nowMs()));
+    post(hop, frame);
+    long holdMs = pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE);
+    hurry(hop, label.urgent() ? pace.soonMs() : pace.nowMs() + holdMs);
   }
 
   private void open(int origin, int seat, Parcel parcel) {
@@ -244,7 +250,7 @@ public final class Post {
   }
 
   private Hop hopTo(Peer peer) {
-    return hop(routes.nextHop(peer.participant, peer.onDetour()));
+    return hop(routes.nextHop(peer.participant, peer.route(), pace.nowMs()));
   }
 
   private void post(Hop hop, Frame frame) {

@@ -9,10 +9,14 @@ import obligo.model.Layout;
  * there, or to the destination's hub, or else to our own, which hears from us anyway.
  */
 final class Routes {
+  /** A hub acknowledges records more often than this. */
+  private static final int HUB_SILENCE_MS = 600;
+
   private final Layout layout;
   private final int self;
   private final boolean relay;
   private final Int2ObjectMap<Flow> flows = new Int2ObjectOpenHashMap<>();
+  private long ownHubSilentFromMs = Long.MIN_VALUE;
 
   Routes(Layout layout, int self, boolean relay) {
     this.layout = layout;
@@ -20,16 +24,28 @@ final class Routes {
     this.relay = relay;
   }
 
-  int nextHop(int destination, boolean detour) {
+  int nextHop(int destination, Route route, long nowMs) {
+    int ownHub = layout.hubOf(self);
     int theirHub = layout.hubOf(destination);
     if (!relay || theirHub == self) {
       return destination;
     }
-    boolean direct = isHeavy(destination);
-    if (direct != detour) {
-      return destination;
+    return switch (route) {
+      case DIRECT -> destination;
+      case DETOUR -> layout.isHub(self) ? destination : detour(destination, nowMs);
+      case USUAL -> {
+        if (isHeavy(destination)) {
+          yield destination;
+        }
+        yield layout.isHub(self) || isHeavy(theirHub) ? theirHub : ownHub;
+      }
+    };
+  }
+
+  void heardFrom(int participant, long nowMs) {
+    if (participant == layout.hubOf(self)) {
+      ownHubSilentFromMs = nowMs + HUB_SILENCE_MS;
     }
-    return layout.isHub(self) || isHeavy(theirHub) ? theirHub : layout.hubOf(self);
   }
 
   void count(int destination, int bytes, long nowMs) {
@@ -38,6 +54,19 @@ final class Routes {
     if (!flow.isHeavy() && !layout.isHub(destination)) {
       flows.computeIfAbsent(layout.hubOf(destination), _ -> new Flow()).add(bytes, nowMs);
     }
+  }
+
+  /** If our own hub is speaking, the fault lies beyond it. If not, any other hub will do. */
+  private int detour(int destination, long nowMs) {
+    int own = layout.partitionOf(self);
+    int theirs = layout.partitionOf(destination);
+    if (nowMs < ownHubSilentFromMs) {
+      return layout.hub(own);
+    }
+    if (layout.partitions() == 1) {
+      return destination;
+    }
+    return layout.hub(theirs != own ? theirs : (own + 1) % layout.partitions());
   }
 
   private boolean isHeavy(int destination) {
