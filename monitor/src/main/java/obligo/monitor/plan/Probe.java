@@ -46,7 +46,8 @@ public record Probe(int id, String name, Strand strand, Target target, Need need
     }
   }
 
-  private static boolean passes(List<FieldTest> tests, Event event, Event trigger) {
+  /** Whether an event passes all of these tests. */
+  public static boolean passes(List<FieldTest> tests, Event event, Event trigger) {
     for (int i = 0; i < tests.size(); i++) {
       if (!passes(tests.get(i), event, trigger)) {
         return false;

@@ -1,0 +1,112 @@
+package obligo.monitor.explain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import obligo.formats.EventJson;
+import obligo.formats.Vocabulary;
+import obligo.language.Literal;
+import obligo.language.Rule;
+import obligo.language.Trigger;
+import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Field;
+import obligo.model.FieldType;
+import obligo.model.SavedEpochs;
+import obligo.monitor.plan.Keys;
+import obligo.monitor.plan.Probe;
+
+/** Looks through a journal for the events that have some value in any of their fields. */
+public final class Search {
+  /** An event, and where it is in its node's journal. */
+  public record Hit(long epoch, int index, Map<String, Object> event) {}
+
+  /**
+   * What was found.
+   *
+   * @param firstKept the oldest epoch that the journal retains
+   * @param leftThrough the newest epoch that was not searched in full; -1 if none is left
+   * @param hits newest first
+   */
+  public record Result(long firstKept, long leftThrough, List<Hit> hits) {}
+
+  private record Wanted(Field field, Literal value) {}
+
+  private final EventJson json;
+  private final List<List<Wanted>> byType = new ArrayList<>();
+
+  /** The key is taken as a value of each type that it can be read as. */
+  public Search(Vocabulary vocabulary, String key) {
+    json = new EventJson(vocabulary);
+    for (EventType type : vocabulary.schema().types()) {
+      List<Wanted> wanted = new ArrayList<>();
+      for (Field field : type.fields()) {
+        read(key, field.type(), vocabulary).ifPresent(value -> wanted.add(new Wanted(field, value)));
+      }
+      byType.add(wanted);
+    }
+  }
+
+  /** Whether an event at this node starts an instance of the rule. */
+  public static boolean triggers(Event event, int node, Rule rule) {
+    return rule.trigger() instanceof Trigger.OnEvent on
+        && on.type().id() == event.type()
+        && Probe.passes(on.tests(), event, event)
+        && on.place().members().contains(node);
+  }
+
+  /** Searches these epochs from the newest back, and asks {@code mayGoOn} before each. */
+  public Result in(SavedEpochs journal, Testimony.Span epochs, int limit, BooleanSupplier mayGoOn) {
+    List<Hit> hits = new ArrayList<>();
+    long epoch = Math.min(epochs.to(), journal.next() - 1);
+    for (; epoch >= Math.max(epochs.from(), journal.first()); epoch--) {
+      if (!mayGoOn.getAsBoolean()) {
+        return new Result(journal.first(), epoch, hits);
+      }
+      List<Event> events = journal.read(epoch).events();
+      for (int index = events.size() - 1; index >= 0; index--) {
+        if (matches(events.get(index))) {
+          if (hits.size() == limit) {
+            return new Result(journal.first(), epoch, hits);
+          }
+          hits.add(new Hit(epoch, index, json.members(events.get(index))));
+        }
+      }
+    }
+    return new Result(journal.first(), -1, hits);
+  }
+
+  private boolean matches(Event event) {
+    for (Wanted wanted : event.type() < 0 ? List.<Wanted>of() : byType.get(event.type())) {
+      if (Keys.valueOf(event, wanted.field).equals(wanted.value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Optional<Literal> read(String key, FieldType type, Vocabulary vocabulary) {
+    try {
+      return Optional.ofNullable(
+          switch (type) {
+            case TEXT -> new Literal.Text(key);
+            case INT -> new Literal.Word(Long.parseLong(key));
+            case BOOL ->
+                key.matches("true|false") ? new Literal.Word(key.equals("true") ? 1 : 0) : null;
+            case NODE -> {
+              int node = vocabulary.topology().number(key).orElse(-1);
+              yield node < 0 ? null : new Literal.Word(node);
+            }
+            case UUID -> {
+              UUID id = UUID.fromString(key);
+              yield new Literal.Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+            }
+          });
+    } catch (IllegalArgumentException notOfThisType) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package obligo.monitor.explain;
+
+import static obligo.model.Epochs.plus;
+
+import java.util.List;
+import obligo.language.Place;
+import obligo.language.Trigger;
+import obligo.model.Event;
+import obligo.model.VerdictSink;
+import obligo.monitor.plan.Probe;
+
+/**
+ * The instance that is being explained.
+ *
+ * @param node {@link VerdictSink#NONE} if no event triggered it
+ * @param trigger {@link Event#UNDECLARED} if no event triggered it
+ */
+public record Subject(LoneRule rule, int node, long epoch, Event trigger) {
+  /** The first epoch that it can read, and not a later one than its own. */
+  long first() {
+    return Math.max(0, epoch + Math.min(0, rule.compiled.reach().first()));
+  }
+
+  long last() {
+    return plus(epoch, Math.max(0, rule.compiled.reach().last()));
+  }
+
+  /** The probes of a global rule stand for all its instances, so their needs say nothing. */
+  long first(Probe probe) {
+    return isGlobal() ? first() : Math.max(0, epoch + probe.need().first());
+  }
+
+  long last(Probe probe) {
+    return isGlobal() ? last() : plus(epoch, probe.need().last());
+  }
+
+  boolean isGlobal() {
+    return !(rule.rule().trigger() instanceof Trigger.OnEvent);
+  }
+
+  List<Integer> nodesOf(Probe probe) {
+    return switch (probe.strand().place()) {
+      case Place.Here() -> List.of(node);
+      case Place.Addressed(var field) -> List.of((int) trigger.words()[field.slot()]);
+      case Place.Named named -> named.members();
+    };
+  }
+
+  List<Integer> nodes() {
+    return rule.probes().stream()
+        .flatMap(probe -> nodesOf(probe).stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  String nameOf(int number) {
+    return rule.plan.edition().ruleSet().topology().nodes().get(number);
+  }
+}
