@@ -21,7 +21,12 @@ public final class Operator {
 
   /** Gets a path, which may have a query, such as {@code /v1/nodes/r000/position}. */
   public String get(String path) {
-    return text(Call.repeatable(path, endpoints.request(), GET_SILENCE));
+    return get(path, GET_SILENCE);
+  }
+
+  /** Gets a path whose answer may take this long to begin. */
+  public String get(String path, Duration silence) {
+    return text(Call.repeatable(path, endpoints.request(), silence));
   }
 
   /** Posts JSON. It is sent again only if it is known not to have been taken. */

@@ -45,6 +45,20 @@ public final class EventJson {
     return members;
   }
 
+  /** The declared event that has these {@link #members}. */
+  public Event of(Map<String, Object> members) {
+    String name = String.valueOf(members.get(TYPE));
+    EventType type = types.get(name);
+    if (type == null) {
+      throw new BadInput("the type " + Json.quote(name) + " is not declared");
+    }
+    EventBuilder event = new EventBuilder(type, vocabulary.topology());
+    for (Field field : type.fields()) {
+      event.set(field.name(), members.getOrDefault(field.name(), UNUSABLE));
+    }
+    return event.build();
+  }
+
   public void write(Event event, JsonGenerator out) {
     writeMembers(event, out.writeStartObject());
     out.writeEndObject();

@@ -74,7 +74,8 @@ final class Account implements Witness {
   LongStream turns() {
     return LongStream.concat(
         LongStream.concat(
-            all.stream().mapToLong(Sighting::epoch), LongStream.of(subject.last(probe), closedFrom)),
+            all.stream().mapToLong(Sighting::epoch),
+            LongStream.of(subject.last(probe), closedFrom)),
         LongStream.range(0, declaredGaps.runs()).map(run -> declaredGaps.start((int) run)));
   }
 
@@ -87,7 +88,8 @@ final class Account implements Witness {
       } else {
         sightings.addEvents(each.epoch(), probe.id(), each.amount());
       }
-      news.accept(node + ": " + describe(each) + (each.epoch() < epoch ? " in " + each.epoch() : ""));
+      news.accept(
+          node + ": " + describe(each) + (each.epoch() < epoch ? " in " + each.epoch() : ""));
     }
     long gap = declaredGaps.ceiling(Math.max(now + 1, subject.first(probe)));
     boolean begins = gap <= subject.first(probe) || !declaredGaps.contains(gap - 1);

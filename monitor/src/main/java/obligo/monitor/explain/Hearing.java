@@ -28,25 +28,29 @@ public final class Hearing {
   private static final int MOST_SIGHTINGS = 2048;
   private static final int EVENTS_QUOTED = 16;
 
-  private final Subject subject;
+  private record Compiled(Lookup lookup, LoneRule rule) {
+    Probe probe() {
+      return rule.probes().getFirst();
+    }
+  }
+
   private final SavedEpochs journal;
   private final BooleanSupplier mayGoOn;
-  private final List<Probe> probes;
+  private final List<Compiled> lookups;
   private final EventJson json;
   private final List<Sighting> sightings = new ArrayList<>();
   private final List<Span> gaps = new ArrayList<>();
 
-  /** {@code mayGoOn} is asked before each epoch is read. */
-  public Hearing(Subject subject, int node, SavedEpochs journal, BooleanSupplier mayGoOn) {
-    RuleSet rules = subject.rule().plan.edition().ruleSet();
-    this.subject = subject;
+  /**
+   * Any edition will do as {@code declared}. {@code mayGoOn} is asked before each epoch is read.
+   */
+  public Hearing(
+      RuleSet declared, List<Lookup> lookups, SavedEpochs journal, BooleanSupplier mayGoOn) {
     this.journal = journal;
     this.mayGoOn = mayGoOn;
-    this.json = new EventJson(new Vocabulary(rules.schema(), rules.topology()));
-    this.probes =
-        subject.rule().probes().stream()
-            .filter(probe -> subject.nodesOf(probe).contains(node))
-            .toList();
+    this.json = new EventJson(new Vocabulary(declared.schema(), declared.topology()));
+    this.lookups =
+        lookups.stream().map(each -> new Compiled(each, each.compile(declared))).toList();
   }
 
   /** Answers for these epochs, or for as many of them as it may read. */
@@ -79,11 +83,9 @@ public final class Hearing {
         boolean goesOn = !gaps.isEmpty() && gaps.getLast().to() == next - 1;
         gaps.add(new Span(goesOn ? gaps.removeLast().from() : next, epoch.through()));
       }
-      for (Probe probe : probes) {
-        if (probe.target() instanceof Probe.Events target
-            && subject.first(probe) <= next
-            && next <= subject.last(probe)) {
-          count(epoch, probe.id(), target);
+      for (Compiled each : lookups) {
+        if (each.probe().target() instanceof Probe.Events target && each.lookup.covers(next)) {
+          count(epoch, each.lookup.probe(), target);
         }
       }
       next = epoch.through() + 1;
@@ -97,13 +99,14 @@ public final class Hearing {
     for (int index = 0; index < epoch.events().size(); index++) {
       Event event = epoch.events().get(index);
       if (event.type() == target.index().eventType()
-          && target.keyMatches(event, subject.trigger())
-          && target.restMatches(event, subject.trigger())) {
+          && target.keyMatches(event, Event.UNDECLARED)
+          && target.restMatches(event, Event.UNDECLARED)) {
         first = count++ == 0 ? index : first;
       }
     }
     if (count > 0) {
-      var quoted = sightings.size() < EVENTS_QUOTED ? json.members(epoch.events().get(first)) : null;
+      var quoted =
+          sightings.size() < EVENTS_QUOTED ? json.members(epoch.events().get(first)) : null;
       sightings.add(new Sighting(epoch.epoch(), probe, count, first, quoted));
     }
   }
@@ -111,14 +114,16 @@ public final class Hearing {
   /** Returns how far it came. */
   private long readStates(long last, boolean closed) {
     List<StateWatch> watches =
-        probes.stream()
-            .filter(probe -> probe.target() instanceof Probe.StateKey)
+        lookups.stream()
+            .filter(each -> each.probe().target() instanceof Probe.StateKey)
             .map(StateWatch::new)
             .toList();
     if (watches.isEmpty()) {
       return last;
     }
-    Settler settler = new Settler(journal, subject.rule().plans, Tuning.DEFAULT.segmentEpochs());
+    // The plan of a rule with no event atoms makes the settler keep no events.
+    Settler settler =
+        new Settler(journal, watches.getFirst().watched.rule.plans, Tuning.DEFAULT.segmentEpochs());
     journal.checkpoint().map(ByteReader::new).ifPresent(settler::load);
     settler.admit(watches);
     while (settler.next() <= last) {
@@ -133,28 +138,27 @@ public final class Hearing {
     return last;
   }
 
-  private Watch.Asked asked(Probe probe) {
-    long first = subject.first(probe);
-    return new Watch.Asked(
-        new Question(1, List.of(probe)),
-        subject.isGlobal() ? first : subject.epoch(),
-        first,
-        Watch.WHOLE);
-  }
-
   private final class StateWatch extends Watch {
-    private final Probe probe;
+    private final Compiled watched;
 
-    StateWatch(Probe probe) {
-      super(Hearing.this.asked(probe), 0, subject.trigger());
-      this.probe = probe;
+    StateWatch(Compiled watched) {
+      super(
+          new Asked(
+              new Question(1, List.of(watched.probe())),
+              watched.lookup.from(),
+              watched.lookup.from(),
+              WHOLE),
+          0,
+          Event.UNDECLARED);
+      this.watched = watched;
     }
 
     @Override
     protected void changed(long epoch, int value) {
-      if (epoch <= subject.last(probe)) {
-        sightings.removeIf(each -> each.probe() == probe.id() && each.epoch() >= epoch);
-        sightings.add(new Sighting(epoch, probe.id(), value, null, null));
+      int probe = watched.lookup.probe();
+      if (watched.lookup.covers(epoch)) {
+        sightings.removeIf(each -> each.probe() == probe && each.epoch() >= epoch);
+        sightings.add(new Sighting(epoch, probe, value, null, null));
       }
     }
 

@@ -34,7 +34,9 @@ final class Replay {
   private long now;
   private boolean gaveUp;
 
-  /** The testimonies are by node, and begin at {@code from}. It goes no further than {@code last}. */
+  /**
+   * The testimonies are by node, and begin at {@code from}. It goes no further than {@code last}.
+   */
   Replay(Subject subject, Map<Integer, Testimony> testimonies, long from, long last) {
     this.subject = subject;
     byProbe =
@@ -72,7 +74,8 @@ final class Replay {
         decided ? now : null,
         accounts.stream().map(Account::obligation).toList(),
         steps.stream()
-            .map(step -> new Story.Step(step.from, step.epoch, step.news, wording.of(step.residual)))
+            .map(
+                step -> new Story.Step(step.from, step.epoch, step.news, wording.of(step.residual)))
             .toList(),
         stepsLeftOut,
         notes);

@@ -3,8 +3,6 @@ package obligo.monitor.explain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import obligo.formats.EventJson;
 import obligo.formats.Vocabulary;
@@ -14,7 +12,6 @@ import obligo.language.Trigger;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
-import obligo.model.FieldType;
 import obligo.model.SavedEpochs;
 import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Probe;
@@ -44,7 +41,8 @@ public final class Search {
     for (EventType type : vocabulary.schema().types()) {
       List<Wanted> wanted = new ArrayList<>();
       for (Field field : type.fields()) {
-        read(key, field.type(), vocabulary).ifPresent(value -> wanted.add(new Wanted(field, value)));
+        Literals.read(key, field.type(), vocabulary.topology())
+            .ifPresent(value -> wanted.add(new Wanted(field, value)));
       }
       byType.add(wanted);
     }
@@ -86,27 +84,5 @@ public final class Search {
       }
     }
     return false;
-  }
-
-  private static Optional<Literal> read(String key, FieldType type, Vocabulary vocabulary) {
-    try {
-      return Optional.ofNullable(
-          switch (type) {
-            case TEXT -> new Literal.Text(key);
-            case INT -> new Literal.Word(Long.parseLong(key));
-            case BOOL ->
-                key.matches("true|false") ? new Literal.Word(key.equals("true") ? 1 : 0) : null;
-            case NODE -> {
-              int node = vocabulary.topology().number(key).orElse(-1);
-              yield node < 0 ? null : new Literal.Word(node);
-            }
-            case UUID -> {
-              UUID id = UUID.fromString(key);
-              yield new Literal.Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
-            }
-          });
-    } catch (IllegalArgumentException notOfThisType) {
-      return Optional.empty();
-    }
   }
 }

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import obligo.model.Epochs;
 import obligo.monitor.explain.Testimony.Rest;
 import obligo.monitor.explain.Testimony.Span;
 import obligo.monitor.logic.Term.Truth;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out one instance's story. Most are over long before their deadline, so it first asks about
@@ -28,29 +30,36 @@ public final class Storyteller {
 
   private final Subject subject;
   private final Nodes nodes;
-  private final long retirement;
+  private final long lastChance;
   private Map<Integer, Testimony> testimonies = new HashMap<>();
   private long from;
 
-  /** {@code changedAt} is the epoch from which its rule is changed or removed, or FOREVER. */
+  /**
+   * {@code changedAt} is the epoch from which its rule is changed or removed, or {@code FOREVER}.
+   */
   public Storyteller(Subject subject, Nodes nodes, long changedAt) {
     this.subject = subject;
     this.nodes = nodes;
-    this.retirement = subject.last() < FOREVER ? FOREVER : changedAt;
+    this.lastChance = subject.last() < FOREVER ? FOREVER : Epochs.plus(changedAt, -1);
   }
 
   /** Asks first about so many epochs on either side of the instance's. */
   public Story tell(long nearEpochs) {
     List<Integer> asked = subject.nodes();
+    @Nullable Story narrower = null;
     for (long width = nearEpochs; ; width = Math.min(width, FOREVER / WIDENING) * WIDENING) {
       from = Math.max(subject.first(), subject.epoch() - width);
-      long to = Math.min(Math.min(subject.last(), retirement), subject.epoch() + width);
+      long to = Math.min(Math.min(subject.last(), lastChance), subject.epoch() + width);
       testimonies = nodes.hear(asked, new Span(from, to));
       asked = asked.stream().filter(testimonies::containsKey).toList();
-      Replay replay = new Replay(subject, testimonies, from, retirement);
+      Replay replay = new Replay(subject, testimonies, from, lastChance);
+      if (narrower != null && !isProven(replay)) {
+        return narrower;
+      }
       if (asked.isEmpty() || !isWorthWidening(replay, to)) {
         return conclude(replay);
       }
+      narrower = isProven(replay) ? conclude(replay) : null;
     }
   }
 
@@ -63,7 +72,7 @@ public final class Storyteller {
       return !(isProven(replay) && replay.epoch() == subject.epoch());
     }
     return !(replay.residual() instanceof Truth)
-        && to < Math.min(subject.last(), retirement)
+        && to < Math.min(subject.last(), lastChance)
         && testimonies.values().stream().anyMatch(its(Rest.NOT_ASKED));
   }
 
@@ -81,8 +90,10 @@ public final class Storyteller {
     if (replay.residual() == Truth.UNKNOWN) {
       return replay.story("undecided", true, notes);
     }
-    if (replay.epoch() >= retirement) {
-      notes.add("It has no deadline, and its rule was changed or removed at " + retirement + ".");
+    if (replay.epoch() >= lastChance
+        && answering(its(Rest.NOT_SAVED).and(each -> each.through() < lastChance)).isEmpty()) {
+      notes.add(
+          "It has no deadline, and its rule was changed or removed after " + lastChance + ".");
       return replay.story("undecided", true, notes);
     }
     return replay.story("open", false, notes);

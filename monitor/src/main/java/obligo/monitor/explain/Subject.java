@@ -6,6 +6,7 @@ import java.util.List;
 import obligo.language.Place;
 import obligo.language.Trigger;
 import obligo.model.Event;
+import obligo.model.Topology;
 import obligo.model.VerdictSink;
 import obligo.monitor.plan.Probe;
 
@@ -34,7 +35,7 @@ public record Subject(LoneRule rule, int node, long epoch, Event trigger) {
     return isGlobal() ? last() : plus(epoch, probe.need().last());
   }
 
-  boolean isGlobal() {
+  private boolean isGlobal() {
     return !(rule.rule().trigger() instanceof Trigger.OnEvent);
   }
 
@@ -54,7 +55,19 @@ public record Subject(LoneRule rule, int node, long epoch, Event trigger) {
         .toList();
   }
 
+  /** What it asks of one node. */
+  public List<Lookup> lookupsAt(int asked) {
+    return rule.probes().stream()
+        .filter(probe -> nodesOf(probe).contains(asked))
+        .map(probe -> Lookup.of(this, probe))
+        .toList();
+  }
+
+  Topology topology() {
+    return rule.plan.edition().ruleSet().topology();
+  }
+
   String nameOf(int number) {
-    return rule.plan.edition().ruleSet().topology().nodes().get(number);
+    return topology().nodes().get(number);
   }
 }

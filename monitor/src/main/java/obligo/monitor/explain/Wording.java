@@ -5,7 +5,6 @@ import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import obligo.formats.Json;
@@ -162,7 +161,7 @@ public final class Wording {
         + place(probe.strand().place());
   }
 
-  private static List<FieldTest> testsOf(Probe probe) {
+  static List<FieldTest> testsOf(Probe probe) {
     return switch (probe.target()) {
       case Probe.Events events ->
           Stream.concat(events.keyTests().stream(), events.otherTests().stream()).toList();
@@ -191,13 +190,9 @@ public final class Wording {
   }
 
   private String literal(Literal value, FieldType type) {
-    return switch (value) {
-      case Literal.Word(long word) when type == FieldType.BOOL -> String.valueOf(word != 0);
-      case Literal.Word(long word) when type == FieldType.NODE ->
-          '"' + plan.edition().ruleSet().topology().nodes().get((int) word) + '"';
-      case Literal.Word(long word) -> String.valueOf(word);
-      case Literal.Uuid(long high, long low) -> "\"" + new UUID(high, low) + '"';
-      case Literal.Text(String text) -> Json.write(out -> out.writeString(text));
-    };
+    String text = Literals.write(value, type, plan.edition().ruleSet().topology());
+    return type == FieldType.INT || type == FieldType.BOOL
+        ? text
+        : Json.write(out -> out.writeString(text));
   }
 }

@@ -41,7 +41,7 @@ public final class JournalReplica extends Replica {
   private final int epochMs;
   private final LeanEstimate lean;
   private volatile @Nullable Long originMs;
-  private @Nullable SavedEpochs epochs;
+  private volatile @Nullable SavedEpochs epochs;
   private volatile boolean lagging;
   private Position counted = Position.START;
   private long events;
@@ -80,6 +80,11 @@ public final class JournalReplica extends Replica {
               }
               return outcome;
             });
+  }
+
+  /** The journal, for any thread to read, while this replica leads. */
+  public Optional<SavedEpochs> saved() {
+    return monitors.monitor().isPresent() ? Optional.ofNullable(epochs) : Optional.empty();
   }
 
   public CompletableFuture<Outcome> position() {

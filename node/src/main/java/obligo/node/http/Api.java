@@ -18,6 +18,7 @@ import obligo.formats.SchemaJson;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
+import obligo.node.inquiry.Inquiry;
 import obligo.node.security.Identity;
 import obligo.node.security.Tokens;
 import org.slf4j.Logger;
@@ -38,6 +39,10 @@ public final class Api implements HttpHandler {
     Verdicts verdicts = new Verdicts(host, peers);
     Status status = new Status(host, directory, peers);
     Watch watch = new Watch(host, directory, peers, status);
+    Leaders leaders = new Leaders(host.cluster(), peers);
+    Records records = new Records(host);
+    Explanations explanations = new Explanations(host, leaders, records);
+    Finder finder = new Finder(host.cluster(), leaders);
     String schema = SchemaJson.toText(host.cluster().vocabulary());
     routes =
         List.of(
@@ -57,6 +62,12 @@ public final class Api implements HttpHandler {
             get("/v1/overview", READER, (request, _) -> watch.overview(request)),
             get("/v1/catalog", READER, (request, _) -> watch.catalog(request)),
             get("/v1/counts", READER, (request, _) -> watch.counts(request)),
+            get("/v1/explain", READER, (request, _) -> explanations.explain(request)),
+            get("/v1/instances", READER, (request, _) -> finder.find(request)),
+            post(Inquiry.Event.PATH, READER, (request, _) -> records.event(request)),
+            post(Inquiry.Key.PATH, READER, (request, _) -> records.key(request)),
+            post(Inquiry.Sightings.PATH, READER, (request, _) -> records.sightings(request)),
+            post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),
             get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),
             get("/openapi\\.yaml", ANYONE, (request, _) -> Pages.send(request, "openapi.yaml")),
             get("/", ANYONE, (request, _) -> Pages.send(request, "console/index.html")),

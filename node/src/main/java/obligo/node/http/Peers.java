@@ -18,6 +18,7 @@ import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
 import obligo.node.subscription.Source;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -61,6 +62,29 @@ final class Peers {
       return Optional.of(ReportJson.read(new String(body.readAllBytes(), UTF_8), type));
     } catch (IOException | JacksonException down) {
       return Optional.empty();
+    }
+  }
+
+  /** What a process answered, whatever its status. */
+  record Answer(int status, String body) {}
+
+  /** Gets a path, or posts JSON to it. A process that is down counts as unavailable. */
+  Answer call(String process, String path, @Nullable String json, String token, int silenceMs) {
+    try {
+      HttpURLConnection connection = connect(process, path, token, silenceMs);
+      if (json != null) {
+        connection.setDoOutput(true);
+        connection.setRequestProperty("Content-Type", "application/json");
+        connection.getOutputStream().write(json.getBytes(UTF_8));
+      }
+      if (connection.getResponseCode() != 200) {
+        return new Answer(connection.getResponseCode(), problemIn(connection));
+      }
+      try (InputStream body = connection.getInputStream()) {
+        return new Answer(200, new String(body.readAllBytes(), UTF_8));
+      }
+    } catch (IOException down) {
+      return new Answer(503, "{}");
     }
   }
 

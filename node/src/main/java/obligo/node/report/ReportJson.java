@@ -1,5 +1,10 @@
 package obligo.node.report;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Optional;
+import obligo.model.BadInput;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -7,6 +12,11 @@ import tools.jackson.databind.json.JsonMapper;
 public final class ReportJson {
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+  private static final JsonMapper STRICT =
+      JSON.rebuild()
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .changeDefaultNullHandling(_ -> JsonSetter.Value.forContentNulls(Nulls.FAIL))
+          .build();
 
   private ReportJson() {}
 
@@ -16,5 +26,11 @@ public final class ReportJson {
 
   public static <R extends Record> R read(String text, Class<R> type) {
     return JSON.readValue(text, type);
+  }
+
+  /** Reads what a client sent, in which nothing may be null or left out. */
+  public static <R extends Record> R readWhole(String text, Class<R> type) {
+    return Optional.ofNullable(STRICT.readValue(text, type))
+        .orElseThrow(() -> new BadInput("an object is expected"));
   }
 }

@@ -5,23 +5,20 @@ import static obligo.model.Epochs.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Collections;
-import java.util.function.Consumer;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.formats.ByteWriter;
 import obligo.formats.VerdictJson;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
-import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
@@ -98,7 +95,8 @@ class StoryTest {
             LoneRule rule = world.rule(instance);
             List<String> texts = new ArrayList<>(List.of(rule.formulaText()));
             story.steps().stream().limit(3).forEach(step -> texts.add(step.residual()));
-            texts.removeIf(text -> text.matches("(.*[ (])?(?<!= |, |\\[)(true|false|unknown)\\b.*"));
+            texts.removeIf(
+                text -> text.matches("(.*[ (])?(?<!= |, |\\[)(true|false|unknown)\\b.*"));
             for (String text : texts) {
               assertThat(world.verdictIfItWere(rule, text, instance))
                   .as("%s in %s", text, world.describe(instance, story))
@@ -142,7 +140,8 @@ class StoryTest {
     Story tell(
         Instance instance, List<Journal> journals, IntPredicate answers, BooleanSupplier mayGoOn) {
       var subject =
-          new Subject(rule(instance), instance.node(), instance.epoch(), oracle.triggerOf(instance));
+          new Subject(
+              rule(instance), instance.node(), instance.epoch(), oracle.triggerOf(instance));
       Storyteller.Nodes nodes =
           (asked, epochs) ->
               asked.stream()
@@ -151,7 +150,9 @@ class StoryTest {
                       toMap(
                           node -> node,
                           node ->
-                              new Hearing(subject, node, journals.get(node), mayGoOn).hear(epochs)));
+                              new Hearing(
+                                      rules, subject.lookupsAt(node), journals.get(node), mayGoOn)
+                                  .hear(epochs)));
       return new Storyteller(subject, nodes, FOREVER).tell(1 + random.nextInt(8));
     }
 

@@ -1,0 +1,45 @@
+package obligo.monitor.explain;
+
+import java.util.Optional;
+import java.util.UUID;
+import obligo.language.Literal;
+import obligo.model.FieldType;
+import obligo.model.Topology;
+
+/** Values as people type them, without quotes. */
+final class Literals {
+  private Literals() {}
+
+  static String write(Literal value, FieldType type, Topology topology) {
+    return switch (value) {
+      case Literal.Word(long word) when type == FieldType.BOOL -> String.valueOf(word != 0);
+      case Literal.Word(long word) when type == FieldType.NODE -> topology.nodes().get((int) word);
+      case Literal.Word(long word) -> String.valueOf(word);
+      case Literal.Uuid(long high, long low) -> new UUID(high, low).toString();
+      case Literal.Text(String text) -> text;
+    };
+  }
+
+  /** Empty if the text is no value of that type. */
+  static Optional<Literal> read(String text, FieldType type, Topology topology) {
+    try {
+      return Optional.ofNullable(
+          switch (type) {
+            case TEXT -> new Literal.Text(text);
+            case INT -> new Literal.Word(Long.parseLong(text));
+            case BOOL ->
+                text.matches("true|false") ? new Literal.Word(text.equals("true") ? 1 : 0) : null;
+            case NODE -> {
+              int node = topology.number(text).orElse(-1);
+              yield node < 0 ? null : new Literal.Word(node);
+            }
+            case UUID -> {
+              UUID id = UUID.fromString(text);
+              yield new Literal.Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+            }
+          });
+    } catch (IllegalArgumentException notOfThisType) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package obligo.node.http;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import obligo.model.Epochs;
+import obligo.monitor.explain.Search;
+import obligo.monitor.explain.Storyteller;
+import obligo.node.deployment.Cluster;
+import obligo.node.inquiry.Findings;
+import obligo.node.inquiry.Inquiry;
+import obligo.node.report.ReportJson;
+
+/** Answers {@code GET /v1/instances}: asks the journals for events, then the log for verdicts. */
+final class Finder {
+  private static final int AT_ONCE = 4;
+  private static final long USUAL_LIMIT = 20;
+
+  /** How far from a first hit the other events of the same matter are looked for. */
+  private static final long NEAR_EPOCHS = 100;
+
+  private record Found(int node, Search.Hit hit) {}
+
+  private final Cluster cluster;
+  private final Leaders leaders;
+  private final Semaphore finding = new Semaphore(AT_ONCE);
+
+  Finder(Cluster cluster, Leaders leaders) {
+    this.cluster = cluster;
+    this.leaders = leaders;
+  }
+
+  void find(Request request) throws IOException {
+    Errand errand =
+        new Errand(new Query(request, "key", "node", "from", "to", "limit"), request.token());
+    if (!finding.tryAcquire()) {
+      throw Problem.busy("too many searches are under way");
+    }
+    try {
+      request.json(ReportJson.write(errand.run()));
+    } finally {
+      finding.release();
+    }
+  }
+
+  /** One search. */
+  private final class Errand {
+    private final String token;
+    private final String key;
+    private final List<Integer> nodes;
+    private final long from;
+    private final long to;
+    private final int limit;
+    private final List<String> notes = new ArrayList<>();
+
+    Errand(Query query, String token) {
+      this.token = token;
+      key = query.text("key").orElseThrow(() -> Query.missing("key"));
+      nodes =
+          query
+              .text("node")
+              .map(names -> Arrays.stream(names.split(",", -1)).mapToInt(this::numberOf))
+              .orElseGet(() -> IntStream.range(0, cluster.layout().nodes()))
+              .distinct()
+              .boxed()
+              .toList();
+      from = query.number("from", 0, Epochs.MAX).orElse(0L);
+      to = query.number("to", 0, Epochs.MAX).orElse(Epochs.MAX);
+      limit = query.number("limit", 1, Records.MOST_HITS).orElse(USUAL_LIMIT).intValue();
+    }
+
+    Findings run() {
+      Map<Integer, Search.Result> results = search(nodes, _ -> to, from);
+      List<Found> found = hitsOf(results);
+      found.addAll(hitsNear(found, results));
+      noteWhatIsLeft(results);
+      if (found.size() > limit) {
+        notes.add("There are more events; these are the newest " + limit + ".");
+      }
+      Comparator<Found> order =
+          Comparator.<Found>comparingLong(each -> each.hit.epoch())
+              .thenComparingInt(Found::node)
+              .thenComparingInt(each -> each.hit.index());
+      List<Found> newest =
+          found.stream().distinct().sorted(order.reversed()).limit(limit).toList().reversed();
+      return new Findings(key, withInstances(newest), notes);
+    }
+
+    /** A busy node gets less far back than a quiet one, whose hit then says where to look. */
+    private List<Found> hitsNear(List<Found> found, Map<Integer, Search.Result> results) {
+      if (found.isEmpty() || found.size() >= limit) {
+        return List.of();
+      }
+      long epoch = found.stream().mapToLong(each -> each.hit.epoch()).max().orElseThrow();
+      long first = Math.max(from, epoch - NEAR_EPOCHS);
+      return hitsOf(
+          search(
+              where(results, result -> result.leftThrough() >= first),
+              node -> Math.min(leftThrough(results, node), epoch + NEAR_EPOCHS),
+              first));
+    }
+
+    private Map<Integer, Search.Result> search(
+        List<Integer> asked, Function<Integer, Long> last, long first) {
+      return new TreeMap<>(
+          leaders.askEach(
+              asked,
+              node -> {
+                var inquiry =
+                    new Inquiry.Key(cluster.nameOf(node), key, first, last.apply(node), limit);
+                return leaders.ask(node, Inquiry.Key.PATH, inquiry, token, Search.Result.class);
+              }));
+    }
+
+    private List<Findings.Event> withInstances(List<Found> found) {
+      Map<Found, Findings.Event> answers = leaders.askEach(found, this::instancesOf);
+      if (answers.size() < found.size()) {
+        notes.add("The verdict log did not answer, so some events lack their instances.");
+      }
+      return found.stream().map(each -> answers.getOrDefault(each, bare(each))).toList();
+    }
+
+    private Optional<Findings.Event> instancesOf(Found found) {
+      return leaders.ask(
+          cluster.layout().hubOf(found.node),
+          Inquiry.Instances.PATH,
+          new Inquiry.Instances(cluster.nameOf(found.node), found.hit),
+          token,
+          Findings.Event.class);
+    }
+
+    private Findings.Event bare(Found found) {
+      Search.Hit hit = found.hit;
+      return new Findings.Event(
+          cluster.nameOf(found.node), hit.epoch(), hit.index(), hit.event(), List.of());
+    }
+
+    private void noteWhatIsLeft(Map<Integer, Search.Result> results) {
+      List<Integer> silent = nodes.stream().filter(node -> !results.containsKey(node)).toList();
+      List<Integer> cut = where(results, result -> result.leftThrough() >= 0);
+      List<Integer> purged = where(results, result -> result.firstKept() > from);
+      if (!silent.isEmpty()) {
+        notes.add("No answer came from " + names(silent) + ".");
+      }
+      if (!cut.isEmpty()) {
+        long left = cut.stream().mapToLong(node -> leftThrough(results, node)).max().orElseThrow();
+        notes.add(
+            "The search stopped early at %s. To go on, search the epochs up to %d."
+                .formatted(names(cut), left));
+      }
+      if (!purged.isEmpty()) {
+        long kept = results.values().stream().mapToLong(Search.Result::firstKept).max().orElse(0);
+        notes.add(
+            "The journal's retention has passed for epochs before %d at %s."
+                .formatted(kept, names(purged)));
+      }
+    }
+
+    private int numberOf(String node) {
+      return Records.numberOf(cluster, node);
+    }
+
+    private String names(List<Integer> numbers) {
+      return Storyteller.listed(numbers.stream().map(cluster::nameOf).toList());
+    }
+  }
+
+  private static long leftThrough(Map<Integer, Search.Result> results, int node) {
+    return Optional.ofNullable(results.get(node)).orElseThrow().leftThrough();
+  }
+
+  private static List<Integer> where(
+      Map<Integer, Search.Result> results, Predicate<Search.Result> so) {
+    return results.entrySet().stream()
+        .filter(entry -> so.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static List<Found> hitsOf(Map<Integer, Search.Result> results) {
+    List<Found> found = new ArrayList<>();
+    results.forEach(
+        (node, result) -> result.hits().forEach(hit -> found.add(new Found(node, hit))));
+    return found;
+  }
+}

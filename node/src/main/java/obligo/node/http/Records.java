@@ -1,0 +1,200 @@
+package obligo.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import obligo.formats.EventJson;
+import obligo.formats.Json;
+import obligo.formats.VerdictJson;
+import obligo.language.Rule;
+import obligo.language.RuleSet;
+import obligo.model.Event;
+import obligo.model.SavedEpochs;
+import obligo.monitor.explain.Hearing;
+import obligo.monitor.explain.Search;
+import obligo.monitor.explain.Testimony.Span;
+import obligo.node.deployment.Cluster;
+import obligo.node.host.Host;
+import obligo.node.host.JournalReplica;
+import obligo.node.host.PartitionReplica;
+import obligo.node.inquiry.Findings;
+import obligo.node.inquiry.Inquiry;
+import obligo.node.inquiry.LogSearch;
+import obligo.node.report.ReportJson;
+import obligo.storage.LogPartition;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Answers inquiries from the journals and partitions that this process leads. However many come,
+ * they get one thread between them, which exists only while there are any.
+ */
+final class Records {
+  static final int MOST_HITS = 200;
+
+  private static final Duration TIME_FOR_AN_INQUIRY = Duration.ofSeconds(2);
+  private static final int MOST_WAITING = 256;
+  private static final int MAX_INQUIRY_BYTES = 1 << 20;
+  private static final int MOST_LOOKUPS = 1024;
+
+  private final Host host;
+  private final Cluster cluster;
+  private final EventJson events;
+  private final ThreadPoolExecutor reader =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MOST_WAITING),
+          Thread.ofPlatform().name("inquiries").daemon().factory());
+
+  Records(Host host) {
+    this.host = host;
+    this.cluster = host.cluster();
+    this.events = new EventJson(cluster.vocabulary());
+  }
+
+  void event(Request request) throws IOException {
+    Inquiry.Event asked = parse(request, Inquiry.Event.class);
+    SavedEpochs journal = journalOf(asked);
+    request.json(ReportJson.write(read(_ -> eventIn(journal, asked.epoch(), asked.index()))));
+  }
+
+  void key(Request request) throws IOException {
+    Inquiry.Key asked = parse(request, Inquiry.Key.class);
+    SavedEpochs journal = journalOf(asked);
+    Search search = new Search(cluster.vocabulary(), asked.key());
+    Span epochs = new Span(asked.from(), asked.to());
+    int limit = Math.clamp(asked.limit(), 1, MOST_HITS);
+    request.json(ReportJson.write(read(mayGoOn -> search.in(journal, epochs, limit, mayGoOn))));
+  }
+
+  void sightings(Request request) throws IOException {
+    Inquiry.Sightings asked = parse(request, Inquiry.Sightings.class);
+    if (asked.lookups().size() > MOST_LOOKUPS) {
+      throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
+    }
+    SavedEpochs journal = journalOf(asked);
+    RuleSet declared = cluster.rulebook().editions().getFirst().ruleSet();
+    Span epochs = new Span(asked.from(), asked.to());
+    request.json(
+        ReportJson.write(
+            read(
+                mayGoOn -> new Hearing(declared, asked.lookups(), journal, mayGoOn).hear(epochs))));
+  }
+
+  void instances(Request request) throws IOException {
+    Inquiry.Instances asked = parse(request, Inquiry.Instances.class);
+    Search.Hit hit = asked.hit();
+    int node = numberOf(cluster, asked.node());
+    LogPartition log = logOf(node).orElseThrow(Records::notLeading);
+    Event event = events.of(hit.event());
+    List<Rule> rules = log.rulebook().inForceAt(Math.max(0, hit.epoch())).ruleSet().rules();
+    List<Integer> triggered =
+        IntStream.range(0, rules.size())
+            .filter(rule -> Search.triggers(event, node, rules.get(rule)))
+            .boxed()
+            .toList();
+    Map<Integer, LogSearch.Entry> logged =
+        read(
+            mayGoOn ->
+                new LogSearch(log, node, hit.epoch(), hit.index(), mayGoOn)
+                    .find(Set.copyOf(triggered), hit.epoch()));
+    List<Findings.Instance> instances =
+        triggered.stream().map(rule -> instance(rules.get(rule), logged.get(rule))).toList();
+    request.json(
+        ReportJson.write(
+            new Findings.Event(asked.node(), hit.epoch(), hit.index(), hit.event(), instances)));
+  }
+
+  /** The partition that logs a participant's verdicts, if this process leads it. */
+  Optional<LogPartition> logOf(int participant) {
+    return host.partition(cluster.layout().partitionOf(participant))
+        .filter(PartitionReplica::leading)
+        .map(PartitionReplica::log);
+  }
+
+  /** Runs a task that asks, as it goes, whether its time is up. Waiting counts towards that. */
+  <T> T read(Function<BooleanSupplier, T> task) {
+    long deadline = System.nanoTime() + TIME_FOR_AN_INQUIRY.toNanos();
+    try {
+      return reader.submit(() -> task.apply(() -> System.nanoTime() - deadline < 0)).get();
+    } catch (RejectedExecutionException full) {
+      throw Problem.busy("too many inquiries are waiting");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Problem.unavailable("this process is stopping");
+    } catch (ExecutionException e) {
+      throw switch (e.getCause()) {
+        case UncheckedIOException gone -> Problem.unavailable(String.valueOf(gone.getMessage()));
+        case RuntimeException failure -> failure;
+        case null, default -> new IllegalStateException(e);
+      };
+    }
+  }
+
+  static int numberOf(Cluster cluster, String node) {
+    return cluster
+        .vocabulary()
+        .topology()
+        .number(node)
+        .orElseThrow(() -> Problem.notFound("there is no node " + Json.quote(node)));
+  }
+
+  static Problem notLeading() {
+    return Problem.unavailable("only the process that leads can answer this");
+  }
+
+  private SavedEpochs journalOf(Inquiry inquiry) {
+    return host.journal(numberOf(cluster, inquiry.node()))
+        .flatMap(JournalReplica::saved)
+        .orElseThrow(Records::notLeading);
+  }
+
+  private Search.Result eventIn(SavedEpochs journal, long epoch, int index) {
+    long firstKept = journal.first();
+    List<Event> saved =
+        epoch >= firstKept && epoch < journal.next() ? journal.read(epoch).events() : List.of();
+    return new Search.Result(
+        firstKept,
+        -1,
+        index >= 0 && index < saved.size() && saved.get(index).type() >= 0
+            ? List.of(new Search.Hit(epoch, index, events.members(saved.get(index))))
+            : List.of());
+  }
+
+  private static Findings.Instance instance(Rule rule, LogSearch.@Nullable Entry logged) {
+    return new Findings.Instance(
+        rule.name(),
+        logged == null ? null : VerdictJson.word(logged.verdict()),
+        logged == null || logged.evidence() == null ? null : logged.evidence().reason());
+  }
+
+  private static <I extends Record & Inquiry> I parse(Request request, Class<I> type)
+      throws IOException {
+    byte[] body = request.body().readNBytes(MAX_INQUIRY_BYTES + 1);
+    if (body.length > MAX_INQUIRY_BYTES) {
+      throw Problem.tooLarge("an inquiry holds at most " + MAX_INQUIRY_BYTES + " bytes");
+    }
+    try {
+      return ReportJson.readWhole(new String(body, UTF_8), type);
+    } catch (JacksonException malformed) {
+      throw Problem.badRequest("the inquiry is malformed: " + malformed.getOriginalMessage());
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package obligo.node.inquiry;
+
+import java.util.List;
+import java.util.Map;
+import obligo.monitor.explain.Story;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code GET /v1/explain}: an instance, its {@link Story}, and what the log says.
+ *
+ * @param owner the node or the partition that judges it
+ * @param on the rule's trigger, as it is written
+ * @param trigger the triggering event, if there is one and it can still be had
+ * @param logged null if the log has no verdict near the epochs of its story
+ */
+public record Explanation(
+    String rule,
+    String description,
+    int version,
+    @Nullable String node,
+    long epoch,
+    @Nullable Integer index,
+    String owner,
+    String on,
+    @Nullable Map<String, Object> trigger,
+    String formula,
+    String outcome,
+    @Nullable Long decidedAt,
+    @Nullable Logged logged,
+    List<Story.Obligation> obligations,
+    List<Story.Step> steps,
+    long stepsLeftOut,
+    List<String> notes) {
+
+  /** A verdict of the log, with its evidence. */
+  public record Logged(
+      String rule,
+      String verdict,
+      @Nullable String reason,
+      @Nullable Map<String, Object> trigger) {}
+}

@@ -1,0 +1,32 @@
+package obligo.node.inquiry;
+
+import java.util.List;
+import obligo.monitor.explain.Lookup;
+import obligo.monitor.explain.Search;
+
+/** What one process posts to another about a node. */
+public sealed interface Inquiry {
+  String node();
+
+  /** For the event at one place in the journal. The answer is a {@link Search.Result}. */
+  record Event(String node, long epoch, int index) implements Inquiry {
+    public static final String PATH = "/v1/inquiries/event";
+  }
+
+  /** For the newest events that have a value. The answer is a {@link Search.Result}. */
+  record Key(String node, String key, long from, long to, int limit) implements Inquiry {
+    public static final String PATH = "/v1/inquiries/key";
+  }
+
+  /** For the answers to obligations, as a {@link obligo.monitor.explain.Testimony}. */
+  record Sightings(String node, List<Lookup> lookups, long from, long to) implements Inquiry {
+    public static final String PATH = "/v1/inquiries/sightings";
+  }
+
+  /**
+   * To the node's partition, for what an event triggers. The answer is a {@link Findings.Event}.
+   */
+  record Instances(String node, Search.Hit hit) implements Inquiry {
+    public static final String PATH = "/v1/inquiries/instances";
+  }
+}
