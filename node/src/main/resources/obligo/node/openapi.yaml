@@ -74,6 +74,110 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/explain:
+    get:
+      operationId: explain
+      summary: An instance's story, recomputed from the journals. It takes some seconds if a node does not answer.
+      x-role: reader
+      parameters:
+        - {name: rule, in: query, required: true, schema: {type: string}, example: answered}
+        - {name: node, in: query, description: Only if an event triggers the rule., schema: {type: string}, example: a}
+        - {name: epoch, in: query, description: Not needed for a rule of `on start`., schema: {type: integer, format: int64}, example: 0}
+        - {name: index, in: query, description: Only if an event triggers the rule., schema: {type: integer}, example: 0}
+      responses:
+        "200": {description: The story., content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/instances:
+    get:
+      operationId: instances
+      summary: The newest retained events that have a value in any field, with their instances and verdicts.
+      x-role: reader
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}, example: "2"}
+        - {name: node, in: query, description: Nodes separated by commas., schema: {type: string}, example: "a,b"}
+        - {name: from, in: query, description: The first epoch to search., schema: {type: integer, format: int64}}
+        - {name: to, in: query, description: The last epoch to search., schema: {type: integer, format: int64}}
+        - {name: limit, in: query, description: How many events., schema: {type: integer, minimum: 1, maximum: 200, default: 20}}
+      responses:
+        "200": {description: What was found., content: {application/json: {schema: {$ref: "#/components/schemas/Findings"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/inquiries/event:
+    post:
+      operationId: inquireEvent
+      tags: [internal]
+      summary: A step of `explain`, for the event at one place in a journal. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, epoch, index]}
+            example: {node: a, epoch: 0, index: 1}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [first_kept, hits]}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/inquiries/sightings:
+    post:
+      operationId: inquireSightings
+      tags: [internal]
+      summary: A step of `explain`, for a journal's answers to obligations. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, lookups, from, to]}
+            example: {node: b, from: 0, to: 2, lookups: [{probe: 0, name: reply, from: 0, to: 2, tests: [{field: id, comparison: EQUAL, values: ["1"]}]}]}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [first_kept, through, rest, gaps, sightings]}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/inquiries/key:
+    post:
+      operationId: inquireKey
+      tags: [internal]
+      summary: A step of `instances`, for the events of one journal that have a value. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, key, from, to, limit]}
+            example: {node: a, key: "2", from: 0, to: 9, limit: 5}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [first_kept, left_through, hits]}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/inquiries/instances:
+    post:
+      operationId: inquireInstances
+      tags: [internal]
+      summary: A step of `instances`, for what one event triggers. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, hit]}
+            example: {node: a, hit: {epoch: 0, index: 1, event: {type: ask, id: 2}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/FoundEvent"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/catalog:
     get:
       operationId: catalog
@@ -247,6 +351,100 @@ components:
       required: [type]
       properties: {type: {type: string}}
       additionalProperties: true
+
+    Explanation:
+      type: object
+      required: [rule, version, epoch, owner, "on", formula, outcome, obligations, steps, notes]
+      properties:
+        rule: {type: string}
+        description: {type: string}
+        version: {type: integer}
+        node: {type: [string, "null"]}
+        epoch: {type: integer, format: int64}
+        index: {type: [integer, "null"]}
+        owner: {type: string, description: The node or partition that judges it.}
+        "on": {type: string, description: The rule's trigger.}
+        trigger: {oneOf: [{$ref: "#/components/schemas/Event"}, {type: "null"}]}
+        formula: {type: string}
+        outcome:
+          description: As recomputed. It is unknown if epochs that matter could not be read, and the notes say why.
+          type: string
+          enum: [met, broken, undecided, open, unknown]
+        decided_at: {type: [integer, "null"], format: int64}
+        logged:
+          type: [object, "null"]
+          required: [rule, verdict]
+          properties:
+            rule: {type: string}
+            verdict: {type: string, enum: [met, broken, undecided]}
+            reason: {type: [string, "null"]}
+            trigger: {oneOf: [{$ref: "#/components/schemas/Event"}, {type: "null"}]}
+        obligations: {type: array, items: {$ref: "#/components/schemas/Obligation"}}
+        steps:
+          description: What was left to prove after each epoch. Quiet epochs in a row make one step.
+          type: array
+          items:
+            type: object
+            required: [from, epoch, news, residual]
+            properties:
+              from: {type: integer, format: int64}
+              epoch: {type: integer, format: int64}
+              news: {$ref: "#/components/schemas/Texts"}
+              residual: {type: string}
+        steps_left_out: {type: integer, description: From the middle of a long story.}
+        notes: {$ref: "#/components/schemas/Texts"}
+
+    Obligation:
+      description: An atom that was asked of one node, with the answers up to the story's last step.
+      type: object
+      required: [node, atom, from, gaps, sightings]
+      properties:
+        node: {type: string}
+        atom: {type: string}
+        from: {type: integer, format: int64}
+        to: {type: [integer, "null"], format: int64, description: Null if there is no deadline.}
+        answered_through: {type: [integer, "null"], format: int64, description: Null if the node did not answer.}
+        gaps:
+          type: array
+          items: {type: object, required: [from, to], properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}}
+        sightings:
+          description: The last hundred. Each is a count of events with the first of them, or a state's new value.
+          type: array
+          items:
+            type: object
+            required: [epoch]
+            properties:
+              epoch: {type: integer, format: int64}
+              count: {type: [integer, "null"]}
+              index: {type: [integer, "null"]}
+              event: {oneOf: [{$ref: "#/components/schemas/Event"}, {type: "null"}]}
+              state: {enum: ["on", "off", unknown, null]}
+
+    Findings:
+      type: object
+      required: [key, events, notes]
+      properties:
+        key: {type: string}
+        events: {type: array, description: Oldest first., items: {$ref: "#/components/schemas/FoundEvent"}}
+        notes: {$ref: "#/components/schemas/Texts"}
+
+    FoundEvent:
+      type: object
+      required: [node, epoch, index, event, instances]
+      properties:
+        node: {type: string}
+        epoch: {type: integer, format: int64}
+        index: {type: integer}
+        event: {$ref: "#/components/schemas/Event"}
+        instances:
+          type: array
+          items:
+            type: object
+            required: [rule]
+            properties:
+              rule: {type: string}
+              verdict: {enum: [met, broken, undecided, null], description: Null if the log has none near its epoch.}
+              reason: {type: [string, "null"]}
 
     Batch:
       type: object

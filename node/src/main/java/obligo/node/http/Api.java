@@ -40,8 +40,8 @@ public final class Api implements HttpHandler {
     Status status = new Status(host, directory, peers);
     Watch watch = new Watch(host, directory, peers, status);
     Leaders leaders = new Leaders(host.cluster(), peers);
-    Records records = new Records(host);
-    Explanations explanations = new Explanations(host, leaders, records);
+    Records records = new Records(host, leaders);
+    Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
     String schema = SchemaJson.toText(host.cluster().vocabulary());
     routes =

@@ -6,7 +6,6 @@ import java.util.concurrent.Semaphore;
 import obligo.model.Epochs;
 import obligo.model.VerdictSink;
 import obligo.node.deployment.Cluster;
-import obligo.node.host.Host;
 import obligo.node.report.ReportJson;
 import obligo.storage.LogPartition;
 
@@ -23,8 +22,8 @@ final class Explanations {
   private final Records records;
   private final Semaphore telling = new Semaphore(AT_ONCE);
 
-  Explanations(Host host, Leaders leaders, Records records) {
-    this.cluster = host.cluster();
+  Explanations(Cluster cluster, Leaders leaders, Records records) {
+    this.cluster = cluster;
     this.leaders = leaders;
     this.records = records;
   }
@@ -34,7 +33,7 @@ final class Explanations {
     Investigation.Wanted wanted = wanted(query);
     Optional<LogPartition> log = records.logOf(wanted.owner());
     if (log.isEmpty()) {
-      passOn(request, query, cluster.layout().hubOf(wanted.owner()));
+      leaders.passOn(request, cluster.layout().hubOf(wanted.owner()), null, STORY_MS);
       return;
     }
     if (!telling.tryAcquire()) {
@@ -61,23 +60,5 @@ final class Explanations {
         Records.numberOf(cluster, query.text("node").orElseThrow(() -> Query.missing("node")));
     return new Investigation.Wanted(
         rule, node, node, epoch, index.orElseThrow(() -> Query.missing("index")).intValue());
-  }
-
-  private void passOn(Request request, Query query, int hub) throws IOException {
-    if (request.header(Peers.RELAYED).isPresent()) {
-      throw Records.notLeading();
-    }
-    Peers.Answer answer =
-        leaders
-            .call(hub, request.path() + "?" + query.encoded(), null, request.token(), STORY_MS)
-            .orElseThrow(
-                () -> Problem.unavailable("no leader of " + cluster.nameOf(hub) + " answers"));
-    if (answer.status() == 429) {
-      throw Problem.busy("too many instances are being explained");
-    }
-    request.send(
-        answer.status(),
-        answer.status() == 200 ? "application/json" : "application/problem+json",
-        answer.body());
   }
 }

@@ -1,5 +1,6 @@
 package obligo.node.http;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a request to whichever process leads a participant. Its other seats refuse it at once. */
 final class Leaders {
+  static final int INQUIRY_MS = 5000;
+
   private static final int AT_ONCE = 64;
-  private static final int INQUIRY_MS = 5000;
 
   /** A seat that is paused never refuses, so the next one is asked after this long. */
   private static final int HEAD_START_MS = 400;
@@ -62,8 +64,25 @@ final class Leaders {
     return answers;
   }
 
+  /** Answers a request with the leader's answer to it, unless it has been passed on already. */
+  void passOn(Request request, int participant, @Nullable String json, int silenceMs)
+      throws IOException {
+    String name = cluster.nameOf(participant);
+    if (request.header(Peers.RELAYED).isPresent()) {
+      throw Problem.unavailable("this process does not lead " + name);
+    }
+    Answer answer =
+        call(participant, request.target(), json, request.token(), silenceMs)
+            .orElseThrow(() -> Problem.unavailable("no leader of " + name + " answers"));
+    if (answer.status() == 429) {
+      throw Problem.busy("the leader of " + name + " has too many such requests");
+    }
+    String type = answer.status() == 200 ? "application/json" : "application/problem+json";
+    request.send(answer.status(), type, answer.body());
+  }
+
   /** The first answer, from any seat, other than that it is unavailable. */
-  Optional<Answer> call(
+  private Optional<Answer> call(
       int participant, String path, @Nullable String json, String token, int silenceMs) {
     List<String> seats = cluster.seats().of(participant);
     BlockingQueue<Answer> answers = new ArrayBlockingQueue<>(seats.size());

@@ -1,9 +1,5 @@
 package obligo.node.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
-
-import java.net.URLEncoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,12 +37,5 @@ final class Query {
 
   static Problem missing(String name) {
     return Problem.badRequest("the parameter " + name + " is missing");
-  }
-
-  /** What follows the question mark in a URL. */
-  String encoded() {
-    return parameters.entrySet().stream()
-        .map(each -> each.getKey() + "=" + URLEncoder.encode(each.getValue(), UTF_8))
-        .collect(joining("&"));
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -40,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
- * Answers inquiries from the journals and partitions that this process leads. However many come,
- * they get one thread between them, which exists only while there are any.
+ * Answers inquiries from the journals and partitions that this process leads, and passes on the
+ * rest. However many come, they get one thread between them, which exists only while there are any.
  */
 final class Records {
   static final int MOST_HITS = 200;
@@ -53,6 +54,7 @@ final class Records {
 
   private final Host host;
   private final Cluster cluster;
+  private final Leaders leaders;
   private final EventJson events;
   private final ThreadPoolExecutor reader =
       new ThreadPoolExecutor(
@@ -63,7 +65,8 @@ final class Records {
           new ArrayBlockingQueue<>(MOST_WAITING),
           Thread.ofPlatform().name("inquiries").daemon().factory());
 
-  Records(Host host) {
+  Records(Host host, Leaders leaders) {
+    this.leaders = leaders;
     this.host = host;
     this.cluster = host.cluster();
     this.events = new EventJson(cluster.vocabulary());
@@ -71,17 +74,15 @@ final class Records {
 
   void event(Request request) throws IOException {
     Inquiry.Event asked = parse(request, Inquiry.Event.class);
-    SavedEpochs journal = journalOf(asked);
-    request.json(ReportJson.write(read(_ -> eventIn(journal, asked.epoch(), asked.index()))));
+    fromJournal(request, asked, (journal, _) -> eventIn(journal, asked.epoch(), asked.index()));
   }
 
   void key(Request request) throws IOException {
     Inquiry.Key asked = parse(request, Inquiry.Key.class);
-    SavedEpochs journal = journalOf(asked);
     Search search = new Search(cluster.vocabulary(), asked.key());
     Span epochs = new Span(asked.from(), asked.to());
     int limit = Math.clamp(asked.limit(), 1, MOST_HITS);
-    request.json(ReportJson.write(read(mayGoOn -> search.in(journal, epochs, limit, mayGoOn))));
+    fromJournal(request, asked, (journal, mayGoOn) -> search.in(journal, epochs, limit, mayGoOn));
   }
 
   void sightings(Request request) throws IOException {
@@ -89,20 +90,28 @@ final class Records {
     if (asked.lookups().size() > MOST_LOOKUPS) {
       throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
     }
-    SavedEpochs journal = journalOf(asked);
     RuleSet declared = cluster.rulebook().editions().getFirst().ruleSet();
     Span epochs = new Span(asked.from(), asked.to());
-    request.json(
-        ReportJson.write(
-            read(
-                mayGoOn -> new Hearing(declared, asked.lookups(), journal, mayGoOn).hear(epochs))));
+    fromJournal(
+        request,
+        asked,
+        (journal, mayGoOn) ->
+            new Hearing(declared, asked.lookups(), journal, mayGoOn).hear(epochs));
   }
 
   void instances(Request request) throws IOException {
     Inquiry.Instances asked = parse(request, Inquiry.Instances.class);
-    Search.Hit hit = asked.hit();
     int node = numberOf(cluster, asked.node());
-    LogPartition log = logOf(node).orElseThrow(Records::notLeading);
+    Optional<LogPartition> log = logOf(node);
+    if (log.isPresent()) {
+      request.json(ReportJson.write(instancesOf(node, asked.hit(), log.get())));
+    } else {
+      leaders.passOn(
+          request, cluster.layout().hubOf(node), ReportJson.write(asked), Leaders.INQUIRY_MS);
+    }
+  }
+
+  private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {
     Event event = events.of(hit.event());
     List<Rule> rules = log.rulebook().inForceAt(Math.max(0, hit.epoch())).ruleSet().rules();
     List<Integer> triggered =
@@ -117,9 +126,8 @@ final class Records {
                     .find(Set.copyOf(triggered), hit.epoch()));
     List<Findings.Instance> instances =
         triggered.stream().map(rule -> instance(rules.get(rule), logged.get(rule))).toList();
-    request.json(
-        ReportJson.write(
-            new Findings.Event(asked.node(), hit.epoch(), hit.index(), hit.event(), instances)));
+    return new Findings.Event(
+        cluster.nameOf(node), hit.epoch(), hit.index(), hit.event(), instances);
   }
 
   /** The partition that logs a participant's verdicts, if this process leads it. */
@@ -156,14 +164,16 @@ final class Records {
         .orElseThrow(() -> Problem.notFound("there is no node " + Json.quote(node)));
   }
 
-  static Problem notLeading() {
-    return Problem.unavailable("only the process that leads can answer this");
-  }
-
-  private SavedEpochs journalOf(Inquiry inquiry) {
-    return host.journal(numberOf(cluster, inquiry.node()))
-        .flatMap(JournalReplica::saved)
-        .orElseThrow(Records::notLeading);
+  private <I extends Record & Inquiry> void fromJournal(
+      Request request, I asked, BiFunction<SavedEpochs, BooleanSupplier, Record> answer)
+      throws IOException {
+    int node = numberOf(cluster, asked.node());
+    Optional<SavedEpochs> journal = host.journal(node).flatMap(JournalReplica::saved);
+    if (journal.isPresent()) {
+      request.json(ReportJson.write(read(mayGoOn -> answer.apply(journal.get(), mayGoOn))));
+    } else {
+      leaders.passOn(request, node, ReportJson.write(asked), Leaders.INQUIRY_MS);
+    }
   }
 
   private Search.Result eventIn(SavedEpochs journal, long epoch, int index) {

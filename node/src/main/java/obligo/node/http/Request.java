@@ -34,6 +34,12 @@ final class Request {
     return Objects.requireNonNullElse(exchange.getRequestURI().getPath(), "");
   }
 
+  /** The path and the query, as they were sent. */
+  String target() {
+    String query = exchange.getRequestURI().getRawQuery();
+    return exchange.getRequestURI().getRawPath() + (query == null ? "" : "?" + query);
+  }
+
   Optional<String> header(String name) {
     return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
   }
