@@ -35,7 +35,10 @@ public final class TopologyJson {
   }
 
   public static Topology fromText(String text) {
-    Json document = Json.parse(text);
+    return from(Json.parse(text));
+  }
+
+  public static Topology from(Json document) {
     Set<String> nodes = names(document.get("nodes"));
     if (nodes.contains(ALL)) {
       throw new BadInput("no node may be called \"all\", which is the group of every node");

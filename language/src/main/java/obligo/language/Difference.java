@@ -56,7 +56,7 @@ public record Difference(
         groups(before.topology(), after.topology()));
   }
 
-  public boolean isEmpty() {
+  public boolean changesNothing() {
     return List.of(added, changed, reworded, removed, groups).stream().allMatch(List::isEmpty);
   }
 

@@ -178,6 +178,66 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/rules:
+    get:
+      operationId: ruleVersions
+      summary: Each version of the rules, and the epoch at which it starts.
+      x-role: reader
+      responses:
+        "200": {description: The versions., content: {application/json: {schema: {$ref: "#/components/schemas/RuleVersions"}}}}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: changeRules
+      summary: Replace the rules and the groups, everywhere or nowhere. Sending the same change again gets the same answer.
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [base, topology, files]
+              properties:
+                base: {type: integer, description: The version that it replaces. It must be the newest.}
+                dry_run: {type: boolean, description: Only say what would change.}
+                topology: {$ref: "#/components/schemas/Topology"}
+                files: {$ref: "#/components/schemas/RuleFiles"}
+            example:
+              base: 1
+              dry_run: true
+              topology: {nodes: [a, b, c]}
+              files: [{name: rules.obl, text: "event ask(id: int) event reply(id: int) rule busy on epoch expect ask at a"}]
+      responses:
+        "200": {description: What has changed or would., content: {application/json: {schema: {$ref: "#/components/schemas/RuleChange"}}}}
+        "409": {description: The base is not the newest version., content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/rules/{version}:
+    get:
+      operationId: rules
+      summary: The rule files and the topology of one version.
+      x-role: reader
+      parameters:
+        - {name: version, in: path, required: true, schema: {type: integer}, example: 1}
+      responses:
+        "200":
+          description: The version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, start, topology, files]
+                properties:
+                  version: {type: integer}
+                  start: {type: integer, format: int64}
+                  topology: {$ref: "#/components/schemas/Topology"}
+                  files: {$ref: "#/components/schemas/RuleFiles"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/catalog:
     get:
       operationId: catalog
@@ -339,6 +399,45 @@ components:
         detail: {type: string}
         epoch: {type: integer, format: int64}
         offset: {type: integer}
+
+    Names: {type: array, items: {type: string}}
+
+    Topology:
+      type: object
+      required: [nodes]
+      properties: {nodes: {$ref: "#/components/schemas/Names"}, groups: {type: object, additionalProperties: {$ref: "#/components/schemas/Names"}}}
+
+    RuleFiles:
+      type: array
+      items: {type: object, required: [name, text], properties: {name: {type: string}, text: {type: string}}}
+
+    RuleVersions:
+      type: object
+      required: [version, editions]
+      properties:
+        version: {type: integer, description: The newest.}
+        editions:
+          type: array
+          items: {type: object, required: [version, start, rules], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}}}
+
+    RuleChange:
+      type: object
+      required: [version, start, extra_look_back, difference]
+      properties:
+        version: {type: integer, description: "The new version, or the base if nothing was applied."}
+        start: {type: [integer, "null"], format: int64, description: The new version's first epoch.}
+        extra_look_back: {type: integer, format: int64, description: How many epochs further back the new rules read. They may start that much later.}
+        difference:
+          type: object
+          required: [added, changed, reworded, removed, groups]
+          properties:
+            added: {$ref: "#/components/schemas/Names"}
+            changed: {$ref: "#/components/schemas/Names"}
+            reworded: {$ref: "#/components/schemas/Names"}
+            removed: {$ref: "#/components/schemas/Names"}
+            groups:
+              type: array
+              items: {type: object, required: [name, joining, leaving], properties: {name: {type: string}, joining: {$ref: "#/components/schemas/Names"}, leaving: {$ref: "#/components/schemas/Names"}}}
 
     Position:
       type: object
@@ -659,11 +758,12 @@ components:
     Lead:
       description: What a replica's monitor knows, if the replica leads and the monitor answered in time.
       type: [object, "null"]
-      required: [saved_through, closed, recovered, progressed_through, open_instances, logged, waits]
+      required: [saved_through, closed, judges_epochs, recovered, progressed_through, open_instances, logged, waits]
       properties:
         position: {oneOf: [{$ref: "#/components/schemas/Position"}, {type: "null"}]}
         saved_through: {type: integer, format: int64}
         closed: {type: boolean}
+        judges_epochs: {type: boolean, description: Whether it is a hub that has had rules of its own.}
         recovered: {type: boolean}
         progressed_through: {type: integer, format: int64}
         open_instances: {type: integer, format: int64}

@@ -24,13 +24,15 @@ public record Proposal(int base, byte[] text, long lookBackBefore, long lookBack
   /** It cannot be done now. Nothing was changed. */
   public record Failed(String reason) implements Outcome {}
 
+  public long extraLookBack() {
+    return Math.max(0, lookBackAfter - lookBackBefore);
+  }
+
   /**
    * The first epoch whose instances find all that they read in the journals. Until the notice,
    * those may have kept only what the base version reads.
    */
   long startAfter(long notice) {
-    return notice <= lookBackBefore
-        ? notice
-        : Epochs.plus(notice, Math.max(0, lookBackAfter - lookBackBefore));
+    return notice <= lookBackBefore ? notice : Epochs.plus(notice, extraLookBack());
   }
 }

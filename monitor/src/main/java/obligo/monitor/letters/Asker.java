@@ -154,7 +154,7 @@ public final class Asker extends Source {
     List<Asks.Group> groups = unsent.take(session.rateBits);
     List<Slip> slips = new ArrayList<>();
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
-    boolean dueSoon = false;
+    boolean dueSoon = following && !slips.isEmpty();
     for (Slip slip : slips) {
       slip.askedIn = session.written();
       Obligation obligation = Objects.requireNonNull(slip.obligation);

@@ -136,7 +136,9 @@ public final class GlobalOwner {
         .removeIf(
             each ->
                 each.open().isEmpty()
-                    && (each instanceof GlobalRule.OnStart || each.plan.version() < version));
+                    && (each.rule.rule().trigger() instanceof Trigger.OnStart
+                        ? hasBegun(each.plan)
+                        : each.plan.version() < version));
     Map<Numbered, Long> firstReads = firstReads();
     standing.entrySet().removeIf(entry -> trim(entry.getValue(), firstReads.get(entry.getKey())));
     for (GlobalRule each : rules.values()) {
@@ -187,7 +189,8 @@ public final class GlobalOwner {
 
   /**
    * Rules share probes, and a probe is asked from one epoch on. So all the rules of an edition must
-   * be known before the first of them asks, even those that have nothing open after a restart.
+   * be known before the first of them asks, even those that have nothing open after a restart. A
+   * rule of {@code on start} that is still to come gets a stand-in, so that it has asked by then.
    */
   private void startOnEpochRules() {
     int inForce = plans.rulebook().inForceAt(docket.next()).version();
@@ -197,12 +200,18 @@ public final class GlobalOwner {
       Plan plan = plans.version(version);
       for (int number = 0; number < plan.rules().size(); number++) {
         Rule rule = plan.rules().get(number).rule();
-        if (rule.trigger() instanceof Trigger.OnEpoch && isMine.test(rule)) {
+        boolean toCome =
+            rule.trigger() instanceof Trigger.OnStart && version > 1 && !hasBegun(plan);
+        if ((toCome || rule.trigger() instanceof Trigger.OnEpoch) && isMine.test(rule)) {
           onEpoch(plan, number);
         }
       }
     }
     versionsStarted = plans.latestVersion();
+  }
+
+  private boolean hasBegun(Plan plan) {
+    return docket.next() > plan.edition().start();
   }
 
   private void open(Page page) {

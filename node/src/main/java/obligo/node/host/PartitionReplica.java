@@ -1,8 +1,11 @@
 package obligo.node.host;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import obligo.language.Trigger;
 import obligo.monitor.Address;
 import obligo.monitor.HubMonitor;
 import obligo.monitor.Tuning;
@@ -16,10 +19,13 @@ import obligo.storage.LogPartition;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
 import obligo.verdicts.Partition;
+import obligo.verdicts.Proposal;
 import obligo.verdicts.Register;
 
 /** A replica of a partition of the verdict log. While it leads, it is the partition's hub. */
 public final class PartitionReplica extends Replica {
+  private static final Duration AMENDING = Duration.ofSeconds(8);
+
   private final LogPartition log;
   private final Tally tally;
 
@@ -53,6 +59,26 @@ public final class PartitionReplica extends Replica {
     return log;
   }
 
+  /** Puts a proposal to the hub, and waits. Empty if it is not known what became of it. */
+  public Optional<Proposal.Outcome> amend(Proposal proposal) {
+    var outcome = new CompletableFuture<Optional<Proposal.Outcome>>();
+    Optional<Boolean> taken =
+        monitors
+            .ask(
+                monitor -> {
+                  ((HubMonitor) monitor)
+                      .amend(proposal, done -> outcome.complete(Optional.of(done)));
+                  return true;
+                },
+                AMENDING)
+            .join();
+    return taken.flatMap(
+        _ ->
+            outcome
+                .completeOnTimeout(Optional.empty(), AMENDING.toMillis(), TimeUnit.MILLISECONDS)
+                .join());
+  }
+
   /** The verdicts logged while this replica led: for each rule, a count for each verdict. */
   public Map<String, long[]> verdictsByRule() {
     tend();
@@ -83,5 +109,13 @@ public final class PartitionReplica extends Replica {
   @Override
   CompletableFuture<Optional<Lead>> lead() {
     return monitors.ask(monitor -> describe(monitor.status(), null, -1, false), PATIENCE);
+  }
+
+  @Override
+  boolean judgesEpochs() {
+    return log.rulebook().editions().stream()
+        .flatMap(edition -> edition.ruleSet().rules().stream())
+        .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
+        .anyMatch(rule -> cluster.layout().ownerOfGlobalRule(rule.name()) == address.participant());
   }
 }

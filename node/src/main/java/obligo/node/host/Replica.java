@@ -45,6 +45,11 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   /** Chores that are done about once a second. */
   abstract void tend();
 
+  /** Whether it is a hub that has had rules of its own, and so keeps up with the newest epoch. */
+  boolean judgesEpochs() {
+    return false;
+  }
+
   public String name() {
     return cluster.nameOf(address.participant());
   }
@@ -90,6 +95,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         position,
         savedThrough,
         closed,
+        judgesEpochs(),
         monitor.recovered(),
         monitor.progressedThrough(),
         monitor.openInstances(),

@@ -43,6 +43,7 @@ public final class Api implements HttpHandler {
     Records records = new Records(host, leaders);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
+    Rulebooks rules = new Rulebooks(host, peers);
     String schema = SchemaJson.toText(host.cluster().vocabulary());
     routes =
         List.of(
@@ -53,6 +54,12 @@ public final class Api implements HttpHandler {
                 (request, path) -> ingest.position(request, path.group(1))),
             get("/v1/schema", ANY_TOKEN, (request, _) -> request.json(schema)),
             get("/v1/verdicts", READER, (request, _) -> verdicts.read(request)),
+            get("/v1/rules", READER, (request, _) -> rules.list(request)),
+            get(
+                "/v1/rules/([0-9]{1,9})",
+                READER,
+                (request, path) -> rules.show(request, Integer.parseInt(path.group(1)))),
+            post("/v1/rules", OPERATOR, (request, _) -> rules.change(request)),
             get("/v1/process", READER, (request, _) -> status.process(request)),
             get("/v1/status", READER, (request, _) -> status.cluster(request)),
             post(

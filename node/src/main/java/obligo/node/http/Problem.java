@@ -53,7 +53,7 @@ final class Problem extends RuntimeException {
     return new Problem(405, "Method Not Allowed", "use " + allowed, Map.of("Allow", allowed), null);
   }
 
-  static Problem conflict(String detail, Position next) {
+  static Problem conflict(String detail, @Nullable Position next) {
     return new Problem(409, "Conflict", detail, Map.of(), next);
   }
 

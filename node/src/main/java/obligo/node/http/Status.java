@@ -59,8 +59,7 @@ final class Status {
   }
 
   ClusterStatus of(Deployment deployment, List<ProcessReport> reports) {
-    return new Census(deployment, reports)
-        .status(host.cluster().rulebook().editions().getLast().ruleSet());
+    return new Census(deployment, reports).status();
   }
 
   List<ProcessReport> reports(Deployment deployment, String token) {

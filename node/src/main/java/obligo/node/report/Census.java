@@ -6,9 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import obligo.language.Rule;
-import obligo.language.RuleSet;
-import obligo.language.Trigger;
 import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.node.deployment.Deployment;
@@ -58,23 +55,15 @@ public final class Census {
     }
   }
 
-  /** The status under these rules, which say what the hubs have to judge. */
-  public ClusterStatus status(RuleSet rules) {
+  public ClusterStatus status() {
     return new ClusterStatus(
-        settled(rules),
+        settled(),
         deployment.processes().stream().map(this::member).toList(),
         IntStream.range(0, layout.nodes()).mapToObj(this::node).toList(),
         IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList());
   }
 
-  private boolean settled(RuleSet rules) {
-    Map<Integer, Long> due = new HashMap<>();
-    for (Rule rule : rules.rules()) {
-      // An instance of "on start" is open from the hub's recovery, even if no epoch ever ends.
-      if (rule.trigger() instanceof Trigger.OnEpoch) {
-        due.put(layout.ownerOfGlobalRule(rule.name()), newestEnded);
-      }
-    }
+  private boolean settled() {
     return IntStream.range(0, layout.participants())
         .allMatch(
             participant ->
@@ -82,7 +71,8 @@ public final class Census {
                     .filter(lead -> layout.isHub(participant) || lead.position() != null)
                     .filter(
                         lead ->
-                            lead.settledThrough(due.getOrDefault(participant, lead.savedThrough())))
+                            lead.settledThrough(
+                                lead.judgesEpochs() ? newestEnded : lead.savedThrough()))
                     .isPresent());
   }
 

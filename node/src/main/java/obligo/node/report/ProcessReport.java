@@ -46,11 +46,13 @@ public record ProcessReport(
    *
    * @param position of a node's next batch
    * @param savedThrough a node's last whole epoch, or -1
+   * @param judgesEpochs whether it is a hub that must get as far as the newest epoch that has ended
    */
   public record Lead(
       @Nullable Position position,
       long savedThrough,
       boolean closed,
+      boolean judgesEpochs,
       boolean recovered,
       long progressedThrough,
       long openInstances,

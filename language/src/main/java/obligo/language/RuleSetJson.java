@@ -1,0 +1,34 @@
+package obligo.language;
+
+import java.util.List;
+import obligo.formats.Json;
+import obligo.formats.TopologyJson;
+import tools.jackson.core.JsonGenerator;
+
+/** A rule set in the HTTP API: the members {@code topology} and {@code files} of an object. */
+public final class RuleSetJson {
+  private RuleSetJson() {}
+
+  public static void write(RuleSet ruleSet, JsonGenerator out) {
+    out.writeName("topology").writeRawValue(TopologyJson.toText(ruleSet.topology()));
+    out.writeArrayPropertyStart("files");
+    for (Source source : ruleSet.sources()) {
+      out.writeStartObject()
+          .writeStringProperty("name", source.name())
+          .writeStringProperty("text", source.text())
+          .writeEndObject();
+    }
+    out.writeEndArray();
+  }
+
+  /** Compiles the rules, or throws {@link obligo.model.BadInput}. */
+  public static RuleSet read(Json object) {
+    return Rules.compile(sources(object), TopologyJson.from(object.get("topology")));
+  }
+
+  public static List<Source> sources(Json object) {
+    return object.get("files").elements().stream()
+        .map(file -> new Source(file.get("name").text(), file.get("text").text()))
+        .toList();
+  }
+}

@@ -1,0 +1,143 @@
+package obligo.node.http;
+
+import org.jspecify.annotations.Nullable;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import obligo.formats.Json;
+import obligo.language.Difference;
+import obligo.language.RuleSet;
+import obligo.language.RuleSetJson;
+import obligo.language.Rulebook;
+import obligo.monitor.plan.Plans;
+import obligo.node.host.Host;
+import obligo.node.host.PartitionReplica;
+import obligo.node.report.ReportJson;
+import obligo.node.report.RuleChange;
+import obligo.node.report.RuleVersions;
+import obligo.verdicts.Proposal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shows and changes the rules. The leader of partition 0 does; other processes pass requests on.
+ */
+final class Rulebooks {
+  private static final Logger LOG = LoggerFactory.getLogger(Rulebooks.class);
+  private static final int PASS_ON_MS = 30_000;
+  private static final int MAX_BODY_BYTES = 40 << 20;
+
+  private final Host host;
+  private final Peers peers;
+  private final Semaphore changing = new Semaphore(2);
+
+  Rulebooks(Host host, Peers peers) {
+    this.host = host;
+    this.peers = peers;
+  }
+
+  void list(Request request) throws IOException {
+    serve(
+        request, null, leader -> ReportJson.write(RuleVersions.of(leader.log().rulebook())));
+  }
+
+  void show(Request request, int version) throws IOException {
+    serve(request, null, leader -> textOf(leader.log().rulebook(), version));
+  }
+
+  void change(Request request) throws IOException {
+    if (!changing.tryAcquire()) {
+      throw Problem.busy("other changes of the rules are under way");
+    }
+    try {
+      byte[] body = request.body().readNBytes(MAX_BODY_BYTES + 1);
+      if (body.length > MAX_BODY_BYTES) {
+        throw Problem.tooLarge("a change of the rules may have " + (MAX_BODY_BYTES >> 20) + " MiB");
+      }
+      String text = new String(body, UTF_8);
+serve(request, text, leader -> ReportJson.write(change(leader, Json.parse(text))));
+    } finally {
+      changing.release();
+    }
+  }
+
+  private void serve(Request request, @Nullable String body, Function<PartitionReplica, String> answer)
+      throws IOException {
+    Optional<PartitionReplica> leader = host.partition(0).filter(PartitionReplica::leading);
+    if (leader.isPresent()) {
+      request.json(answer.apply(leader.get()));
+      return;
+    }
+    String token = request.token();
+    String process =
+        host.cluster().seats().of(host.cluster().layout().hub(0)).stream()
+            .filter(seat -> request.header(Peers.RELAYED).isEmpty() && !seat.equals(host.name()))
+            .filter(seat -> peers.ask(seat, "/v1/rules", token, RuleVersions.class).isPresent())
+            .findFirst()
+            .orElseThrow(() -> Problem.unavailable("partition 0 of the verdict log has no leader"));
+    Peers.Answer theirs = peers.call(process, request.path(), body, token, PASS_ON_MS);
+    switch (theirs.status()) {
+      case 200 -> request.json(theirs.body().strip());
+      case 429, 503 -> throw Problem.unavailable(Json.parse(theirs.body()).find("detail").map(Json::text).orElse(process + " did not answer; send the request again"));
+      default -> request.send(theirs.status(), "application/problem+json", theirs.body());
+    }
+  }
+
+  private static String textOf(Rulebook rulebook, int version) {
+    if (version < 1 || version > rulebook.version()) {
+      throw Problem.notFound("the rules have the versions 1 to " + rulebook.version());
+    }
+    Rulebook.Edition edition = rulebook.edition(version);
+    return Json.write(
+        out -> {
+          out.writeStartObject()
+              .writeNumberProperty("version", version)
+              .writeNumberProperty("start", edition.start());
+          RuleSetJson.write(edition.ruleSet(), out);
+          out.writeEndObject();
+        });
+  }
+
+  private static RuleChange change(PartitionReplica leader, Json body) {
+    Rulebook rulebook = leader.log().rulebook();
+    long wanted = body.get("base").integer();
+    if (wanted < 1 || wanted > rulebook.version()) {
+      throw stale(rulebook.version());
+    }
+    Rulebook.Edition base = rulebook.edition((int) wanted);
+    RuleSet next = RuleSetJson.read(body);
+    Difference difference = Difference.between(base.ruleSet(), next);
+    Proposal proposal = Plans.propose(base, next);
+    if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
+      if (base.version() != rulebook.version()) {
+        throw stale(rulebook.version());
+      }
+      return new RuleChange(base.version(), null, proposal.extraLookBack(), difference);
+    }
+    return switch (leader.amend(proposal).orElseThrow(Rulebooks::unknown)) {
+      case Proposal.Enacted(int version, long start) -> {
+        LOG.info("Version {} of the rules starts at epoch {}", version, start);
+        yield new RuleChange(version, start, proposal.extraLookBack(), difference);
+      }
+      case Proposal.Stale(int version) -> throw stale(version);
+      case Proposal.Failed(String reason) ->
+          throw Problem.unavailable("nothing was changed: " + reason);
+    };
+  }
+
+  private static Problem stale(int version) {
+    return Problem.conflict(
+        "the rules are at version "
+            + version
+            + ", which is not this change's base; look at them again",
+        null);
+  }
+
+  private static Problem unknown() {
+    return Problem.unavailable(
+        "the change may or may not have been made; send it again to find out");
+  }
+}

@@ -1,0 +1,22 @@
+package obligo.node.report;
+
+import java.util.List;
+import obligo.language.Rulebook;
+
+/**
+ * The answer to {@code GET /v1/rules}.
+ *
+ * @param version the newest, which a change must name as its base
+ */
+public record RuleVersions(int version, List<Edition> editions) {
+  /** A version, the first epoch whose instances it starts, and how many rules it has. */
+  public record Edition(int version, long start, int rules) {}
+
+  public static RuleVersions of(Rulebook rulebook) {
+    return new RuleVersions(
+        rulebook.version(),
+        rulebook.editions().stream()
+            .map(each -> new Edition(each.version(), each.start(), each.ruleSet().rules().size()))
+            .toList());
+  }
+}
