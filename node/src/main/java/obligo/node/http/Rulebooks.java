@@ -1,6 +1,5 @@
 package obligo.node.http;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
 import obligo.verdicts.Proposal;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +40,7 @@ final class Rulebooks {
   }
 
   void list(Request request) throws IOException {
-    serve(
-        request, null, leader -> ReportJson.write(RuleVersions.of(leader.log().rulebook())));
+    serve(request, null, leader -> ReportJson.write(RuleVersions.of(leader.log().rulebook())));
   }
 
   void show(Request request, int version) throws IOException {
@@ -58,13 +57,14 @@ final class Rulebooks {
         throw Problem.tooLarge("a change of the rules may have " + (MAX_BODY_BYTES >> 20) + " MiB");
       }
       String text = new String(body, UTF_8);
-serve(request, text, leader -> ReportJson.write(change(leader, Json.parse(text))));
+      serve(request, text, leader -> ReportJson.write(change(leader, Json.parse(text))));
     } finally {
       changing.release();
     }
   }
 
-  private void serve(Request request, @Nullable String body, Function<PartitionReplica, String> answer)
+  private void serve(
+      Request request, @Nullable String body, Function<PartitionReplica, String> answer)
       throws IOException {
     Optional<PartitionReplica> leader = host.partition(0).filter(PartitionReplica::leading);
     if (leader.isPresent()) {
@@ -81,7 +81,12 @@ serve(request, text, leader -> ReportJson.write(change(leader, Json.parse(text))
     Peers.Answer theirs = peers.call(process, request.path(), body, token, PASS_ON_MS);
     switch (theirs.status()) {
       case 200 -> request.json(theirs.body().strip());
-      case 429, 503 -> throw Problem.unavailable(Json.parse(theirs.body()).find("detail").map(Json::text).orElse(process + " did not answer; send the request again"));
+      case 429, 503 ->
+          throw Problem.unavailable(
+              Json.parse(theirs.body())
+                  .find("detail")
+                  .map(Json::text)
+                  .orElse(process + " did not answer; send the request again"));
       default -> request.send(theirs.status(), "application/problem+json", theirs.body());
     }
   }
