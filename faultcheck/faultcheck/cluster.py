@@ -3,6 +3,7 @@ import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 from .network import sh
 
@@ -43,6 +44,11 @@ class Cluster:
 
     def stop(self):
         self.kill(*self._running)
+
+    def memory_mib(self):
+        pages = {name: int(Path(f"/proc/{process.pid}/statm").read_text().split()[1])
+                 for name, process in self._running.items() if process.poll() is None}
+        return {name: count * os.sysconf("SC_PAGE_SIZE") >> 20 for name, count in pages.items()}
 
     def pause(self, *names):
         self._signal(names, signal.SIGSTOP)

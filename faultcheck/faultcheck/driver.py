@@ -27,12 +27,12 @@ class Driver:
     def say(self, text):
         print(f"{self.recorder.now():7.1f}  {text}", file=sys.stderr, flush=True)
 
-    def wait_for(self, what, condition):
-        deadline = time.monotonic() + PATIENCE_S
+    def wait_for(self, what, condition, patience_s=PATIENCE_S):
+        deadline = time.monotonic() + patience_s
         while not condition():
             refused = [node for node, ledger in self.ledgers.items() if not ledger.is_alive() and not ledger.closed]
             if refused or time.monotonic() > deadline:
-                why = f"the ledgers of {refused} were refused" if refused else f"waited {PATIENCE_S} s in vain until {what}"
+                why = f"the ledgers of {refused} were refused" if refused else f"waited {patience_s} s in vain until {what}"
                 self.recorder.write("stuck", why=why, status=self.status())
                 raise Stuck(why)
             time.sleep(0.25)
@@ -53,10 +53,14 @@ class Driver:
 
     def await_health(self):
         self.wait_for("every replica leads or follows", self._whole)
-        self.wait_for("every ledger has caught up", lambda: all(ledger.lag_s() < 2 for ledger in self.ledgers.values()))
+        self.wait_for("every ledger has caught up", self.caught_up)
+
+    def caught_up(self):
+        return all(ledger.lag_s() < 2 for ledger in self.ledgers.values())
 
     def start(self):
         self.await_health()
+        self.recorder.write("clock", unix=time.time())
         workload, origin = Workload(self.deployment.groups, self._seed, self._rate), self.recorder.now()
         self.ledgers = {node: Ledger(node, self.deployment, workload, self.recorder, origin) for node in self.deployment.seats}
         self._subscribers = [

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 
+from .driver import PATIENCE_S
 from .ledger import encode
 from .web import Caller
 from .workload import EPOCH_S
@@ -17,13 +18,14 @@ KINDS = ("region", "settlement", "log")
 
 
 class Nemesis:
-    def __init__(self, cluster, driver, seed):
+    def __init__(self, cluster, driver, seed, seconds):
+        self._seconds = seconds
         self._cluster, self._driver, self._deployment = cluster, driver, driver.deployment
         self._random, self._everyone = random.Random(seed), list(driver.deployment.processes)
 
-    def run(self, scenario, seconds):
+    def run(self, scenario):
         """Injects each of the scenario's faults once, and goes round again until the time is up."""
-        end = time.monotonic() + seconds
+        end = time.monotonic() + self._seconds
         time.sleep(2 * CALM_S)
         while True:
             for fault in SCENARIOS[scenario]:
@@ -103,6 +105,15 @@ class Nemesis:
             time.sleep(3)
             self._note_status([node for node, seats in self._deployment.seats.items() if set(seats) <= set(victims)])
             self._cluster.start(*victims)
+
+    def long_absence(self):
+        victims = self._group("settlement")
+        with self._fault(f"every replica of a settlement node is away for {self._seconds} s", victims):
+            self._cluster.kill(*victims)
+            time.sleep(self._seconds)
+            self._driver.say(f"the others' memory, in MiB: {self._cluster.memory_mib()}")
+            self._cluster.start(*victims)
+            self._driver.wait_for("every ledger has caught up", self._driver.caught_up, PATIENCE_S + self._seconds)
 
     def storm(self):
         """Kills, pauses and cuts that overlap, and that strike processes in the middle of recovering."""
@@ -288,6 +299,7 @@ SCENARIOS = {
     "partition": [*each(N.isolate, way="cut off"), *each(N.isolate, KINDS[1:], way="deaf"), *each(N.isolate, KINDS[1:], way="mute"),
                   N.split, *each(N.cut_one_link, KINDS[1:]), N.lose_packets],
     "storm": [N.storm],
+    "absence": [N.long_absence],
     "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],
     "amnesia": [fault for how in ("empty", "old", "torn") for fault in each(N.amnesia, KINDS[1:], how=how)],
     "relapse": [fault for how in ("empty", "old", "corrupted") for fault in each(N.relapse, KINDS[1:], how=how)],

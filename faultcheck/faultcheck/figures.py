@@ -22,6 +22,17 @@ def back_after(fault, timed):
     return f"{max(late, default=fault['began']) - fault['began']:.1f} s"
 
 
+def late_spells(timed):
+    """For faults that came from outside, and so are not in the record: each stretch in which verdicts were late."""
+    spells = []
+    for due, delay in sorted(pair for pair in timed if pair[1] > PROMISE_S):
+        if not spells or due > spells[-1][1] + 1:
+            spells.append([due, due, 0])
+        spells[-1][1:] = max(spells[-1][1], due + delay), spells[-1][2] + 1
+    for began, ended, count in spells:
+        yield f"{began:.1f} s: {count} verdicts late, over {ended - began:.1f} s"
+
+
 def delay_figures(deployment, record, owed, first_heard):
     closing = min((entry["at"] for entry in record.read("phases")), default=0)
     began = min(record.read(stream)[0]["at"] for stream in record.streams("batches-"))
@@ -31,6 +42,8 @@ def delay_figures(deployment, record, owed, first_heard):
     calm = [(delay, instance) for instance, o, delay in timed
             if not any(f["began"] - 1 <= o.due_at <= f["at"] + AFTERMATH_S for f in faults)]
     yield f"away from recorded faults: {spread([delay for delay, _ in calm])}; slowest {max(calm, key=lambda c: c[0])[1] if calm else ''}"
+    if not faults:
+        yield from late_spells([(o.due_at, delay) for _, o, delay in timed])
     for fault in faults:
         spared, needy = [], []
         for instance, o, delay in timed:

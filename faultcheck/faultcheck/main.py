@@ -93,7 +93,7 @@ def run_here(options, folder):
     try:
         cluster.start(*deployment.processes)
         driver.start()
-        Nemesis(cluster, driver, options.seed).run(options.scenario, options.seconds)
+        Nemesis(cluster, driver, options.seed, options.seconds).run(options.scenario)
         driver.finish()
         # The log must outlive a crash, and list every instance with no node's help.
         cluster.stop()

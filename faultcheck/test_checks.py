@@ -1,0 +1,80 @@
+"""Shows that the checks can fail: a right record passes, and each way of spoiling it is caught by name.
+
+Run with: python3 -m unittest discover faultcheck
+"""
+import json
+import tempfile
+import unittest
+from pathlib import Path
+from types import SimpleNamespace
+
+from faultcheck.checks import check
+from faultcheck.oracle import Oracle
+from faultcheck.record import Record
+from faultcheck.trace import position_after
+from faultcheck.workload import Workload, topology
+
+SHAPE = topology(4)
+
+
+class ChecksTest(unittest.TestCase):
+    def setUp(self):
+        scratch = tempfile.TemporaryDirectory()
+        self.addCleanup(scratch.cleanup)
+        self.folder, workload = Path(scratch.name), Workload(SHAPE["groups"], seed=1, rate=200)
+        self.streams = {"phases": [{"at": 99, "phase": "settled"}]}
+        for node in SHAPE["nodes"]:
+            batches = [workload.batch(node, number) for number in range(60)]
+            self.streams[f"batches-{node}"] = [{"at": n, "due": n, "batch": batch} for n, batch in enumerate(batches)]
+            self.streams[f"exchanges-{node}"] = [self.exchange("send", n + 0.1, position_after(b)) for n, b in enumerate(batches)]
+        self.owed = Oracle(SHAPE["groups"], self.record()).judge()
+        self.lines = [{**instance._asdict(), "verdict": owed.allowed[0]} for instance, owed in self.owed.items()]
+        self.met = next(line for line in self.lines if line["verdict"] == "met")
+
+    def exchange(self, kind, began, position, status=200):
+        return {"at": began + 0.1, "began": began, "kind": kind, "status": status, "end": position,
+                "reply": json.dumps({"epoch": position[0], "offset": position[1]})}
+
+    def record(self):
+        for stream, entries in self.streams.items():
+            (self.folder / f"{stream}.jsonl").write_text("".join(json.dumps(entry) + "\n" for entry in entries))
+        return Record(self.folder)
+
+    def subscribe(self, name, at=100):
+        self.streams[f"subscriber-{name}"] = [{"query": {}}, {"at": at, "process": "p", "lines": [*map(json.dumps, self.lines)]}]
+
+    def assert_caught(self, *names, at=100):
+        self.subscribe("last", at)
+        deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000)
+        self.assertEqual(set(check(deployment, self.record(), self.owed)[0].by_check), set(names))
+
+    def test_a_right_record_passes(self):
+        self.assert_caught()
+
+    def test_a_missing_verdict(self):
+        self.lines.remove(self.met)
+        self.assert_caught("no-verdict-missing")
+
+    def test_a_repeated_verdict(self):
+        self.lines.append(self.met)
+        self.assert_caught("no-verdict-twice")
+
+    def test_a_verdict_for_no_instance(self):
+        self.lines.append({**self.met, "index": 999})
+        self.assert_caught("no-verdict-unasked")
+
+    def test_a_reversed_verdict(self):
+        self.subscribe("first")
+        self.met["verdict"] = "broken"
+        self.assert_caught("never-reversed", "verdicts-are-right")
+
+    def test_a_right_verdict_before_its_proof(self):
+        self.assert_caught("never-guessed", at=30)
+
+    def test_a_position_that_goes_back(self):
+        self.streams["exchanges-r0"].append(self.exchange("position", 70, (3, 0)))
+        self.assert_caught("position-never-goes-back")
+
+    def test_an_intruder_who_gets_in(self):
+        self.streams["exchanges-r0"].append(self.exchange("forbidden", 70, (999, 0)))
+        self.assert_caught("only-those-who-belong", "only-what-was-sent-is-saved")
