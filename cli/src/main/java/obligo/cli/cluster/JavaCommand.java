@@ -19,6 +19,20 @@ public final class JavaCommand {
   private static final long LEAST_HEAP_LIMIT_MIB = 3 * 1024;
   private static final long MOST_HEAP_LIMIT_MIB = 8 * 1024;
 
+  /**
+   * Events live for seconds, so nearly all are promoted and then die. Left to itself, any collector
+   * fills the heap to its limit with them; these settings keep the heap near what is alive.
+   */
+  private static final List<String> COLLECTOR =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=30",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:GCTimeRatio=4",
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:MinHeapFreeRatio=30",
+          "-XX:MetaspaceSize=96m");
+
   private final Path deploymentFile;
   private final boolean crowded;
   private final List<String> cacheOptions;
@@ -32,14 +46,11 @@ public final class JavaCommand {
 
   public List<String> of(ProcessSpec process) {
     List<String> options = new ArrayList<>(cacheOptions);
+    options.addAll(COLLECTOR);
     if (process.busy()) {
-      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "-Xms256m"));
-      // What outlives one collection lives for seconds, so copying it again is wasted. And G1 would
-      // answer that cost by growing the heap to its limit, with garbage.
-      options.addAll(List.of("-XX:MaxTenuringThreshold=1", "-XX:GCTimeRatio=4"));
+      options.add("-Xms256m");
     } else {
-      options.addAll(
-          List.of("-XX:+UseSerialGC", "-Xms96m", "-XX:NewSize=48m", "-XX:ActiveProcessorCount=2"));
+      options.addAll(List.of("-Xms96m", "-XX:ActiveProcessorCount=2"));
       if (crowded) {
         // Several optimising compilers to a core would starve the work that they are to speed up.
         options.add("-XX:TieredStopAtLevel=1");

@@ -1,11 +1,17 @@
 package obligo.testbed.bench;
 
+import static java.time.temporal.ChronoUnit.NANOS;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import obligo.testbed.workload.Sizing;
 
-/** When each epoch ends. The wall clock is read once, so a later step of it changes nothing. */
+/**
+ * When each epoch ends. The wall clock is read only at first, so a later step of it changes
+ * nothing.
+ */
 final class Schedule {
   private static final long EPOCH_NANOS = TimeUnit.MICROSECONDS.toNanos(Sizing.EPOCH_MICROS);
 
@@ -13,7 +19,12 @@ final class Schedule {
 
   /** For a run whose epoch 0 begins then. */
   Schedule(Instant start) {
-    startNanos = Duration.between(Instant.now(), start).toNanos() + System.nanoTime();
+    // A pause between reading the two clocks makes the result late, so take the earliest of a few.
+    startNanos =
+        LongStream.generate(() -> Instant.now().until(start, NANOS) + System.nanoTime())
+            .limit(10)
+            .min()
+            .orElseThrow();
   }
 
   /** Rounded up, and negative while the epoch has not ended. */
