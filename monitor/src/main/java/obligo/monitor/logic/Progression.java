@@ -21,11 +21,25 @@ import org.jspecify.annotations.Nullable;
  * at it again before then.
  */
 public final class Progression {
-  private final StepMemo memo = new StepMemo();
+  private final long stride;
+  private final Forecasts forecasts = new Forecasts();
   private final IntArrayList awaitedProbes = new IntArrayList();
   private final LongArrayList awaitedEpochs = new LongArrayList();
   private Knowledge knowledge = _ -> new Witness[0];
   private long anchor;
+
+  /** Leaves no epoch in a residual that is over. */
+  public Progression() {
+    this(0);
+  }
+
+  /**
+   * Leaves a claim as it is while it can only wait, until {@code stride} of its epochs are over. So
+   * most instances go through life with the one term that their rule has.
+   */
+  public Progression(long stride) {
+    this.stride = stride;
+  }
 
   /** Turns to the instances that are judged at {@code anchor}, and forgets what was awaited. */
   public void begin(Knowledge knowledge, long anchor) {
@@ -40,10 +54,7 @@ public final class Progression {
       case Count count -> progressCount(count);
       case Term.Or(var terms) -> progressAll(term, terms, FALSE);
       case Term.And(var terms) -> progressAll(term, terms, TRUE);
-      case Term.Not(var claim) -> {
-        Term left = progress(claim);
-        yield left.equals(claim) ? term : Terms.not(left);
-      }
+      case Term.Not not -> progressNot(not);
       case Term.Nodes nodes -> progressNodes(nodes);
       case Until until -> progressNested(until, until.operands());
       case Term.Since since -> progressNested(since, since.operands());
@@ -66,6 +77,12 @@ public final class Progression {
 
   public long awaitedEpoch(int i) {
     return awaitedEpochs.getLong(i);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only spares building an equal term.
+  private Term progressNot(Term.Not not) {
+    Term left = progress(not.claim());
+    return left == not.claim() ? not : Terms.not(left);
   }
 
   @SuppressWarnings("ReferenceEquality") // Only spares building an equal term.
@@ -103,7 +120,7 @@ public final class Progression {
     Term rest = FALSE;
     if (through < last) {
       await(count.probe(), last);
-      if (through < first) {
+      if (through < first + stride) {
         return count;
       }
       long missing = count.least() - seen(witnesses, count.probe(), first, through);
@@ -127,33 +144,36 @@ public final class Progression {
   }
 
   private Term progressNested(Term.Claim claim, Operands operands) {
-    StepMemo.Step step = memo.recall(claim, operands, knowledge, anchor);
-    if (step == null) {
-      long through = FOREVER;
-      for (int probe : operands.probes) {
-        through = Math.min(through, through(knowledge.witnesses(probe)));
-      }
-      Timeline timeline = new Timeline(knowledge);
-      Term left = timeline.truthAt(claim, anchor);
-      if (left == UNKNOWN && through < plus(anchor, Reach.of(claim).last())) {
-        left = claim;
-        if (claim instanceof Until until) {
-          Unfolding unfolding = new Unfolding(until, timeline, anchor, through);
-          if (unfolding.hasSettledEpochs()) {
-            return unfold(unfolding, operands, through);
-          }
-          left = unfolding.rest();
-        }
-      }
-      step =
-          new StepMemo.Step(
-              left, left instanceof Truth ? 0 : plus(due(left, operands, through), -anchor));
-      memo.remember(step);
+    long through = FOREVER;
+    long furthest = -1;
+    for (int probe : operands.probes) {
+      long mark = through(knowledge.witnesses(probe));
+      through = Math.min(through, mark);
+      furthest = Math.max(furthest, mark);
     }
-    if (!(step.residual() instanceof Truth)) {
-      awaitAll(operands, plus(step.due(), anchor));
+    Forecast forecast = forecasts.of(claim, operands, knowledge, anchor);
+    if (forecast != null) {
+      long due = plus(forecast.due(), anchor);
+      if (through >= due) {
+        return forecast.truth();
+      }
+      if (furthest < due && through < anchor + Reach.first(claim) + stride) {
+        awaitAll(operands, due);
+        return claim;
+      }
     }
-    return step.residual();
+    return rewrite(claim, operands, through);
+  }
+
+  private Term rewrite(Term.Claim claim, Operands operands, long through) {
+    Timeline timeline = new Timeline(knowledge);
+    Truth truth = timeline.truthAt(claim, anchor);
+    if (truth != UNKNOWN || through >= plus(anchor, Reach.of(claim).last())) {
+      return truth;
+    }
+    return claim instanceof Until until
+        ? unfold(new Unfolding(until, timeline, anchor, through), operands, through)
+        : awaiting(claim, operands, through);
   }
 
   /** {@code f until g} is {@code g or (f and next (f until g))}, for each epoch that is over. */
@@ -164,63 +184,18 @@ public final class Progression {
       goals.add(progress(unfolding.goalNow()));
       holds.add(progress(unfolding.holdNow()));
     }
-    Term left = unfolding.rest();
-    if (!(left instanceof Truth)) {
-      awaitAll(operands, due(left, operands, through));
-    }
+    Term left = awaiting(unfolding.rest(), operands, through);
     for (int i = goals.size() - 1; i >= 0; i--) {
       left = Terms.or(goals.get(i), Terms.and(holds.get(i), left));
     }
     return left;
   }
 
-  /** The first epoch at which the claim would be decided or final, if nothing more were sighted. */
-  private long due(Term claim, Operands operands, long through) {
-    Reach reach = Reach.of(claim);
-    long latest =
-        reach.bounded() ? anchor + reach.last() : lastHeard(operands) + 2 * reach.span() + 1;
-    if (!decidedIfQuiet(claim, latest)) {
-      return plus(anchor, reach.last());
+  private Term awaiting(Term rest, Operands operands, long through) {
+    if (!(rest instanceof Truth)) {
+      awaitAll(operands, Forecast.due(rest, operands, knowledge, anchor, through + 1));
     }
-    long earliest = through + 1;
-    // Nearly always it is the end of the claim's own window, so the search looks there first.
-    long likely = claim instanceof Until until ? plus(anchor, until.to()) : latest;
-    while (earliest < latest) {
-      long middle =
-          earliest <= likely && likely <= latest
-              ? Math.min(likely, latest - 1)
-              : earliest + (latest - earliest) / 2;
-      if (decidedIfQuiet(claim, middle)) {
-        latest = middle;
-      } else {
-        earliest = middle + 1;
-      }
-    }
-    return latest;
-  }
-
-  private boolean decidedIfQuiet(Term claim, long quietThrough) {
-    return new Timeline(knowledge, quietThrough).truthAt(claim, anchor) != UNKNOWN;
-  }
-
-  /** An epoch after which nothing is known that would make one quiet epoch differ from the next. */
-  private long lastHeard(Operands operands) {
-    long last = anchor;
-    for (int probe : operands.probes) {
-      for (Witness witness : knowledge.witnesses(probe)) {
-        EpochSet gaps = witness.gaps();
-        last = Math.max(last, witness.through() < FOREVER ? witness.through() : anchor);
-        if (!gaps.isEmpty()) {
-          long end = gaps.end(gaps.runs() - 1);
-          last = Math.max(last, end < FOREVER ? end : gaps.start(gaps.runs() - 1));
-        }
-        Sightings sightings = witness.sightings();
-        for (int i = 0; i < sightings.size(); i++) {
-          last = Math.max(last, sightings.epoch(i));
-        }
-      }
-    }
-    return last;
+    return rest;
   }
 
   private static long seen(Witness[] witnesses, int probe, long first, long last) {

@@ -29,6 +29,13 @@ public record Reach(long first, long last, long span) {
     };
   }
 
+  /** The {@link #first} of a claim's reach, with nothing allocated for an until. */
+  static long first(Term.Claim claim) {
+    return claim instanceof Term.Until until
+        ? Math.min(until.operands().reach().first, 0) + until.at()
+        : of(claim).first;
+  }
+
   static Reach of(List<Term> terms) {
     Reach all = NOTHING;
     for (Term term : terms) {

@@ -1,5 +1,7 @@
 package obligo.monitor.owner;
 
+import obligo.monitor.plan.RulePlan;
+import java.util.Arrays;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.List;
@@ -42,8 +44,8 @@ final class Case implements Knowledge, Obligation.Reader {
   /** By slot; null once the instance has its verdict. */
   final @Nullable Term[] residuals;
 
-  /** For each strand, one obligation for each node of its place. */
-  final Obligation[][] obligations;
+  /** For each strand that an open instance reads, one obligation for each node of its place. */
+  Obligation[][] obligations;
 
   /** Whether a checkpoint holds it, so that the journal may no longer have its event. */
   boolean checkpointed;
@@ -63,6 +65,18 @@ final class Case implements Knowledge, Obligation.Reader {
 
   long anchor() {
     return sheet.page.epoch();
+  }
+
+  RulePlan rule(int slot) {
+    return sheet.plan.rules().get(sheet.page.rules(entry)[slot]);
+  }
+
+  /** Mostly it is the term that was there, and storing that would only give the collector work. */
+  @SuppressWarnings("ReferenceEquality")
+  void leave(int slot, Term residual) {
+    if (residuals[slot] != residual) {
+      residuals[slot] = residual;
+    }
   }
 
   @Override
@@ -118,9 +132,15 @@ final class Case implements Knowledge, Obligation.Reader {
         }
       }
     }
-    for (Obligation[] strand : obligations) {
-      for (Obligation obligation : strand) {
+    for (int i = obligations.length - 1; i >= 0; i--) {
+      boolean needed = false;
+      for (Obligation obligation : obligations[i]) {
         await(obligation);
+        needed |= obligation.awaited != NOT_AWAITED || !obligation.isReleased();
+      }
+      if (!needed && !mayBeQuoted(obligations[i][0].question().strand())) {
+        obligations[i] = obligations[obligations.length - 1];
+        obligations = Arrays.copyOf(obligations, obligations.length - 1);
       }
     }
   }
@@ -170,13 +190,23 @@ final class Case implements Knowledge, Obligation.Reader {
 
   @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   Obligation[] along(int probe) {
-    Strand strand = sheet.plan.probes().get(probe).strand();
+    Strand strand = sheet.plan.strands()[probe];
     for (Obligation[] each : obligations) {
       if (each[0].question().strand() == strand) {
         return each;
       }
     }
     throw new IllegalStateException("no obligation for probe " + probe);
+  }
+
+  /** Whether the reason for an open instance's verdict may yet tell what this strand sighted. */
+  private boolean mayBeQuoted(Strand strand) {
+    for (int slot = 0; slot < residuals.length; slot++) {
+      if (residuals[slot] != null && rule(slot).reads(strand)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void await(Obligation obligation) {

@@ -38,7 +38,7 @@ final class Cases {
   private final Plans plans;
   private final Docket docket;
   private final IntFunction<Source> sources;
-  private final Progression progression = new Progression();
+  private final Progression progression;
   private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
   private final List<Case> woken = new ArrayList<>();
   private final Map<Alike, Obligation> justAsked = new HashMap<>();
@@ -46,7 +46,8 @@ final class Cases {
   private long earliestNews = Long.MAX_VALUE;
   private int size;
 
-  Cases(int self, Plans plans, Docket docket, IntFunction<Source> sources) {
+  Cases(int self, Plans plans, Docket docket, IntFunction<Source> sources, long stride) {
+    this.progression = new Progression(stride);
     this.self = self;
     this.plans = plans;
     this.docket = docket;
@@ -149,22 +150,22 @@ final class Cases {
 
   private void progress(Case open, long newsEpoch) {
     Plan plan = open.sheet.plan;
-    int[] rules = open.sheet.page.rules(open.entry);
     boolean undecided = false;
     progression.begin(open, open.anchor());
-    for (int slot = 0; slot < rules.length; slot++) {
+    for (int slot = 0; slot < open.residuals.length; slot++) {
       Term residual = open.residuals[slot];
       if (residual == null) {
         continue;
       }
-      RulePlan rule = plan.rules().get(rules[slot]);
       Term left = progression.progress(residual);
       if (left instanceof Term.Truth truth) {
         String reason =
-            truth == Term.Truth.TRUE ? null : Reasons.of(plan, rule, open, open.anchor());
+            truth == Term.Truth.TRUE
+                ? null
+                : Reasons.of(plan, open.rule(slot), open, open.anchor());
         decide(open, slot, Reasons.verdictOf(truth), reason, newsEpoch);
       } else {
-        open.residuals[slot] = left;
+        open.leave(slot, left);
         undecided = true;
       }
     }
@@ -180,14 +181,13 @@ final class Cases {
   /** Ends the instances that have had their last chance. A slow node makes even these wait. */
   private void retireOrAwait(Case open, long newsEpoch) {
     Plan plan = open.sheet.plan;
-    int[] rules = open.sheet.page.rules(open.entry);
     long answered = open.answeredThrough(progression);
     long nextChance = FOREVER;
-    for (int slot = 0; slot < rules.length; slot++) {
+    for (int slot = 0; slot < open.residuals.length; slot++) {
       long last =
           open.residuals[slot] == null
               ? FOREVER
-              : plans.lastChance(plan, plan.rules().get(rules[slot]));
+              : plans.lastChance(plan, open.rule(slot));
       if (last != FOREVER && last <= answered) {
         decide(open, slot, Verdict.UNDECIDED, Reasons.RETIRED, newsEpoch);
       } else {

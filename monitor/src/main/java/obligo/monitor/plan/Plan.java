@@ -6,11 +6,16 @@ import java.util.Objects;
 import obligo.language.Rulebook.Edition;
 import obligo.monitor.logic.Operands;
 
-/** One edition, compiled. Rules, probes and operands each sit at the place of their number. */
+/**
+ * One edition, compiled. Rules, probes and operands each sit at the place of their number.
+ *
+ * @param strands that of each probe, close together because progression looks them up all the time
+ */
 public record Plan(
     Edition edition,
     List<RulePlan> rules,
     List<Probe> probes,
+    Strand[] strands,
     List<Operands> operands,
     Map<Operands, Integer> operandIds) {
 

@@ -1,5 +1,6 @@
 package obligo.monitor.plan;
 
+import java.util.Arrays;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
@@ -66,7 +67,8 @@ final class Planner {
 
   Plan plan(Edition edition) {
     List<RulePlan> rules = edition.ruleSet().rules().stream().map(this::compile).toList();
-    return new Plan(edition, rules, probes, operands, operandIds);
+    Strand[] byProbe = probes.stream().map(Probe::strand).toArray(Strand[]::new);
+    return new Plan(edition, rules, probes, byProbe, operands, operandIds);
   }
 
   private RulePlan compile(Rule rule) {
@@ -82,9 +84,11 @@ final class Planner {
                       new Scope(lowering, trigger, 0, 0, true, false));
               IntStream.Builder read = IntStream.builder();
               Reach.probes(term, read);
-              return new RulePlan(rule, term, Reach.of(term), read.build().distinct().toArray());
+              int[] ids = read.build().distinct().toArray();
+              Strand[] along = Arrays.stream(ids).mapToObj(id -> probes.get(id).strand()).distinct().toArray(Strand[]::new);
+              return new RulePlan(rule, term, Reach.of(term), ids, along);
             });
-    return new RulePlan(rule, alike.term(), alike.reach(), alike.probes());
+    return new RulePlan(rule, alike.term(), alike.reach(), alike.probes(), alike.strands());
   }
 
   /** Puts a probe in the place of each atom. */

@@ -9,6 +9,7 @@ import obligo.model.Field;
  */
 public final class Question {
   private final int version;
+  private final Strand strand;
   private final List<Probe> probes;
   private final List<Field> parameters;
   private final long first;
@@ -19,6 +20,7 @@ public final class Question {
   /** Takes probes of one strand in the edition {@code version}, in ascending order. */
   public Question(int version, List<Probe> probes) {
     this.version = version;
+    this.strand = probes.getFirst().strand();
     this.probes = List.copyOf(probes);
     this.parameters =
         probes.stream()
@@ -45,7 +47,7 @@ public final class Question {
   }
 
   public Strand strand() {
-    return probes.getFirst().strand();
+    return strand;
   }
 
   public List<Probe> probes() {

@@ -9,5 +9,16 @@ import obligo.monitor.logic.Term;
  *
  * @param term shared by all rules with the same formula
  * @param probes the numbers of the probes that the term reads
+ * @param strands those of the probes, each once
  */
-public record RulePlan(Rule rule, Term term, Reach reach, int[] probes) {}
+public record RulePlan(Rule rule, Term term, Reach reach, int[] probes, Strand[] strands) {
+  @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
+  public boolean reads(Strand strand) {
+    for (Strand each : strands) {
+      if (each == strand) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

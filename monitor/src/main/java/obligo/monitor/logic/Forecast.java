@@ -1,0 +1,84 @@
+package obligo.monitor.logic;
+
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
+import static obligo.monitor.logic.Term.Truth.UNKNOWN;
+
+import obligo.monitor.logic.Term.Truth;
+
+/**
+ * What a nested claim comes to if nothing more is sighted. Knowledge never undoes a truth, so the
+ * claim has this truth once all its witnesses have reached {@code due}, and none before one has.
+ *
+ * @param due counted from the instance's own epoch; {@code -FOREVER} if the sightings alone decide
+ */
+record Forecast(Truth truth, long due) {
+  /** Depends on the sightings and the gaps, but not on the progress marks. */
+  static Forecast of(Term.Claim claim, Operands operands, Knowledge knowledge, long anchor) {
+    Knowledge unmarked = probe -> unmarked(knowledge.witnesses(probe));
+    Truth truth = new Timeline(unmarked).truthAt(claim, anchor);
+    if (truth != UNKNOWN) {
+      return new Forecast(truth, -FOREVER);
+    }
+    long due = due(claim, operands, unmarked, anchor, anchor + Reach.of(claim).first());
+    return new Forecast(new Timeline(unmarked, due).truthAt(claim, anchor), plus(due, -anchor));
+  }
+
+  /**
+   * The first epoch, from {@code earliest} on, at which the claim would be decided or final if
+   * nothing more were sighted.
+   */
+  static long due(Term claim, Operands operands, Knowledge knowledge, long anchor, long earliest) {
+    Reach reach = Reach.of(claim);
+    long latest =
+        reach.bounded()
+            ? anchor + reach.last()
+            : lastHeard(operands, knowledge, anchor) + 2 * reach.span() + 1;
+    if (new Timeline(knowledge, latest).truthAt(claim, anchor) == UNKNOWN) {
+      return plus(anchor, reach.last());
+    }
+    // Nearly always it is the end of the claim's own window, so the search looks there first.
+    long likely = claim instanceof Term.Until until ? plus(anchor, until.to()) : latest;
+    while (earliest < latest) {
+      long middle =
+          earliest <= likely && likely <= latest
+              ? Math.min(likely, latest - 1)
+              : earliest + (latest - earliest) / 2;
+      if (new Timeline(knowledge, middle).truthAt(claim, anchor) != UNKNOWN) {
+        latest = middle;
+      } else {
+        earliest = middle + 1;
+      }
+    }
+    return latest;
+  }
+
+  /** An epoch after which nothing is known that would make one quiet epoch differ from the next. */
+  private static long lastHeard(Operands operands, Knowledge knowledge, long anchor) {
+    long last = anchor;
+    for (int probe : operands.probes) {
+      for (Witness witness : knowledge.witnesses(probe)) {
+        EpochSet gaps = witness.gaps();
+        last = Math.max(last, witness.through() < FOREVER ? witness.through() : anchor);
+        if (!gaps.isEmpty()) {
+          long end = gaps.end(gaps.runs() - 1);
+          last = Math.max(last, end < FOREVER ? end : gaps.start(gaps.runs() - 1));
+        }
+        Sightings sightings = witness.sightings();
+        for (int i = 0; i < sightings.size(); i++) {
+          last = Math.max(last, sightings.epoch(i));
+        }
+      }
+    }
+    return last;
+  }
+
+  private static Witness[] unmarked(Witness[] witnesses) {
+    record Unmarked(long through, EpochSet gaps, Sightings sightings) implements Witness {}
+    Witness[] unmarked = new Witness[witnesses.length];
+    for (int i = 0; i < unmarked.length; i++) {
+      unmarked[i] = new Unmarked(-1, witnesses[i].gaps(), witnesses[i].sightings());
+    }
+    return unmarked;
+  }
+}
