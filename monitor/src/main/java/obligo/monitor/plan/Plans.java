@@ -1,5 +1,7 @@
 package obligo.monitor.plan;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.HashCommon;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
@@ -20,9 +22,9 @@ import obligo.verdicts.Proposal;
 public final class Plans {
   private record IndexKey(int eventType, List<Field> fields) {}
 
-  private static final int MOST_SHARED_QUESTIONS = 1 << 14;
+  private static final int SHARED_QUESTIONS = 1 << 12;
 
-  private final Map<Question, Question> questions = new HashMap<>();
+  private final @Nullable Question[] questions = new Question[SHARED_QUESTIONS];
   private final Map<Integer, Plan> byVersion = new HashMap<>();
   private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
   private final Map<IndexKey, KeyIndex> indexes = new HashMap<>();
@@ -77,10 +79,13 @@ public final class Plans {
 
   /** One object for equal questions, as long as there are not too many of them. */
   public Question shared(Question question) {
-    if (questions.size() > MOST_SHARED_QUESTIONS) {
-      questions.clear();
+    int place = HashCommon.mix(question.hashCode()) & (SHARED_QUESTIONS - 1);
+    Question known = questions[place];
+    if (known != null && known.equals(question)) {
+      return known;
     }
-    return questions.computeIfAbsent(question, same -> same);
+    questions[place] = question;
+    return question;
   }
 
   /** The plans compiled so far. The list only grows. */

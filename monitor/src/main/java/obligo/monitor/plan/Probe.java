@@ -1,5 +1,6 @@
 package obligo.monitor.plan;
 
+import obligo.model.Field;
 import java.util.List;
 import obligo.language.Comparison;
 import obligo.language.FieldTest;
@@ -12,8 +13,13 @@ import obligo.model.Event;
  * ask of a settler.
  *
  * @param name the event's or the state's, for people
+ * @param parameters the trigger's fields, beside its key, that the settler must be told
  */
-public record Probe(int id, String name, Strand strand, Target target, Need need) {
+public record Probe(int id, String name, Strand strand, Target target, Need need, List<Field> parameters) {
+  Probe(int id, String name, Strand strand, Target target, Need need) {
+    this(id, name, strand, target, need, parametersOf(target));
+  }
+
 
   /** What a probe looks at. */
   public sealed interface Target {}
@@ -44,6 +50,18 @@ public record Probe(int id, String name, Strand strand, Target target, Need need
                   })
           .toList();
     }
+  }
+
+  private static List<Field> parametersOf(Target target) {
+    List<FieldTest> besideKey =
+        switch (target) {
+          case Events events -> events.otherTests();
+          case StateKey key -> key.tests();
+        };
+    return besideKey.stream()
+        .filter(FieldTest.Bound.class::isInstance)
+        .map(test -> ((FieldTest.Bound) test).triggerField())
+        .toList();
   }
 
   /** Whether an event passes all of these tests. */

@@ -1,5 +1,6 @@
 package obligo.monitor.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import obligo.language.FieldTest;
 import obligo.model.Field;
@@ -15,6 +16,7 @@ public final class Question {
   private final long first;
   private final long last;
   private final boolean everyMark;
+  private final boolean ofState;
   private final int hash;
 
   /** Takes probes of one strand in the edition {@code version}, in ascending order. */
@@ -22,24 +24,29 @@ public final class Question {
     this.version = version;
     this.strand = probes.getFirst().strand();
     this.probes = List.copyOf(probes);
-    this.parameters =
-        probes.stream()
-            .flatMap(probe -> testsBesideKey(probe).stream())
-            .filter(FieldTest.Bound.class::isInstance)
-            .map(test -> ((FieldTest.Bound) test).triggerField())
-            .distinct()
-            .toList();
-    this.first = probes.stream().mapToLong(probe -> probe.need().first()).min().orElseThrow();
-    this.last = probes.stream().mapToLong(probe -> probe.need().last()).max().orElseThrow();
-    this.everyMark = probes.stream().anyMatch(probe -> probe.need().everyMark());
-    this.hash = probes.stream().mapToInt(Probe::id).reduce(version, (sum, id) -> 1009 * sum + id);
-  }
-
-  private static List<FieldTest> testsBesideKey(Probe probe) {
-    return switch (probe.target()) {
-      case Probe.Events events -> events.otherTests();
-      case Probe.StateKey key -> key.tests();
-    };
+    this.ofState = probes.getFirst().target() instanceof Probe.StateKey;
+    // Plain loops: where rules have many shapes, nearly every event brings a new question.
+    List<Field> told = new ArrayList<>(0);
+    long from = Long.MAX_VALUE;
+    long to = Long.MIN_VALUE;
+    boolean marks = false;
+    int sum = version;
+    for (Probe probe : probes) {
+      for (Field field : probe.parameters()) {
+        if (!told.contains(field)) {
+          told.add(field);
+        }
+      }
+      from = Math.min(from, probe.need().first());
+      to = Math.max(to, probe.need().last());
+      marks |= probe.need().everyMark();
+      sum = 1009 * sum + probe.id();
+    }
+    this.parameters = List.copyOf(told);
+    this.first = from;
+    this.last = to;
+    this.everyMark = marks;
+    this.hash = sum;
   }
 
   public int version() {
@@ -56,7 +63,7 @@ public final class Question {
 
   /** A question about a state has just that one probe. */
   public boolean ofState() {
-    return probes.getFirst().target() instanceof Probe.StateKey;
+    return ofState;
   }
 
   /** The trigger's fields, beside its key, that the settler must be told. */

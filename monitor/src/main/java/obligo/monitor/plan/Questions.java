@@ -70,18 +70,25 @@ public final class Questions {
     return probes.length == wanted.size();
   }
 
+  @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   private Gathered gather() {
     int[] probes = wanted.toIntArray();
     Arrays.sort(probes);
-    Map<Strand, List<Probe>> byStrand = new LinkedHashMap<>();
-    for (int id : probes) {
-      Probe probe = plan.probes().get(id);
-      byStrand.computeIfAbsent(probe.strand(), _ -> new ArrayList<>()).add(probe);
+    List<Question> questions = new ArrayList<>();
+    List<Probe> alike = new ArrayList<>(probes.length);
+    for (int first = 0; first < probes.length; first++) {
+      if (!isWanted[probes[first]]) {
+        continue;
+      }
+      for (int i = first; i < probes.length; i++) {
+        if (plan.strands()[probes[i]] == plan.strands()[probes[first]]) {
+          isWanted[probes[i]] = false;
+          alike.add(plan.probes().get(probes[i]));
+        }
+      }
+      questions.add(plans.shared(new Question(plan.version(), alike)));
+      alike.clear();
     }
-    return new Gathered(
-        probes,
-        byStrand.values().stream()
-            .map(alike -> plans.shared(new Question(plan.version(), alike)))
-            .toArray(Question[]::new));
+    return new Gathered(probes, questions.toArray(Question[]::new));
   }
 }

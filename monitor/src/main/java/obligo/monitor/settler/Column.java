@@ -14,13 +14,30 @@ import obligo.monitor.plan.Keys;
  * so its indexes never delete.
  */
 final class Column {
-  private final List<Event> events = new ArrayList<>();
-  private final LongArrayList epochs = new LongArrayList();
+  private final List<Event> events;
   private final List<Chains> indexes = new ArrayList<>();
 
+  /** The epochs that have events, ascending, and the first row of each. */
+  private final LongArrayList epochs = new LongArrayList();
+
+  private final IntArrayList firstRows = new IntArrayList();
+  private final int expectedRows;
+
+  Column(int expectedRows) {
+    this.expectedRows = expectedRows;
+    this.events = new ArrayList<>(expectedRows);
+  }
+
+  int size() {
+    return events.size();
+  }
+
   void add(long epoch, Event event) {
+    if (epochs.isEmpty() || epochs.topLong() != epoch) {
+      epochs.add(epoch);
+      firstRows.add(events.size());
+    }
     events.add(event);
-    epochs.add(epoch);
   }
 
   Event event(int row) {
@@ -28,29 +45,43 @@ final class Column {
   }
 
   long epoch(int row) {
-    return epochs.getLong(row);
+    int found = Arrays.binarySearch(firstRows.elements(), 0, firstRows.size(), row);
+    return epochs.getLong(found >= 0 ? found : -found - 2);
   }
 
   /** Adds to {@code rows}, newest first, those in these epochs that may have the watch's key. */
   void find(KeyIndex index, Watch watch, long first, long last, IntArrayList rows) {
+    int start = firstRowFrom(first);
+    int end = firstRowFrom(last + 1);
+    if (start == end) {
+      return;
+    }
     Chains chains = chains(index);
     int spareBits = Math.max(0, chains.bucketBits() - watch.asked.fingerprintBits());
     int firstBucket = chains.bucket(watch.keyHash) >>> spareBits << spareBits;
     for (int bucket = firstBucket; bucket < firstBucket + (1 << spareBits); bucket++) {
-      for (int row = chains.newest[bucket] - 1; row >= 0; row = chains.older[row] - 1) {
-        if (watch.mayHaveKey(chains.hashes[row])) {
-          if (epoch(row) < first) {
-            break;
-          }
-          if (epoch(row) <= last) {
-            rows.add(row);
-          }
+      for (int row = chains.newest[bucket] - 1; row >= start; row = chains.older[row] - 1) {
+        if (row < end && watch.mayHaveKey(chains.hashes[row])) {
+          rows.add(row);
         }
       }
     }
     if (spareBits > 0) {
       rows.unstableSort((left, right) -> Integer.compare(right, left));
     }
+  }
+
+  private int firstRowFrom(long epoch) {
+    if (epoch > epochs.topLong()) {
+      return events.size();
+    }
+    // Exact unless some epochs had no events, and then it is too far on.
+    int guess = Math.clamp(epoch - epochs.getLong(0), 0, epochs.size() - 1);
+    if (guess == 0 || epochs.getLong(guess - 1) < epoch) {
+      return firstRows.getInt(guess);
+    }
+    int found = Arrays.binarySearch(epochs.elements(), 0, guess, epoch);
+    return firstRows.getInt(found >= 0 ? found : -found - 1);
   }
 
   /** An index is built when it is first used, and brought up to date whenever it is. */
@@ -69,9 +100,9 @@ final class Column {
   /** Rows are stored plus one, so that 0 ends a chain. */
   private final class Chains {
     final KeyIndex index;
-    long[] hashes = new long[16];
-    int[] older = new int[16];
-    int[] newest = new int[16];
+    long[] hashes = {};
+    int[] older = {};
+    int[] newest = {};
     int indexed;
 
     Chains(KeyIndex index) {
@@ -80,10 +111,10 @@ final class Column {
 
     void catchUp() {
       if (events.size() > hashes.length) {
-        int capacity = 2 * Integer.highestOneBit(events.size());
+        int capacity = events.size() <= expectedRows ? expectedRows : 2 * events.size();
         hashes = Arrays.copyOf(hashes, capacity);
         older = new int[capacity];
-        newest = new int[capacity];
+        newest = new int[2 * Integer.highestOneBit(capacity)];
         for (int row = 0; row < indexed; row++) {
           link(row);
         }

@@ -26,6 +26,9 @@ final class History {
   /** For each type, how many epochs stay in memory. */
   private final long[] keptEpochs;
 
+  /** For each type, a little more than the last whole segment had, so that a column seldom grows. */
+  private final int[] expectedRows;
+
   private final List<Long2ObjectLinkedOpenHashMap<Column>> warm = new ArrayList<>();
   private final Long2ObjectLinkedOpenHashMap<@Nullable Column[]> cold =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -38,6 +41,7 @@ final class History {
     this.journal = journal;
     this.next = next;
     keptEpochs = new long[plans.getFirst().edition().ruleSet().schema().types().size()];
+    expectedRows = new int[keptEpochs.length];
     Arrays.fill(keptEpochs, NOT_PROBED);
     long lookBack = 0;
     for (Plan plan : plans) {
@@ -70,8 +74,12 @@ final class History {
     next = epoch.through() + 1;
     for (int type = 0; type < columns.length; type++) {
       var segments = warm.get(type);
-      if (columns[type] != null) {
-        segments.put(segment, columns[type]);
+      Column column = columns[type];
+      if (column != null) {
+        segments.put(segment, column);
+      }
+      if (segment != segmentOf(next)) {
+        expectedRows[type] = column == null ? 0 : column.size() + column.size() / 8;
       }
       while (!segments.isEmpty() && !isWarm(type, segments.firstLongKey())) {
         segments.removeFirst();
@@ -135,7 +143,7 @@ final class History {
       if (type >= 0 && keptEpochs[type] != NOT_PROBED) {
         Column column = columns[type];
         if (column == null) {
-          column = new Column();
+          column = new Column(expectedRows[type]);
           columns[type] = column;
         }
         column.add(epoch.epoch(), event);

@@ -64,8 +64,9 @@ final class Recall {
       column.find(target.index(), watch, first, last, rows);
       for (int i = 0; i < rows.size() && !watch.hasEnough(slot); i++) {
         int row = rows.getInt(latest ? i : rows.size() - 1 - i);
-        if (watch.matches(target, column.event(row)) && watch.take(slot, column.epoch(row), true)) {
-          watch.sighted(column.epoch(row), slot, column.event(row));
+        long epoch = column.epoch(row);
+        if (watch.matches(target, column.event(row)) && watch.take(slot, epoch, true)) {
+          watch.sighted(epoch, slot, column.event(row));
         }
       }
     }

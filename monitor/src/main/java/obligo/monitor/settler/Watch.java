@@ -37,6 +37,9 @@ public abstract class Watch extends Agenda.Entry {
   final Asked asked;
   final long keyHash;
 
+  /** Of the hash. It is here so that a search need not look at what was asked. */
+  private final byte unknownBits;
+
   /** Holds the question's parameters, and its key unless that is a fingerprint. */
   final Event trigger;
 
@@ -51,6 +54,7 @@ public abstract class Watch extends Agenda.Entry {
   protected Watch(Asked asked, long keyHash, Event trigger) {
     this.asked = asked;
     this.keyHash = keyHash;
+    this.unknownBits = (byte) (WHOLE - asked.fingerprintBits);
     this.trigger = trigger;
   }
 
@@ -68,11 +72,11 @@ public abstract class Watch extends Agenda.Entry {
   }
 
   public final boolean hasWholeKey() {
-    return asked.fingerprintBits == WHOLE;
+    return unknownBits == 0;
   }
 
   final boolean mayHaveKey(long hash) {
-    return (hash ^ keyHash) >>> (WHOLE - asked.fingerprintBits) == 0;
+    return (hash ^ keyHash) >>> unknownBits == 0;
   }
 
   final long first(Probe probe) {

@@ -23,7 +23,7 @@ final class WatchTable {
   }
 
   void add(Watch watch) {
-    if (++size > buckets.length) {
+    if (++size > buckets.length / 2) {
       grow();
     }
     link(watch);

@@ -1,5 +1,6 @@
 package obligo.monitor.time;
 
+import java.util.Arrays;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
@@ -14,46 +15,82 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Agenda<T extends Agenda.Entry> {
 
-  /** Something that can be on one agenda at a time. It is a link in a ring for its epoch. */
+  /** Something that can be on one agenda at a time. */
   public static class Entry {
-    private Entry previous = this;
-    private Entry next = this;
-    private @Nullable Ring ring;
+    private @Nullable Row row;
+    private int place;
 
     public final boolean isScheduled() {
-      return ring != null;
+      return row != null;
     }
 
     /** Its epoch; later than {@code FOREVER} if it is on no agenda. */
     public final long due() {
-      return ring == null ? Long.MAX_VALUE : ring.epoch;
+      return row == null ? Long.MAX_VALUE : row.epoch;
     }
   }
 
-  private static final class Ring {
-    final Entry head = new Entry();
+  /** One epoch's entries, in order and with holes. Unlike a linked list's, they can be read ahead. */
+  private static final class Row {
     final long epoch;
+    @Nullable Entry[] entries = new Entry[2];
+    int end;
     int size;
 
-    Ring(long epoch) {
+    Row(long epoch) {
       this.epoch = epoch;
+    }
+
+    void add(Entry entry) {
+      if (end == entries.length) {
+        entries = Arrays.copyOf(entries, 2 * end);
+      }
+      entry.row = this;
+      entry.place = end;
+      entries[end++] = entry;
+      size++;
+    }
+
+    void remove(Entry entry) {
+      entries[entry.place] = null;
+      entry.row = null;
+      if (--size > 0 && size < end / SPARSE) {
+        closeHoles();
+      }
+    }
+
+    /** Takes a new array, so that a visit can go on through the old one. */
+    private void closeHoles() {
+      @Nullable Entry[] old = entries;
+      entries = new Entry[2 * size];
+      end = 0;
+      size = 0;
+      for (Entry entry : old) {
+        if (entry != null) {
+          add(entry);
+        }
+      }
     }
   }
 
-  private final Long2ObjectSortedMap<Ring> rings = new Long2ObjectRBTreeMap<>();
+  private static final int SPARSE = 16;
+  private static final int RECENT_ROWS = 32;
+
+  private final Long2ObjectSortedMap<Row> rows = new Long2ObjectRBTreeMap<>();
+  private final @Nullable Row[] recent = new Row[RECENT_ROWS];
 
   public boolean isEmpty() {
-    return rings.isEmpty();
+    return rows.isEmpty();
   }
 
   /** The first epoch at which something is due, or {@code FOREVER}. */
   public long first() {
-    return rings.isEmpty() ? FOREVER : rings.firstLongKey();
+    return rows.isEmpty() ? FOREVER : rows.firstLongKey();
   }
 
   /** The last epoch before {@code limit} at which something is due. There must be one. */
   public long lastBefore(long limit) {
-    return rings.headMap(limit).lastLongKey();
+    return rows.headMap(limit).lastLongKey();
   }
 
   public void schedule(T scheduled, long epoch) {
@@ -62,49 +99,46 @@ public final class Agenda<T extends Agenda.Entry> {
       return;
     }
     cancel(scheduled);
-    Ring ring = rings.get(epoch);
-    if (ring == null) {
-      ring = new Ring(epoch);
-      rings.put(epoch, ring);
-    }
-    entry.ring = ring;
-    entry.next = ring.head;
-    entry.previous = ring.head.previous;
-    entry.previous.next = entry;
-    ring.head.previous = entry;
-    ring.size++;
+    rowOf(epoch).add(entry);
   }
 
   public void cancel(T cancelled) {
     Entry entry = cancelled;
-    Ring ring = entry.ring;
-    if (ring == null) {
-      return;
-    }
-    entry.previous.next = entry.next;
-    entry.next.previous = entry.previous;
-    entry.previous = entry;
-    entry.next = entry;
-    entry.ring = null;
-    if (--ring.size == 0) {
-      rings.remove(ring.epoch);
+    Row row = entry.row;
+    if (row != null) {
+      row.remove(entry);
+      if (row.size == 0) {
+        rows.remove(row.epoch);
+        recent[placeOf(row.epoch)] = null;
+      }
     }
   }
 
   /** Visits what is due by this epoch, earliest first. The visitor may cancel what it is given. */
-  @SuppressWarnings("unchecked") // Apart from its head, a ring holds only what was scheduled.
+  @SuppressWarnings("unchecked") // A row holds only what was scheduled.
   public void forEachDueBy(long epoch, Consumer<T> visitor) {
-    if (rings.isEmpty() || rings.firstLongKey() > epoch) {
+    if (rows.isEmpty() || rows.firstLongKey() > epoch) {
       return;
     }
-    List<Ring> due = new ArrayList<>(rings.headMap(epoch + 1).values());
-    for (Ring ring : due) {
-      Entry entry = ring.head.next;
-      for (int left = ring.size; left > 0; left--) {
-        Entry following = entry.next;
-        visitor.accept((T) entry);
-        entry = following;
+    for (Row row : new ArrayList<>(rows.headMap(epoch + 1).values())) {
+      for (Entry entry : row.entries) {
+        if (entry != null) {
+          visitor.accept((T) entry);
+        }
       }
     }
+  }
+
+  private Row rowOf(long epoch) {
+    Row row = recent[placeOf(epoch)];
+    if (row == null || row.epoch != epoch) {
+      row = rows.computeIfAbsent(epoch, _ -> new Row(epoch));
+      recent[placeOf(epoch)] = row;
+    }
+    return row;
+  }
+
+  private static int placeOf(long epoch) {
+    return (int) epoch & (RECENT_ROWS - 1);
   }
 }
