@@ -101,7 +101,11 @@ public final class EpochSet {
     return out.build();
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only spares building an equal set.
   public EpochSet intersection(EpochSet other) {
+    if (this == ALL || other.isEmpty()) {
+      return other;
+    }
     Builder out = new Builder();
     int mine = 0;
     int theirs = 0;
@@ -196,7 +200,7 @@ public final class EpochSet {
 
   /** Takes runs in the order of their starts. They may overlap, be empty, or begin before 0. */
   public static final class Builder {
-    private long[] bounds = new long[2];
+    private long[] bounds = NONE.bounds;
     private int size;
 
     public Builder add(long start, long end) {
@@ -209,7 +213,7 @@ public final class EpochSet {
         return this;
       }
       if (size == bounds.length) {
-        bounds = Arrays.copyOf(bounds, 2 * size);
+        bounds = Arrays.copyOf(bounds, Math.max(2, 2 * size));
       }
       bounds[size++] = first;
       bounds[size++] = end;

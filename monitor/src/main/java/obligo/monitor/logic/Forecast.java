@@ -14,28 +14,24 @@ import obligo.monitor.logic.Term.Truth;
  */
 record Forecast(Truth truth, long due) {
   /** Depends on the sightings and the gaps, but not on the progress marks. */
-  static Forecast of(Term.Claim claim, Operands operands, Knowledge knowledge, long anchor) {
-    Knowledge unmarked = probe -> unmarked(knowledge.witnesses(probe));
-    Truth truth = new Timeline(unmarked).truthAt(claim, anchor);
-    if (truth != UNKNOWN) {
-      return new Forecast(truth, -FOREVER);
-    }
-    long due = due(claim, operands, unmarked, anchor, anchor + Reach.of(claim).first());
-    return new Forecast(new Timeline(unmarked, due).truthAt(claim, anchor), plus(due, -anchor));
+  static Forecast ignoringMarks(Term claim, Operands operands, Knowledge knowledge, long anchor) {
+    long beforeAll = anchor + Reach.of(claim).first() - 1;
+    Forecast forecast =
+        from(beforeAll, claim, operands, probe -> unmarked(knowledge.witnesses(probe)), anchor);
+    return anchor + forecast.due == beforeAll ? new Forecast(forecast.truth, -FOREVER) : forecast;
   }
 
-  /**
-   * The first epoch, from {@code earliest} on, at which the claim would be decided or final if
-   * nothing more were sighted.
-   */
-  static long due(Term claim, Operands operands, Knowledge knowledge, long anchor, long earliest) {
+  /** Finds the first epoch, from {@code earliest} on, at which the claim is decided or final. */
+  static Forecast from(
+      long earliest, Term claim, Operands operands, Knowledge knowledge, long anchor) {
     Reach reach = Reach.of(claim);
     long latest =
         reach.bounded()
             ? anchor + reach.last()
             : lastHeard(operands, knowledge, anchor) + 2 * reach.span() + 1;
-    if (new Timeline(knowledge, latest).truthAt(claim, anchor) == UNKNOWN) {
-      return plus(anchor, reach.last());
+    Truth truth = new Timeline(knowledge, latest).truthAt(claim, anchor);
+    if (truth == UNKNOWN) {
+      return new Forecast(UNKNOWN, reach.last());
     }
     // Nearly always it is the end of the claim's own window, so the search looks there first.
     long likely = claim instanceof Term.Until until ? plus(anchor, until.to()) : latest;
@@ -44,13 +40,13 @@ record Forecast(Truth truth, long due) {
           earliest <= likely && likely <= latest
               ? Math.min(likely, latest - 1)
               : earliest + (latest - earliest) / 2;
-      if (new Timeline(knowledge, middle).truthAt(claim, anchor) != UNKNOWN) {
+      if (new Timeline(knowledge, middle).proves(claim, truth, anchor)) {
         latest = middle;
       } else {
         earliest = middle + 1;
       }
     }
-    return latest;
+    return new Forecast(truth, latest - anchor);
   }
 
   /** An epoch after which nothing is known that would make one quiet epoch differ from the next. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * instance began, so a few thousand serve millions of instances, at every turn of their lives.
  */
 final class Forecasts {
-  private static final int SLOTS = 1 << 14;
+  private static final int SLOTS = 1 << 15;
   private static final int MAX_WORDS = 16;
 
   private record Entry(Term claim, long[] situation, Forecast forecast) {}
@@ -35,7 +35,7 @@ final class Forecasts {
     if (entry == null
         || !Arrays.equals(entry.situation, 0, entry.situation.length, situation, 0, words)
         || !entry.claim.equals(claim)) {
-      Forecast forecast = Forecast.of(claim, operands, knowledge, anchor);
+      Forecast forecast = Forecast.ignoringMarks(claim, operands, knowledge, anchor);
       entry = new Entry(claim, Arrays.copyOf(situation, words), forecast);
       entries[slot] = entry;
     }

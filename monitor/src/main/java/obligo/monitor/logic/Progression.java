@@ -193,7 +193,8 @@ public final class Progression {
 
   private Term awaiting(Term rest, Operands operands, long through) {
     if (!(rest instanceof Truth)) {
-      awaitAll(operands, Forecast.due(rest, operands, knowledge, anchor, through + 1));
+      Forecast forecast = Forecast.from(through + 1, rest, operands, knowledge, anchor);
+      awaitAll(operands, plus(anchor, forecast.due()));
     }
     return rest;
   }

@@ -6,8 +6,10 @@ import java.util.Arrays;
 
 /** Sums of amounts, by epoch. */
 final class Tally {
-  private long[] epochs = new long[4];
-  private long[] amounts = new long[4];
+  private static final long[] NONE = {};
+
+  private long[] epochs = NONE;
+  private long[] amounts = NONE;
   private int size;
 
   void add(long epoch, long amount) {
@@ -18,8 +20,8 @@ final class Tally {
     }
     at = -at - 1;
     if (size == epochs.length) {
-      epochs = Arrays.copyOf(epochs, 2 * size);
-      amounts = Arrays.copyOf(amounts, 2 * size);
+      epochs = Arrays.copyOf(epochs, 2 * size + 2);
+      amounts = Arrays.copyOf(amounts, 2 * size + 2);
     }
     System.arraycopy(epochs, at, epochs, at + 1, size - at);
     System.arraycopy(amounts, at, amounts, at + 1, size - at);

@@ -35,10 +35,17 @@ public final class Timeline {
 
   /** {@code UNKNOWN} here only means that it is not known yet. */
   Truth truthAt(Term term, long epoch) {
-    if (where(term, Mode.SURELY).contains(epoch)) {
+    if (proves(term, Truth.TRUE, epoch)) {
       return Truth.TRUE;
     }
-    return where(term, Mode.POSSIBLY).contains(epoch) ? Truth.UNKNOWN : Truth.FALSE;
+    return proves(term, Truth.FALSE, epoch) ? Truth.FALSE : Truth.UNKNOWN;
+  }
+
+  /** Whether the term is known to be true, or known to be false, as the case may be. */
+  boolean proves(Term term, Truth truth, long epoch) {
+    return truth == Truth.TRUE
+        ? where(term, Mode.SURELY).contains(epoch)
+        : !where(term, Mode.POSSIBLY).contains(epoch);
   }
 
   public EpochSet where(Term term, Mode mode) {
@@ -59,8 +66,8 @@ public final class Timeline {
       case Term.Not(var claim) -> where(claim, mode.opposite()).complement();
       case Term.And(var terms) -> {
         EpochSet all = EpochSet.ALL;
-        for (Term each : terms) {
-          all = all.intersection(where(each, mode));
+        for (int i = 0; i < terms.size() && !all.isEmpty(); i++) {
+          all = all.intersection(where(terms.get(i), mode));
         }
         yield all;
       }

@@ -1,9 +1,8 @@
 package obligo.monitor.owner;
 
-import obligo.monitor.plan.RulePlan;
-import java.util.Arrays;
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.Arrays;
 import java.util.List;
 import obligo.model.Event;
 import obligo.monitor.logic.Knowledge;
@@ -12,6 +11,7 @@ import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
 import obligo.monitor.logic.Witness;
 import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Strand;
 import obligo.verdicts.Page;
 import org.jspecify.annotations.Nullable;

@@ -23,7 +23,6 @@ import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Question;
 import obligo.monitor.plan.Questions;
-import obligo.monitor.plan.RulePlan;
 import obligo.verdicts.Docket;
 import obligo.verdicts.Page;
 import org.jspecify.annotations.Nullable;
@@ -184,10 +183,7 @@ final class Cases {
     long answered = open.answeredThrough(progression);
     long nextChance = FOREVER;
     for (int slot = 0; slot < open.residuals.length; slot++) {
-      long last =
-          open.residuals[slot] == null
-              ? FOREVER
-              : plans.lastChance(plan, open.rule(slot));
+      long last = open.residuals[slot] == null ? FOREVER : plans.lastChance(plan, open.rule(slot));
       if (last != FOREVER && last <= answered) {
         decide(open, slot, Verdict.UNDECIDED, Reasons.RETIRED, newsEpoch);
       } else {

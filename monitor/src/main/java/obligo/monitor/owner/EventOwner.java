@@ -61,7 +61,11 @@ public final class EventOwner {
     this.limits = limits;
     this.cases =
         new Cases(
-            local.node(), plans, docket, node -> node == local.node() ? local : remote.apply(node), limits.overdueEpochs);
+            local.node(),
+            plans,
+            docket,
+            node -> node == local.node() ? local : remote.apply(node),
+            limits.overdueEpochs);
     this.unrecovered = new ArrayDeque<>(docket.pages());
     int nodes = plans.rulebook().editions().getFirst().ruleSet().topology().nodes().size();
     this.events = new BatchBytes(plans.rulebook().schema(), nodes);

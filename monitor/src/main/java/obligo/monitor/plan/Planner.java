@@ -1,10 +1,10 @@
 package obligo.monitor.plan;
 
-import java.util.Arrays;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -85,7 +85,11 @@ final class Planner {
               IntStream.Builder read = IntStream.builder();
               Reach.probes(term, read);
               int[] ids = read.build().distinct().toArray();
-              Strand[] along = Arrays.stream(ids).mapToObj(id -> probes.get(id).strand()).distinct().toArray(Strand[]::new);
+              Strand[] along =
+                  Arrays.stream(ids)
+                      .mapToObj(id -> probes.get(id).strand())
+                      .distinct()
+                      .toArray(Strand[]::new);
               return new RulePlan(rule, term, Reach.of(term), ids, along);
             });
     return new RulePlan(rule, alike.term(), alike.reach(), alike.probes(), alike.strands());

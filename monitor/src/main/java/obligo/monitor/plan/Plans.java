@@ -1,9 +1,8 @@
 package obligo.monitor.plan;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.HashCommon;
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +16,7 @@ import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Field;
 import obligo.verdicts.Proposal;
+import org.jspecify.annotations.Nullable;
 
 /** The plans of a rulebook's editions. Each is compiled when it is first needed. */
 public final class Plans {

@@ -1,12 +1,12 @@
 package obligo.monitor.plan;
 
-import obligo.model.Field;
 import java.util.List;
 import obligo.language.Comparison;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.language.State;
 import obligo.model.Event;
+import obligo.model.Field;
 
 /**
  * An atom and the epochs in which some rules need its truth: the smallest thing that an owner can
@@ -15,11 +15,11 @@ import obligo.model.Event;
  * @param name the event's or the state's, for people
  * @param parameters the trigger's fields, beside its key, that the settler must be told
  */
-public record Probe(int id, String name, Strand strand, Target target, Need need, List<Field> parameters) {
+public record Probe(
+    int id, String name, Strand strand, Target target, Need need, List<Field> parameters) {
   Probe(int id, String name, Strand strand, Target target, Need need) {
     this(id, name, strand, target, need, parametersOf(target));
   }
-
 
   /** What a probe looks at. */
   public sealed interface Target {}

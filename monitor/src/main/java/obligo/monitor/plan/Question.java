@@ -2,7 +2,6 @@ package obligo.monitor.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.language.FieldTest;
 import obligo.model.Field;
 
 /**

@@ -26,7 +26,9 @@ final class History {
   /** For each type, how many epochs stay in memory. */
   private final long[] keptEpochs;
 
-  /** For each type, a little more than the last whole segment had, so that a column seldom grows. */
+  /**
+   * For each type, a little more than the last whole segment had, so that a column seldom grows.
+   */
   private final int[] expectedRows;
 
   private final List<Long2ObjectLinkedOpenHashMap<Column>> warm = new ArrayList<>();

@@ -1,12 +1,11 @@
 package obligo.monitor.time;
 
-import java.util.Arrays;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,9 @@ public final class Agenda<T extends Agenda.Entry> {
     }
   }
 
-  /** One epoch's entries, in order and with holes. Unlike a linked list's, they can be read ahead. */
+  /**
+   * One epoch's entries, in order and with holes. Unlike a linked list's, they can be read ahead.
+   */
   private static final class Row {
     final long epoch;
     @Nullable Entry[] entries = new Entry[2];
