@@ -27,6 +27,19 @@ public final class Collector {
     void write(Message event, int firstField);
   }
 
+  /** With the payload, or with only what the rules can see. */
+  public enum Form {
+    WHOLE,
+    LEAN
+  }
+
+  /** Takes each compressed message, in a buffer that is then used again. */
+  @FunctionalInterface
+  public interface Outlet {
+    void take(Form form, byte[] bytes, int length);
+  }
+
+  private final Outlet outlet;
   private final Schema schema;
   private final BitSet mentioned;
   private final Message whole = new Message();
@@ -36,6 +49,12 @@ public final class Collector {
   private long events;
 
   public Collector(RuleSet rules) {
+    this(rules, (_, _, _) -> {});
+  }
+
+  /** For a baseline that really forwards what is weighed. */
+  public Collector(RuleSet rules, Outlet outlet) {
+    this.outlet = outlet;
     schema = rules.schema();
     mentioned = Mentions.of(rules);
   }
@@ -60,7 +79,8 @@ public final class Collector {
 
   /** Ends the epoch under way. */
   public Baseline send(int node, long epoch) {
-    Baseline sent = new Baseline(events, send(whole, node, epoch), send(lean, node, epoch));
+    Baseline sent =
+        new Baseline(events, send(Form.WHOLE, node, epoch), send(Form.LEAN, node, epoch));
     events = 0;
     return sent;
   }
@@ -74,7 +94,8 @@ public final class Collector {
     }
   }
 
-  private long send(Message message, int node, long epoch) {
+  private long send(Form form, int node, long epoch) {
+    Message message = form == Form.WHOLE ? whole : lean;
     if (message.length() == 0) {
       return 0;
     }
@@ -88,6 +109,7 @@ public final class Collector {
         Zstd.compressByteArray(
             compressed, 0, room, message.array(), 0, message.length(), ZSTD_LEVEL);
     message.clear();
+    outlet.take(form, compressed, (int) size);
     return size + HEADER_BYTES;
   }
 }

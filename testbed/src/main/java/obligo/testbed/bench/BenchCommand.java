@@ -2,6 +2,7 @@ package obligo.testbed.bench;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
@@ -41,6 +42,12 @@ public final class BenchCommand implements Subcommand {
       description = "Keep the cluster's data and logs here. By default they are deleted.")
   @Nullable Path data;
 
+  @Option(
+      names = "--start",
+      paramLabel = "UNIX_SECONDS",
+      description = "When epoch 0 begins. By default, as soon as the cluster serves.")
+  @Nullable Long start;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Plan plan = options.plan();
@@ -52,7 +59,7 @@ public final class BenchCommand implements Subcommand {
     List<String> named = driving.named(workload.topology());
     try (LocalCluster cluster = start(workload, settings)) {
       Results results =
-          new LocalRun(plan, workload, cluster)
+          schedule(plan, workload, cluster)
               .drive(named, driving.patience(), progress -> System.err.println(progress.line()));
       if (report != null) {
         ResultsJson.save(results, report);
@@ -61,6 +68,19 @@ public final class BenchCommand implements Subcommand {
       cluster.requireAlive();
       return results.passed() ? 0 : 1;
     }
+  }
+
+  private LocalRun schedule(Plan plan, Meridian workload, LocalCluster cluster) {
+    if (start == null) {
+      return new LocalRun(plan, workload, cluster);
+    }
+    long spare = start - Instant.now().getEpochSecond();
+    if (spare < 2) {
+      throw new BadInput(
+          "--start must be at least " + (2 - spare) + " s later, for the cluster to serve");
+    }
+    System.err.println("ready, " + spare + " s before the start");
+    return new LocalRun(plan, workload, cluster, Instant.ofEpochSecond(start));
   }
 
   private LocalCluster start(Meridian workload, Settings settings)

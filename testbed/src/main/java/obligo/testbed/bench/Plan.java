@@ -11,7 +11,7 @@ import obligo.testbed.workload.Sizing;
  *
  * @param sizing whose seconds include the warm-up
  */
-record Plan(Sizing sizing, int warmupEpochs) {
+public record Plan(Sizing sizing, int warmupEpochs) {
   static final int DEFINED_WARMUP_EPOCHS = 40;
 
   /** Keeps a part small, however long the run. */
@@ -26,7 +26,7 @@ record Plan(Sizing sizing, int warmupEpochs) {
   }
 
   /** Puts a warm-up in front of a steady part of this size. */
-  static Plan of(Sizing steady, int warmupEpochs) {
+  public static Plan of(Sizing steady, int warmupEpochs) {
     if (warmupEpochs < DEFINED_WARMUP_EPOCHS || warmupEpochs % EPOCHS_PER_SECOND != 0) {
       throw new BadInput("--warmup must be 40 epochs or more, and a multiple of 10");
     }
@@ -43,7 +43,7 @@ record Plan(Sizing sizing, int warmupEpochs) {
   }
 
   /** Priming raises the rate gradually, so that compiling and connecting need not race the load. */
-  Meridian workload() {
+  public Meridian workload() {
     return new Meridian(sizing, (warmupEpochs - DEFINED_WARMUP_EPOCHS) * 3 / 4);
   }
 
@@ -51,7 +51,7 @@ record Plan(Sizing sizing, int warmupEpochs) {
     return warmupEpochs / EPOCHS_PER_SECOND;
   }
 
-  int steadySeconds() {
+  public int steadySeconds() {
     return sizing.seconds() - warmupSeconds();
   }
 

@@ -12,13 +12,13 @@ import obligo.testbed.workload.Sizing;
  * When each epoch ends. The wall clock is read only at first, so a later step of it changes
  * nothing.
  */
-final class Schedule {
+public final class Schedule {
   private static final long EPOCH_NANOS = TimeUnit.MICROSECONDS.toNanos(Sizing.EPOCH_MICROS);
 
   private final long startNanos;
 
   /** For a run whose epoch 0 begins then. */
-  Schedule(Instant start) {
+  public Schedule(Instant start) {
     // A pause between reading the two clocks makes the result late, so take the earliest of a few.
     startNanos =
         LongStream.generate(() -> Instant.now().until(start, NANOS) + System.nanoTime())
@@ -28,16 +28,16 @@ final class Schedule {
   }
 
   /** Rounded up, and negative while the epoch has not ended. */
-  long millisSinceEnd(long epoch) {
+  public long millisSinceEnd(long epoch) {
     return Math.ceilDiv(System.nanoTime() - endNanos(epoch), 1_000_000);
   }
 
-  void awaitEnd(long epoch) throws InterruptedException {
+  public void awaitEnd(long epoch) throws InterruptedException {
     await(epoch, 1);
   }
 
   /** Waits until a fraction of an epoch has gone by. */
-  void await(long epoch, double fraction) throws InterruptedException {
+  public void await(long epoch, double fraction) throws InterruptedException {
     long until = endNanos(epoch - 1) + (long) (fraction * EPOCH_NANOS);
     Thread.sleep(Duration.ofNanos(Math.max(0, until - System.nanoTime())));
   }

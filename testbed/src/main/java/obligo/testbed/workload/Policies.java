@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class Policies {
   private static final int CANDIDATES = 24;
   private static final double LARGEST_CAPTURES = 0.05;
+  private static final Policy HOLD_RULE = new Policy(Family.SETTLED, Narrowing.NONE, 30, 0);
 
   private final Set<Policy> written = new LinkedHashSet<>();
   private final Set<Narrowing> limitedMerchants = new HashSet<>();
@@ -36,7 +37,9 @@ final class Policies {
 
   static List<Policy> write(Sizing sizing, Geography geography) {
     Policies policies = new Policies(sizing, geography);
-    if (sizing.variant() == Variant.HOLDS_ONLY) {
+    if (sizing.rules() == 1) {
+      policies.add(HOLD_RULE);
+    } else if (sizing.variant() == Variant.HOLDS_ONLY) {
       policies.writeHoldsOnly();
     } else {
       policies.writeAllFamilies();
@@ -47,7 +50,7 @@ final class Policies {
   private void writeHoldsOnly() {
     int exclusions = sizing.scaled(500);
     int shards = Primaries.shards(sizing);
-    add(new Policy(Family.SETTLED, Narrowing.NONE, 30, 0));
+    add(HOLD_RULE);
     narrow(Family.SETTLED, sizing.rules() - exclusions - 1, 9.3, narrowings::anyOfHolds);
     forShards(Family.ONE_PRIMARY, shards, 0);
     forShards(Family.ONE_PRIMARY_ANYWHERE, exclusions - shards, 0);
@@ -56,7 +59,7 @@ final class Policies {
   private void writeAllFamilies() {
     Supplier<Narrowing> holds = narrowings::anyOfHolds;
     Narrowing wires = Narrowing.NONE.toChannel(Channel.WIRE);
-    family(new Policy(Family.SETTLED, Narrowing.NONE, 30, 0), 3.1, holds);
+    family(HOLD_RULE, 3.1, holds);
     narrow(Family.WITHIN_AMOUNT, count(Family.WITHIN_AMOUNT), 0.25, newMerchants());
     family(new Policy(Family.CAPTURED_ONCE, Narrowing.NONE, 30, 0), 0.4, holds);
     family(new Policy(Family.STAYS_RELEASED, Narrowing.NONE, 30, 10), 0.25, holds);

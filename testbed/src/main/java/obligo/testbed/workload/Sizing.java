@@ -6,6 +6,7 @@ import obligo.model.BadInput;
  * All that a workload follows from.
  *
  * @param rate events a second, on average, at all nodes together
+ * @param rules enough for one of each family, or else 1 for the hold rule alone
  */
 public record Sizing(Variant variant, int nodes, int rate, int rules, int seconds, long seed) {
   public static final int EPOCHS_PER_SECOND = 10;
@@ -14,7 +15,9 @@ public record Sizing(Variant variant, int nodes, int rate, int rules, int second
   public Sizing {
     check("nodes", nodes, 4, 100_000);
     check("rate", rate, 1, 100_000_000);
-    check("rules", rules, 11, 1_000_000);
+    if (rules != 1) {
+      check("rules", rules, 11, 1_000_000);
+    }
     check("seconds", seconds, 1, 1_000_000);
   }
 
