@@ -80,7 +80,7 @@ public final class VerdictBlock {
 
   /** The rest of this block after {@code skip} numbers, with only the verdicts that pass. */
   public VerdictBlock select(int skip, VerdictFilter filter) {
-    if (skip == 0 && filter == VerdictFilter.ALL) {
+    if (skip == 0 && filter.equals(VerdictFilter.ALL)) {
       return this;
     }
     Builder kept = new Builder();

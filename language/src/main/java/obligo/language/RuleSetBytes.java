@@ -72,7 +72,8 @@ public final class RuleSetBytes {
    */
   public static synchronized RuleSet read(byte[] bytes) {
     for (Known known : KNOWN) {
-      if (Arrays.equals(known.bytes, bytes) && known.ruleSet.get() instanceof RuleSet compiled) {
+      RuleSet compiled = known.ruleSet.get();
+      if (compiled != null && Arrays.equals(known.bytes, bytes)) {
         return compiled;
       }
     }

@@ -149,7 +149,7 @@ public final class NodeMonitor implements Monitor {
     boolean mayDeclare = mayOpenMore();
     if (reporter.docket().next() >= settler.next() || !mayDeclare) {
       work = settler.advance();
-      pace.beat(settler.next() - 1);
+      pace.beat(settler.ended());
     }
     if (reporter.docket().next() < settler.next() && mayDeclare) {
       return work + owner.declareNext();
@@ -179,7 +179,11 @@ public final class NodeMonitor implements Monitor {
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.save(out);
-    long floor = owner.save(pace.epoch() - seating.tuning().checkpointEpochs(), out);
+    // A ledger can send its events again, but nobody can a lost residual: settlers must keep its
+    // past.
+    long oldBefore =
+        seating.isLoneReplica() ? 0 : pace.epoch() - seating.tuning().checkpointEpochs();
+    long floor = owner.save(oldBefore, out);
     // The states are replayed from here, unless there is nothing more to come.
     return settler.closed() ? floor : Math.min(floor, settler.next());
   }

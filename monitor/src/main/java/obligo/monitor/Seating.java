@@ -12,4 +12,10 @@ import obligo.model.Layout;
  * @param rulebook the editions known so far; the log tells it of later ones
  */
 public record Seating(
-    Layout layout, Address self, long term, long nonce, Rulebook rulebook, Tuning tuning) {}
+    Layout layout, Address self, long term, long nonce, Rulebook rulebook, Tuning tuning) {
+
+  /** Whether the journal, with its checkpoints, can be lost with one disk. */
+  boolean isLoneReplica() {
+    return term == 0;
+  }
+}

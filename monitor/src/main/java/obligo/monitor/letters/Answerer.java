@@ -104,7 +104,8 @@ final class Answerer {
     }
     long work = settler.admit(watches);
     for (long serial : asks.withdrawn()) {
-      if (withdrawable.remove(serial) instanceof RemoteWatch watch) {
+      RemoteWatch watch = withdrawable.remove(serial);
+      if (watch != null) {
         settler.withdraw(watch);
       }
     }

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class AskCodec {
   private static final int MOST_QUESTIONS = 256;
-  private static final int MOST_ITEMS = 1 << 16;
 
   private record Received(long keyHash, Event trigger) implements Asks.Item {}
 
@@ -60,8 +59,9 @@ final class AskCodec {
 
   Asks read(Plans plans, BitReader in) {
     List<Asks.Group> groups = new ArrayList<>();
+    long limit = serials + Asks.MOST_OBLIGATIONS;
     for (int left = in.readCount(); left > 0; left--) {
-      groups.add(readGroup(plans, in));
+      groups.add(readGroup(plans, (int) (limit - serials), in));
     }
     long[] withdrawn = new long[in.readCount()];
     Gaps gaps = new Gaps(4);
@@ -105,7 +105,7 @@ final class AskCodec {
     }
   }
 
-  private Asks.Group readGroup(Plans plans, BitReader in) {
+  private Asks.Group readGroup(Plans plans, int most, BitReader in) {
     Question question = readQuestion(plans, in);
     anchor += in.readSigned();
     long skipped = in.readSmall();
@@ -118,7 +118,7 @@ final class AskCodec {
             && bits <= Watch.WHOLE);
     in.require(bits == Watch.WHOLE || !question.strand().key().isEmpty());
     fingerprintBits = (int) bits;
-    int count = in.readAtMost(MOST_ITEMS) + 1;
+    int count = in.readAtMost(most - 1) + 1;
     serials += count;
     boolean whole = fingerprintBits == Watch.WHOLE;
     boolean bare = question.parameters().isEmpty() && (!whole || question.strand().key().isEmpty());

@@ -187,11 +187,10 @@ public final class Asker extends Source {
     List<Slip> doubted = answers.forgotten() ? session.sent.live() : doubted(answers, serials, in);
     List<Obligation> again = new ArrayList<>();
     for (Slip slip : doubted) {
-      if (slip.obligation instanceof Obligation obligation) {
-        again.add(obligation);
-        slip.obligation = null;
-        obligation.suspend();
-      }
+      Obligation obligation = Objects.requireNonNull(slip.obligation);
+      again.add(obligation);
+      slip.obligation = null;
+      obligation.suspend();
     }
     session.heard = answers.heard();
     session.serialsHeard = serials;

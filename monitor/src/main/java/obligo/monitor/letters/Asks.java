@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param withdrawn serial numbers, descending
  */
 record Asks(List<Group> groups, long[] withdrawn, @Nullable Wish wish) {
+  static final int MOST_OBLIGATIONS = 1 << 14;
+
   /** Obligations that last longer than this are withdrawn when done with; others just run out. */
   private static final int SHORT_EPOCHS = 64;
 

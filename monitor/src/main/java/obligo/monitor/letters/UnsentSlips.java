@@ -16,8 +16,6 @@ final class UnsentSlips {
   /** A settler reads a letter's epochs back from its journal in one go, so they must lie close. */
   private static final int EPOCHS_A_LETTER = 16;
 
-  private static final int SLIPS_A_LETTER = 1 << 14;
-
   /** About one letter of answers in two to this power has a fingerprint that met another key. */
   private static final int MARGIN_BITS = 8;
 
@@ -54,7 +52,7 @@ final class UnsentSlips {
     purge();
     slips.sort(Comparator.comparingLong(UnsentSlips::epochOf));
     int count = 0;
-    while (count < Math.min(slips.size(), SLIPS_A_LETTER)
+    while (count < Math.min(slips.size(), Asks.MOST_OBLIGATIONS)
         && epochOf(slips.get(count)) < epochOf(slips.getFirst()) + EPOCHS_A_LETTER) {
       count++;
     }

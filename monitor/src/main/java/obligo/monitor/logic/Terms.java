@@ -81,7 +81,7 @@ public final class Terms {
 
   /** An and if {@code neutral} is true, an or if it is false. */
   static Term join(List<Term> terms, Truth neutral) {
-    Term decisive = not(neutral);
+    Truth decisive = neutral == TRUE ? FALSE : TRUE;
     List<Term> parts = new ArrayList<>(terms.size());
     boolean nested = false;
     for (Term term : terms) {

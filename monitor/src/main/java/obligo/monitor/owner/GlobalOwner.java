@@ -142,7 +142,8 @@ public final class GlobalOwner {
     Map<Numbered, Long> firstReads = firstReads();
     standing.entrySet().removeIf(entry -> trim(entry.getValue(), firstReads.get(entry.getKey())));
     for (GlobalRule each : rules.values()) {
-      if (each instanceof GlobalRule.OnStart start && start.residual() instanceof Term residual) {
+      Term residual = each instanceof GlobalRule.OnStart start ? start.residual() : null;
+      if (residual != null) {
         out.writeVarint(each.plan.version());
         out.writeVarint(each.number);
         Residuals.save(residual, each.plan, out);

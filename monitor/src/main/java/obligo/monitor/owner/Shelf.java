@@ -3,6 +3,7 @@ package obligo.monitor.owner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import obligo.verdicts.Page;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,14 @@ final class Shelf {
     }
   }
 
-  private final Map<Source, TreeMap<Long, Bundle>> bySource = new LinkedHashMap<>();
+  private final Map<Source, NavigableMap<Long, Bundle>> bySource = new LinkedHashMap<>();
   private long size;
 
   long size() {
     return size;
   }
 
-  Map<Source, TreeMap<Long, Bundle>> bySource() {
+  Map<Source, NavigableMap<Long, Bundle>> bySource() {
     return bySource;
   }
 
@@ -45,7 +46,8 @@ final class Shelf {
 
   /** A bundle whose node has caught up with it, oldest first. */
   @Nullable Bundle takeReady() {
-    for (var entry : bySource.entrySet()) {
+    for (var sources = bySource.entrySet().iterator(); sources.hasNext(); ) {
+      var entry = sources.next();
       Source source = entry.getKey();
       var bundles = entry.getValue();
       if (!source.congested() && source.mark() >= bundles.firstEntry().getValue().due) {
@@ -54,7 +56,7 @@ final class Shelf {
         source.awaitForShelf(
             bundles.isEmpty() ? Long.MAX_VALUE : bundles.firstEntry().getValue().due);
         if (bundles.isEmpty()) {
-          bySource.remove(source);
+          sources.remove();
         }
         return ready;
       }

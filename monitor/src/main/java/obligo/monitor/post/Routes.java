@@ -70,6 +70,7 @@ final class Routes {
   }
 
   private boolean isHeavy(int destination) {
-    return flows.get(destination) instanceof Flow flow && flow.isHeavy();
+    Flow flow = flows.get(destination);
+    return flow != null && flow.isHeavy();
   }
 }

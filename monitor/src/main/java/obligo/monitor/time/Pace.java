@@ -9,6 +9,9 @@ public final class Pace {
   /** Even late news waits this long, so that a burst of it shares a packet. */
   private static final int LEAST_WAIT_MS = 4;
 
+  private static final int DRIFT_PERCENT = 5;
+  private static final int RHYTHM_LOST_EPOCHS = 5;
+
   /** A leg, with its deadline in hundredths of an epoch. */
   public enum Leg {
     ASK(150),
@@ -43,11 +46,18 @@ public final class Pace {
     }
   }
 
-  /** Notes that this epoch has just ended. Epochs are global, so it has ended elsewhere too. */
+  /**
+   * Notes that this epoch has just ended. Epochs are global, so it has ended elsewhere too. If it
+   * is a little later than its rhythm says, our ledger or our disk was slow, and that must buy no
+   * time.
+   */
   public void beat(long ended) {
     if (ended > epoch) {
+      long expectedMs =
+          epochEndMs + Math.min(ended - epoch, 1000) * epochMs * (100 + DRIFT_PERCENT) / 100;
+      boolean inRhythm = epoch >= 0 && nowMs - expectedMs < (long) RHYTHM_LOST_EPOCHS * epochMs;
+      epochEndMs = inRhythm ? Math.min(nowMs, expectedMs) : nowMs;
       epoch = ended;
-      epochEndMs = nowMs;
       onBeat = true;
     }
   }

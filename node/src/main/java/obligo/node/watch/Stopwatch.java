@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import obligo.language.Rule;
@@ -97,7 +98,7 @@ public final class Stopwatch {
     slices.removeIf(slice -> nowMs - slice.beganMs > WINDOW_MS);
   }
 
-  private static long quantile(TreeMap<Long, Long> counts, double share) {
+  private static long quantile(SortedMap<Long, Long> counts, double share) {
     double left = share * counts.values().stream().mapToLong(Long::longValue).sum();
     for (var origin : counts.entrySet()) {
       left -= origin.getValue();

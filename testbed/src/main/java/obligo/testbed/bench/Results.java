@@ -83,7 +83,7 @@ final class Results {
   List<Usage> processes() {
     return parts.stream()
         .flatMap(part -> part.processes().stream())
-        .sorted(Comparator.comparing(Usage::maxRssMib).reversed())
+        .sorted(Comparator.comparingDouble(Usage::maxRssMib).reversed())
         .toList();
   }
 
