@@ -18,7 +18,8 @@ import obligo.testbed.workload.Sheet;
  * it the moment that it ends. The load is open: no batch waits for the answer to the one before.
  */
 final class Feeder {
-  static final int EPOCHS_AHEAD = 10;
+  private static final int EPOCHS_AHEAD = 10;
+  private static final int EPOCHS_BEFORE_CLOSING = 10;
 
   private record Prepared(Batch batch, Baseline baseline) {}
 
@@ -65,6 +66,8 @@ final class Feeder {
         steady = steady.plus(next.baseline());
       }
     }
+    // Closing ends every open instance at once. That is no steady load, so it waits its turn.
+    schedule.awaitEnd(plan.sizing().epochs() - 1 + EPOCHS_BEFORE_CLOSING);
     ledger.closeNode().join();
     done = true;
   }
