@@ -56,7 +56,7 @@ class Driver:
         self.wait_for("every ledger has caught up", self.caught_up)
 
     def caught_up(self):
-        return all(ledger.lag_s() < 2 for ledger in self.ledgers.values())
+        return all(ledger.closed or ledger.lag_s() < 2 for ledger in self.ledgers.values())
 
     def start(self):
         self.await_health()

@@ -129,6 +129,18 @@ class Nemesis:
                 cluster.resume(paused)
                 cluster.heal()
 
+    def closing_storm(self):
+        """Ledgers close one by one, and their leaders die while the verdicts that this settles are on their way."""
+        ledgers = [ledger for ledger in self._driver.ledgers.values() if not ledger.closed]
+        for ledger in self._random.sample(ledgers, len(ledgers)):
+            victims = {self._deployment.seats[ledger.node][0], self._group(self._random.choice(KINDS))[0]}
+            with self._fault(f"kills as {ledger.node} closes", sorted(victims)):
+                ledger.closing = True
+                time.sleep(self._random.uniform(0, 0.2))
+                self._cluster.kill(*victims)
+                self._cluster.start(*victims)
+                self._driver.await_health()
+
     def isolate(self, kind, way):
         victim = self._group(kind)[:1]
         others = self._others(*victim)
@@ -212,16 +224,30 @@ class Nemesis:
 
     def lose_only_disk(self, kind, how, repair):
         node = self._group(kind)[0]
-        ledger = self._driver.ledgers[node]
         with self._fault(f"a {kind} node's only disk is {how}; its ledger's answer is {repair}", [node]):
             if how == "old":
                 self._cluster.back_up(node)
                 time.sleep(3)
             self._spoil(node, how)
-            self._driver.recorder.write("losses", node=node)
-            ledger.after_loss, had_reached = repair, ledger.position()
-            self._cluster.start(node)
-            self._driver.wait_for("the ledger has made up the loss", lambda: ledger.position() > had_reached)
+            self._make_up_loss([node], repair, [node])
+
+    def lose_two_disks_in_blackout(self, repair):
+        """An owner and a node that answers it both lose their only disks, and nobody else remembers more than it had saved."""
+        nodes = [self._group(kind)[0] for kind in KINDS[:2]]
+        with self._fault(f"all are killed, and {' and '.join(nodes)} lose their only disks; the answer is {repair}", self._everyone):
+            self._cluster.kill(*self._everyone)
+            for node in nodes:
+                self._cluster.wipe(node)
+            self._make_up_loss(nodes, repair, self._everyone)
+
+    def _make_up_loss(self, nodes, repair, dead):
+        had_reached = {ledger: ledger.position() for ledger in map(self._driver.ledgers.get, nodes)}
+        for ledger in had_reached:
+            self._driver.recorder.write("losses", node=ledger.node)
+            ledger.after_loss = repair
+        self._cluster.start(*dead)
+        self._driver.wait_for("the loss is made up", lambda: all(ledger.position() > was for ledger, was in had_reached.items()))
+        for ledger in had_reached:
             ledger.after_loss = None
 
     def replace(self, kind):
@@ -299,6 +325,7 @@ SCENARIOS = {
     "partition": [*each(N.isolate, way="cut off"), *each(N.isolate, KINDS[1:], way="deaf"), *each(N.isolate, KINDS[1:], way="mute"),
                   N.split, *each(N.cut_one_link, KINDS[1:]), N.lose_packets],
     "storm": [N.storm],
+    "closing": [N.closing_storm],
     "absence": [N.long_absence],
     "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],
     "amnesia": [fault for how in ("empty", "old", "torn") for fault in each(N.amnesia, KINDS[1:], how=how)],
@@ -308,5 +335,7 @@ SCENARIOS = {
     "overload": [N.flood, partial(N.ledger_ahead, group="regions"), partial(N.ledger_ahead, group="settlement")],
     "loss": [*each(N.lose_only_disk, KINDS[:2], how="empty", repair="resend"), *each(N.lose_only_disk, KINDS[:2], how="old", repair="resend")],
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
+    "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],
 }
-ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace"], "replicated"), "loss": "local", "loss-gap": "local"}
+ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace"], "replicated"),
+             **dict.fromkeys(["loss", "loss-gap", "loss-blackout"], "local")}
