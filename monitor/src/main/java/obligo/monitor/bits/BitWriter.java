@@ -1,9 +1,15 @@
 package obligo.monitor.bits;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Writes bits, the most significant first. */
 public final class BitWriter {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private byte[] bytes = new byte[32];
   private int size;
   private long pending;
@@ -24,9 +30,11 @@ public final class BitWriter {
       bytes = Arrays.copyOf(bytes, 2 * bytes.length);
     }
     pending = pending << count | (value & ((1L << count) - 1));
-    for (pendingBits += count; pendingBits >= Byte.SIZE; pendingBits -= Byte.SIZE) {
-      bytes[size++] = (byte) (pending >>> (pendingBits - Byte.SIZE));
-    }
+    pendingBits += count;
+    // Whole words, so that no loop depends on the count. The last byte is written again later.
+    WORDS.set(bytes, size, pending << (Long.SIZE - pendingBits));
+    size += pendingBits / Byte.SIZE;
+    pendingBits %= Byte.SIZE;
   }
 
   /** A number below 2^62 that is usually small: 0 takes one bit, 1 and 2 take three. */

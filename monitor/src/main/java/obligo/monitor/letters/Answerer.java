@@ -29,6 +29,7 @@ final class Answerer {
 
   private static final class Sighting {
     final RemoteWatch watch;
+    final long serial;
     final long epoch;
     final int slot;
     final Event event;
@@ -36,6 +37,7 @@ final class Answerer {
 
     Sighting(RemoteWatch watch, long epoch, int slot, Event event) {
       this.watch = watch;
+      this.serial = watch.serial;
       this.epoch = epoch;
       this.slot = slot;
       this.event = event;
@@ -53,7 +55,7 @@ final class Answerer {
   private static final Comparator<Sighting> IN_RUNS =
       (left, right) -> {
         if (left.sharesRunWith(right)) {
-          return Long.compare(right.watch.serial, left.watch.serial);
+          return Long.compare(right.serial, left.serial);
         }
         int order = Long.compare(left.epoch, right.epoch);
         order = order != 0 ? order : Integer.compare(left.slot, right.slot);
@@ -160,7 +162,7 @@ final class Answerer {
       for (int i = from; i < to; i++) {
         Sighting sighting = unsent.get(i);
         sighting.watch.latest = null;
-        ages[i - from] = serials - 1 - sighting.watch.serial;
+        ages[i - from] = serials - 1 - sighting.serial;
         if (!sighting.watch.hasWholeKey()) {
           Values.write(sighting.event, sighting.key(), keys);
           fingerprints = true;

@@ -49,26 +49,9 @@ final class Column {
     return epochs.getLong(found >= 0 ? found : -found - 2);
   }
 
-  /** Adds to {@code rows}, newest first, those in these epochs that may have the watch's key. */
-  void find(KeyIndex index, Watch watch, long first, long last, IntArrayList rows) {
-    int start = firstRowFrom(first);
-    int end = firstRowFrom(last + 1);
-    if (start == end) {
-      return;
-    }
-    Chains chains = chains(index);
-    int spareBits = Math.max(0, chains.bucketBits() - watch.asked.fingerprintBits());
-    int firstBucket = chains.bucket(watch.keyHash) >>> spareBits << spareBits;
-    for (int bucket = firstBucket; bucket < firstBucket + (1 << spareBits); bucket++) {
-      for (int row = chains.newest[bucket] - 1; row >= start; row = chains.older[row] - 1) {
-        if (row < end && watch.mayHaveKey(chains.hashes[row])) {
-          rows.add(row);
-        }
-      }
-    }
-    if (spareBits > 0) {
-      rows.unstableSort((left, right) -> Integer.compare(right, left));
-    }
+  /** The rows of these epochs, to be searched by this index. */
+  Stretch stretch(KeyIndex index, long first, long last) {
+    return new Stretch(chains(index), firstRowFrom(first), firstRowFrom(last + 1));
   }
 
   private int firstRowFrom(long epoch) {
@@ -97,13 +80,53 @@ final class Column {
     return chains(index);
   }
 
+  /** The rows from {@code start} up to {@code end}. */
+  record Stretch(Chains chains, int start, int end) {
+    /**
+     * Leaves in {@code hopeful} the watches that are worth a search. Each takes one look at memory
+     * that no cache holds, and in a loop as short as this the processor waits for many at once.
+     */
+    void sift(List<Watch> alike, List<Watch> hopeful) {
+      hopeful.clear();
+      boolean oneBucket = spareBits(alike.getFirst()) == 0;
+      for (int i = 0; i < alike.size() && start < end; i++) {
+        if (!oneBucket || chains.newest[chains.bucket(alike.get(i).keyHash)] > start) {
+          hopeful.add(alike.get(i));
+        }
+      }
+    }
+
+    /** Leaves in {@code rows}, newest first, those that may have the watch's key. */
+    void find(Watch watch, IntArrayList rows) {
+      rows.clear();
+      int spareBits = spareBits(watch);
+      int firstBucket = chains.bucket(watch.keyHash) >>> spareBits << spareBits;
+      for (int bucket = firstBucket; bucket < firstBucket + (1 << spareBits); bucket++) {
+        for (int row = chains.newest[bucket] - 1; row >= start; row = chains.older[row] - 1) {
+          if (row < end && watch.mayHaveKey(chains.hashes[row])) {
+            rows.add(row);
+          }
+        }
+      }
+      if (spareBits > 0) {
+        rows.unstableSort((left, right) -> Integer.compare(right, left));
+      }
+    }
+
+    /** By how many bits a fingerprint falls short of naming a bucket. */
+    private int spareBits(Watch watch) {
+      return Math.max(0, chains.bucketBits() - watch.asked.fingerprintBits());
+    }
+  }
+
   /** Rows are stored plus one, so that 0 ends a chain. */
-  private final class Chains {
+  final class Chains {
     final KeyIndex index;
     long[] hashes = {};
     int[] older = {};
     int[] newest = {};
-    int indexed;
+    int hashed;
+    int linked;
 
     Chains(KeyIndex index) {
       this.index = index;
@@ -115,13 +138,13 @@ final class Column {
         hashes = Arrays.copyOf(hashes, capacity);
         older = new int[capacity];
         newest = new int[2 * Integer.highestOneBit(capacity)];
-        for (int row = 0; row < indexed; row++) {
-          link(row);
-        }
+        linked = 0;
       }
-      for (; indexed < events.size(); indexed++) {
-        hashes[indexed] = Keys.hash(events.get(indexed), index.fields());
-        link(indexed);
+      for (; hashed < events.size(); hashed++) {
+        hashes[hashed] = Keys.hash(events.get(hashed), index.fields());
+      }
+      for (; linked < hashed; linked++) {
+        link(linked);
       }
     }
 

@@ -1,7 +1,11 @@
 package obligo.monitor.settler;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import obligo.monitor.plan.Need.Order;
 import obligo.monitor.plan.Probe;
 
@@ -12,63 +16,92 @@ import obligo.monitor.plan.Probe;
 final class Recall {
   private final History history;
   private final IntArrayList rows = new IntArrayList();
+  private final List<Watch> hopeful = new ArrayList<>();
 
   Recall(History history) {
     this.history = history;
   }
 
   void recall(List<? extends Watch> watches, long firstKept, long through) {
+    Collection<List<Watch>> groups = alike(watches);
     long first = Long.MAX_VALUE;
     long last = -1;
-    for (Watch watch : watches) {
-      if (!watch.asked.question().ofState()) {
-        first = Math.min(first, Math.max(firstKept, watch.asked.first()));
-        last = Math.max(last, Math.min(through, watch.asked.last()));
-      }
+    for (List<Watch> group : groups) {
+      first = Math.min(first, Math.max(firstKept, group.getFirst().asked.first()));
+      last = Math.max(last, Math.min(through, group.getFirst().asked.last()));
     }
     if (first > last) {
       return;
     }
     for (long segment = history.segmentOf(first); segment <= history.segmentOf(last); segment++) {
-      for (Watch watch : watches) {
-        search(watch, segment, through, false);
+      for (List<Watch> group : groups) {
+        search(group, segment, through, false);
       }
     }
     for (long segment = history.segmentOf(last); segment >= history.segmentOf(first); segment--) {
-      for (Watch watch : watches) {
-        search(watch, segment, through, true);
+      for (List<Watch> group : groups) {
+        search(group, segment, through, true);
       }
     }
   }
 
+  /** The watches of events, in groups that differ only in their keys and parameters. */
+  private static Collection<List<Watch>> alike(List<? extends Watch> watches) {
+    Map<Watch.Asked, List<Watch>> groups = new LinkedHashMap<>();
+    for (Watch watch : watches) {
+      if (!watch.asked.question().ofState()) {
+        groups.computeIfAbsent(watch.asked, _ -> new ArrayList<>()).add(watch);
+      }
+    }
+    return groups.values();
+  }
+
   /** Searches for the probes that want the latest sightings, or for all the others. */
-  private void search(Watch watch, long segment, long through, boolean latest) {
-    List<Probe> probes = watch.asked.question().probes();
+  private void search(List<Watch> group, long segment, long through, boolean latest) {
+    Watch any = group.getFirst();
+    List<Probe> probes = any.asked.question().probes();
     for (int slot = 0; slot < probes.size(); slot++) {
       Probe probe = probes.get(slot);
       if ((probe.need().order() == Order.LATEST) != latest
-          || !(probe.target() instanceof Probe.Events target)
-          || watch.hasEnough(slot)) {
+          || !(probe.target() instanceof Probe.Events target)) {
         continue;
       }
-      long first = watch.first(probe);
-      long last = Math.min(through, watch.last(probe));
-      if (first > last || !history.overlaps(segment, first, last)) {
+      long first = any.first(probe);
+      long last = Math.min(through, any.last(probe));
+      if (first > last || !history.overlaps(segment, first, last) || allHaveEnough(group, slot)) {
         continue;
       }
       Column column = history.column(target.index().eventType(), segment);
       if (column == null) {
         continue;
       }
-      rows.clear();
-      column.find(target.index(), watch, first, last, rows);
-      for (int i = 0; i < rows.size() && !watch.hasEnough(slot); i++) {
-        int row = rows.getInt(latest ? i : rows.size() - 1 - i);
-        long epoch = column.epoch(row);
-        if (watch.matches(target, column.event(row)) && watch.take(slot, epoch, true)) {
-          watch.sighted(epoch, slot, column.event(row));
+      Column.Stretch stretch = column.stretch(target.index(), first, last);
+      stretch.sift(group, hopeful);
+      for (Watch watch : hopeful) {
+        if (!watch.hasEnough(slot)) {
+          stretch.find(watch, rows);
+          tell(watch, slot, target, column, latest);
         }
       }
     }
+  }
+
+  private void tell(Watch watch, int slot, Probe.Events target, Column column, boolean latest) {
+    for (int i = 0; i < rows.size() && !watch.hasEnough(slot); i++) {
+      int row = rows.getInt(latest ? i : rows.size() - 1 - i);
+      long epoch = column.epoch(row);
+      if (watch.matches(target, column.event(row)) && watch.take(slot, epoch, true)) {
+        watch.sighted(epoch, slot, column.event(row));
+      }
+    }
+  }
+
+  private static boolean allHaveEnough(List<Watch> group, int slot) {
+    for (Watch watch : group) {
+      if (!watch.hasEnough(slot)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -15,6 +15,7 @@ import obligo.monitor.plan.KeyIndex;
 import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Probe;
+import obligo.monitor.settler.WatchTable.Lookup;
 import obligo.monitor.time.Agenda;
 
 /**
@@ -23,6 +24,9 @@ import obligo.monitor.time.Agenda;
  * proof.
  */
 public final class Settler {
+  /** How many events are matched together. */
+  private static final int BUNCH = 128;
+
   private final SavedEpochs journal;
   private final Plans plans;
   private final int segmentEpochs;
@@ -30,6 +34,7 @@ public final class Settler {
   private final StateWatches stateWatches;
   private final WatchTable eventWatches = new WatchTable();
   private final Agenda<Watch> expiries = new Agenda<>();
+  private final List<Lookup> lookups = new ArrayList<>();
   private final List<Watch> candidates = new ArrayList<>();
 
   /** For each event type, the indexes that some watch has used. */
@@ -166,12 +171,10 @@ public final class Settler {
 
   private void take(Batch epoch) {
     history.append(epoch);
-    if (!eventWatches.isEmpty()) {
-      for (Event event : epoch.events()) {
-        if (event.type() >= 0) {
-          match(event, epoch.epoch());
-        }
-      }
+    for (int from = 0; from < epoch.events().size() && !eventWatches.isEmpty(); from += BUNCH) {
+      match(
+          epoch.events().subList(from, Math.min(from + BUNCH, epoch.events().size())),
+          epoch.epoch());
     }
     if (epoch.end() == Batch.End.SEAL) {
       Set<States.Key> touched = states.apply(epoch);
@@ -191,16 +194,23 @@ public final class Settler {
     stateWatches.review(stateWatches.keys(), start);
   }
 
-  private void match(Event event, long epoch) {
-    List<KeyIndex> indexes = watchedIndexes.get(event.type());
-    for (int i = 0; i < indexes.size(); i++) {
-      KeyIndex index = indexes.get(i);
-      eventWatches.find(Keys.hash(event, index.fields()), candidates);
+  private void match(List<Event> bunch, long epoch) {
+    for (Event event : bunch) {
+      List<KeyIndex> indexes = event.type() < 0 ? List.of() : watchedIndexes.get(event.type());
+      for (int i = 0; i < indexes.size(); i++) {
+        KeyIndex index = indexes.get(i);
+        lookups.add(new Lookup(event, index, Keys.hash(event, index.fields())));
+      }
+    }
+    eventWatches.dropFruitless(lookups);
+    for (Lookup lookup : lookups) {
+      eventWatches.find(lookup.hash(), candidates);
       for (int j = 0; j < candidates.size(); j++) {
-        offer(candidates.get(j), index, event, epoch);
+        offer(candidates.get(j), lookup.index(), lookup.event(), epoch);
       }
       candidates.clear();
     }
+    lookups.clear();
   }
 
   private void offer(Watch watch, KeyIndex index, Event event, long epoch) {

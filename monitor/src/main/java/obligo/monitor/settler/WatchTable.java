@@ -2,6 +2,8 @@ package obligo.monitor.settler;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.model.Event;
+import obligo.monitor.plan.KeyIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * fingerprints of every length.
  */
 final class WatchTable {
+  /** An event, and the hash of its key in one index. */
+  record Lookup(Event event, KeyIndex index, long hash) {}
+
   private @Nullable Watch[] buckets = new Watch[16];
 
   /**
@@ -41,6 +46,24 @@ final class WatchTable {
     watch.nextInBucket = null;
     watch.previousInBucket = null;
     size--;
+  }
+
+  /**
+   * Drops the lookups that would find nothing. Watches are seldom in a cache, and in a loop as
+   * short as this the processor waits for many at once.
+   */
+  void dropFruitless(List<Lookup> lookups) {
+    if (tooShort == null) {
+      lookups.removeIf(lookup -> !holds(buckets[bucket(lookup.hash)], lookup.hash));
+    }
+  }
+
+  private static boolean holds(@Nullable Watch head, long hash) {
+    Watch watch = head;
+    while (watch != null && !watch.mayHaveKey(hash)) {
+      watch = watch.nextInBucket;
+    }
+    return watch != null;
   }
 
   /** Adds to {@code found} the watches whose key may have this hash. */
