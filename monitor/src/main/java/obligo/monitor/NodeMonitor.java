@@ -40,6 +40,7 @@ public final class NodeMonitor implements Monitor {
   private final Conversations conversations;
   private final Checkpoints checkpoints;
   private final @Nullable ByteReader checkpoint;
+  private final @Nullable LoggedCases loggedCases;
   private @Nullable EventOwner owner;
   private long reviewAtMs = Long.MIN_VALUE;
   private long ownFloor = Notices.NO_FLOOR;
@@ -60,6 +61,7 @@ public final class NodeMonitor implements Monitor {
         new Post(seating.layout(), seating.self().participant(), tuning.relay(), wire, pace, desk);
     conversations = new Conversations(seating, plans, settler, post, pace, desk);
     checkpoints = new Checkpoints(tuning, pace, reporter);
+    loggedCases = seating.alone() ? new LoggedCases(reporter) : null;
     checkpoint = journal.checkpoint().map(ByteReader::new).orElse(null);
     if (checkpoint != null) {
       settler.load(checkpoint);
@@ -114,7 +116,9 @@ public final class NodeMonitor implements Monitor {
             plans,
             reporter.docket(),
             new EventOwner.Limits(tuning.liveCases(), 2 * tuning.segmentEpochs()));
-    if (checkpoint != null) {
+    if (loggedCases != null) {
+      loggedCases.load(recovered);
+    } else if (checkpoint != null) {
       recovered.load(checkpoint);
     }
     return recovered;
@@ -179,11 +183,11 @@ public final class NodeMonitor implements Monitor {
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.save(out);
-    // A ledger can send its events again, but nobody can a lost residual: settlers must keep its
-    // past.
-    long oldBefore =
-        seating.isLoneReplica() ? 0 : pace.epoch() - seating.tuning().checkpointEpochs();
-    long floor = owner.save(oldBefore, out);
+    int epochs = seating.tuning().checkpointEpochs();
+    long floor =
+        loggedCases == null
+            ? owner.save(pace.epoch() - epochs, out)
+            : loggedCases.save(owner, pace.epoch() - epochs, epochs * settler.eventsAnEpoch());
     // The states are replayed from here, unless there is nothing more to come.
     return settler.closed() ? floor : Math.min(floor, settler.next());
   }

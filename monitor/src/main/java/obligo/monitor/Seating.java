@@ -6,16 +6,17 @@ import obligo.model.Layout;
 /**
  * What a monitor is told when its replica takes the lead.
  *
+ * @param alone whether it is the only replica, so that what it saves may go with its disk
  * @param term the replica's term of leadership, so that a deposed leader cannot take the lease
  *     back; always 0 for a journal with one replica
  * @param nonce a fresh random number
  * @param rulebook the editions known so far; the log tells it of later ones
  */
 public record Seating(
-    Layout layout, Address self, long term, long nonce, Rulebook rulebook, Tuning tuning) {
-
-  /** Whether the journal, with its checkpoints, can be lost with one disk. */
-  boolean isLoneReplica() {
-    return term == 0;
-  }
-}
+    Layout layout,
+    Address self,
+    boolean alone,
+    long term,
+    long nonce,
+    Rulebook rulebook,
+    Tuning tuning) {}

@@ -192,7 +192,7 @@ public final class Reporter {
     return outbox.acknowledgedCuts() >= stamp;
   }
 
-  /** Logs a hub's checkpoint, which is never committed before the decisions made so far. */
+  /** Logs a checkpoint, which is never committed before the decisions made so far. */
   public void saveCheckpoint(byte[] blob) {
     docket().news().checkpoint(blob);
   }

@@ -52,6 +52,7 @@ public final class VirtualCluster {
   private final List<MemoryPartition> partitions = new ArrayList<>();
   private final @Nullable Replica[][] seats;
   private final SequencedSet<Replica> ready = new LinkedHashSet<>();
+  private boolean localJournals;
   private long checkpoints;
 
   /** No monitor runs until one is given the {@link #lead}. */
@@ -91,6 +92,11 @@ public final class VirtualCluster {
       }
     }
     return Optional.empty();
+  }
+
+  /** Says, before the start, that each journal has one replica, which may {@link #loseDisk}. */
+  public void useLocalJournals() {
+    localJournals = true;
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -221,7 +227,14 @@ public final class VirtualCluster {
             ? partitionOf(participant).register().rulebook()
             : Rulebook.of(plan.ruleSet());
     var seating =
-        new Seating(layout, self, replica.term(), nonces.nextLong(), known, plan.tuning());
+        new Seating(
+            layout,
+            self,
+            localJournals && !layout.isHub(participant),
+            replica.term(),
+            nonces.nextLong(),
+            known,
+            plan.tuning());
     if (layout.isHub(participant)) {
       return new HubMonitor(
           seating,

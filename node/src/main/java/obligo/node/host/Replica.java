@@ -79,7 +79,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   Seating seating(long term, Rulebook rulebook) {
     // A lone replica's term starts again when its disk is lost, and it has no rival to fence.
     long rank = group().seats().size() == 1 ? 0 : term;
-    return new Seating(cluster.layout(), address, rank, RANDOM.nextLong(), rulebook, tuning);
+    boolean alone = cluster.seats().of(address.participant()).size() == 1;
+    return new Seating(cluster.layout(), address, alone, rank, RANDOM.nextLong(), rulebook, tuning);
   }
 
   ProcessReport.Replica report(Optional<Lead> lead) {

@@ -60,6 +60,9 @@ final class Run {
                         verdict,
                         evidence,
                         agenda.nowMs())));
+    if (!setup.replicated()) {
+      cluster.useLocalJournals();
+    }
     this.operators = new Operators(agenda, cluster);
     for (int node = 0; node < batches.size(); node++) {
       ledgers.add(new Ledger(node, batches.get(node), traceEpochs, agenda, cluster));

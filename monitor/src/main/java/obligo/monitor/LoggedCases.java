@@ -1,0 +1,51 @@
+package obligo.monitor;
+
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.monitor.owner.EventOwner;
+import obligo.verdicts.Reporter;
+
+/**
+ * Keeps the cases of a node's checkpoint in the verdict log, if its journal has a single replica.
+ * Other journals forget epochs on the strength of those cases, so they must outlive that one disk.
+ */
+final class LoggedCases {
+  /**
+   * What they may cost. When there are more, they are logged less often, and journals keep more.
+   */
+  private static final double BYTES_AN_EVENT = 0.5;
+
+  private static final int MOST_SKIPPED = 120;
+
+  private final Reporter reporter;
+  private long floor;
+  private long toSkip;
+
+  LoggedCases(Reporter reporter) {
+    this.reporter = reporter;
+  }
+
+  void load(EventOwner owner) {
+    reporter.checkpoint().map(ByteReader::new).ifPresent(owner::load);
+  }
+
+  /**
+   * Returns the floor that holds once the reporter's news is logged.
+   *
+   * @param events how many there are between two checkpoints
+   */
+  long save(EventOwner owner, long oldBefore, double events) {
+    if (toSkip > 0) {
+      toSkip--;
+      return floor;
+    }
+    var cases = new ByteWriter();
+    floor = owner.save(oldBefore, cases);
+    // A case stays in every checkpoint until it is decided, so an empty one would say nothing new.
+    if (cases.size() > 1) {
+      reporter.saveCheckpoint(cases.toByteArray());
+      toSkip = (long) Math.min(MOST_SKIPPED, cases.size() / (1_000 + BYTES_AN_EVENT * events));
+    }
+    return floor;
+  }
+}
