@@ -1,0 +1,65 @@
+package obligo.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import obligo.model.BadInput;
+import obligo.model.Topology;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DifferenceTest {
+  private static final String EVENTS = "event up() event down() ";
+
+  @Test
+  void aRuleChangesWithItsGroupButNotWithItsLabelsOrItsPlaceInTheFile() {
+    String kept = "rule kept on epoch expect up at a ";
+    String grouped = "rule grouped on epoch expect up at crew ";
+    RuleSet before =
+        compile(EVENTS + kept + grouped + "rule told on start expect up at a", "a", "b");
+    RuleSet after =
+        compile(EVENTS + "rule told \"Now\" on start expect up at a " + grouped + kept, "a");
+
+    assertThat(Difference.between(before, after))
+        .isEqualTo(
+            new Difference(
+                List.of(),
+                List.of("grouped"),
+                List.of("told"),
+                List.of(),
+                List.of(new Difference.Group("crew", List.of(), List.of("b")))));
+    assertThat(Difference.between(after, after).changesNothing()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "event up() event down() event more() | the event 'more' is new",
+        "event down() event up() | the event 'up' is changed",
+        "event up() event down(id: int) | the event 'down' is changed",
+        "event up() | the event 'down' is changed",
+        "event up() event down() state s() from up to down | the state 's' is new"
+      })
+  void declarationsCannotChange(String text, String complaint) {
+    assertThatThrownBy(() -> Difference.between(compile(EVENTS, "a"), compile(text, "a")))
+        .isInstanceOf(BadInput.class)
+        .hasMessageStartingWith(complaint);
+  }
+
+  @Test
+  void damagedBytesAreBadInput() {
+    byte[] bytes = RuleSetBytes.write(compile(EVENTS, "a"));
+
+    assertThatThrownBy(() -> RuleSetBytes.read(Arrays.copyOf(bytes, bytes.length / 2)))
+        .isInstanceOf(BadInput.class);
+  }
+
+  private static RuleSet compile(String text, String... crew) {
+    return Rules.compile(text, new Topology(List.of("a", "b"), Map.of("crew", List.of(crew))));
+  }
+}
