@@ -60,7 +60,7 @@ final class Policies {
     Supplier<Narrowing> holds = narrowings::anyOfHolds;
     Narrowing wires = Narrowing.NONE.toChannel(Channel.WIRE);
     family(HOLD_RULE, 3.1, holds);
-    narrow(Family.WITHIN_AMOUNT, count(Family.WITHIN_AMOUNT), 0.25, newMerchants());
+    narrow(Family.WITHIN_AMOUNT, count(Family.WITHIN_AMOUNT), 0.25, this::newMerchant);
     family(new Policy(Family.CAPTURED_ONCE, Narrowing.NONE, 30, 0), 0.4, holds);
     family(new Policy(Family.STAYS_RELEASED, Narrowing.NONE, 30, 10), 0.25, holds);
     family(new Policy(Family.AUTHORISED, Narrowing.NONE, 10, 0), 0.6, holds);
@@ -111,12 +111,11 @@ final class Policies {
   }
 
   /** No hold meets two of these, so their shares add up to the share that they cover together. */
-  private Supplier<Narrowing> newMerchants() {
-    return () ->
-        Stream.generate(narrowings::anyMerchant)
-            .filter(merchant -> !limitedMerchants.contains(merchant))
-            .findFirst()
-            .orElseThrow();
+  private Narrowing newMerchant() {
+    return Stream.generate(narrowings::anyMerchant)
+        .filter(merchant -> !limitedMerchants.contains(merchant))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void add(Policy policy) {
@@ -139,7 +138,7 @@ final class Policies {
           case RELEASE_POSTED -> dice.between(5, 20);
           case VELOCITY -> dice.between(9, RecentHolds.EPOCHS - 1);
           // One payment in 400 takes over 20 epochs, so tight deadlines must be the rarer ones.
-          default -> Math.max(dice.between(20, 30), dice.between(20, 30));
+          default -> IntStream.generate(() -> dice.between(20, 30)).limit(2).max().orElseThrow();
         };
     int second =
         switch (family) {
