@@ -110,7 +110,7 @@ final class InquiryText {
     } else if (through < asked.from()) {
       answers.add("nothing yet");
     } else {
-      answers.add((answers.isEmpty() ? "nothing" : "nothing else") + " through " + through);
+      answers.add((answers.isEmpty() ? "no sighting" : "nothing else") + " through " + through);
     }
     String window =
         asked.to() == null

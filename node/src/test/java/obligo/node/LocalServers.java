@@ -38,8 +38,12 @@ final class LocalServers implements AutoCloseable {
   private final Map<String, Server> running = new HashMap<>();
 
   LocalServers(Path folder, Settings settings) throws IOException {
+    this(folder, settings, RULES);
+  }
+
+  LocalServers(Path folder, Settings settings, String rules) throws IOException {
     Files.writeString(folder.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"c\"]}");
-    Files.writeString(folder.resolve("rules.obl"), RULES);
+    Files.writeString(folder.resolve("rules.obl"), rules);
     file = folder.resolve("deployment.json");
     DeploymentFile.write(
         Placement.onThisMachine(".", List.of("a", "b", "c"), Set.of(), settings), file);

@@ -108,7 +108,7 @@ public record Warning(boolean costly, String reason, String remedy) {
               true,
               "it looks back more than "
                   + LONG_LOOK_BACK_EPOCHS
-                  + " epochs, and nodes keep that much of its events in memory and in their journals",
+                  + " epochs, so nodes must keep that much of their past, on disk and often in memory",
               "shorten the window, or declare a state that the earlier event turns on"));
     }
   }

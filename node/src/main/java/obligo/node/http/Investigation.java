@@ -159,7 +159,9 @@ final class Investigation {
       Event trigger, Story story, LogSearch.@Nullable Entry logged, List<String> caveats) {
     List<String> notes = new ArrayList<>(caveats);
     notes.addAll(story.notes());
-    if (logged == null && !story.outcome().equals("open")) {
+    if (logged == null && mayNotExist(story)) {
+      notes.add("No node that it reads has ended this epoch, so the instance may not exist.");
+    } else if (logged == null && !story.outcome().equals("open")) {
       notes.add("The log has no verdict near these epochs: none is logged yet, or it came late.");
     }
     return new Explanation(
@@ -180,6 +182,12 @@ final class Investigation {
         story.steps(),
         story.stepsLeftOut(),
         notes);
+  }
+
+  private boolean mayNotExist(Story story) {
+    return rule.rule().trigger() instanceof Trigger.OnEpoch
+        && story.obligations().stream()
+            .allMatch(each -> each.answeredThrough() instanceof Long through && through < epoch);
   }
 
   private Explanation.Logged shown(LogSearch.Entry logged) {

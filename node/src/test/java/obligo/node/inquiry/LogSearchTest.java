@@ -1,0 +1,60 @@
+package obligo.node.inquiry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Set;
+import obligo.formats.VerdictBlock;
+import obligo.model.Verdict;
+import obligo.storage.LogPartition;
+import obligo.storage.StoredBlock;
+import org.junit.jupiter.api.Test;
+
+/** A log of a billion verdicts. In each block, two nodes log one epoch; node 1 is far behind. */
+class LogSearchTest {
+  private static final int EVENTS = 5000;
+  private static final int BLOCK = 2 * EVENTS;
+  private static final long BLOCKS = 100_000;
+  private static final long BEHIND = 20_000;
+
+  private int reads;
+  private final LogPartition log =
+      (LogPartition)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {LogPartition.class},
+              (_, method, arguments) ->
+                  switch (method.getName()) {
+                    case "first" -> 0L;
+                    case "end" -> BLOCKS * BLOCK;
+                    case "read" -> List.of(block((long) arguments[0] / BLOCK));
+                    default -> throw new AssertionError(method);
+                  });
+
+  @Test
+  void aVerdictIsFoundAfterFewReadsHoweverFarItsNodeIsBehind() {
+    for (int node : List.of(0, 1)) {
+      reads = 0;
+      assertThat(new LogSearch(log, node, 54_321, 7, () -> true).find(Set.of(0), 54_321))
+          .containsOnlyKeys(0);
+      assertThat(reads).isLessThan(100);
+    }
+  }
+
+  @Test
+  void theSearchForAVerdictThatIsNotThereIsBounded() {
+    assertThat(new LogSearch(log, 0, 54_321, 7, () -> true).find(Set.of(1), 54_321)).isEmpty();
+    assertThat(reads).isLessThan(1500);
+  }
+
+  private StoredBlock block(long number) {
+    reads++;
+    var block = new VerdictBlock.Builder();
+    for (int i = 0; i < BLOCK; i++) {
+      int node = i / EVENTS;
+      block.accept(0, node, number + (node == 0 ? BEHIND : 0), i % EVENTS, Verdict.MET, null);
+    }
+    return new StoredBlock(number * BLOCK, BLOCK, block.build().bytes());
+  }
+}
