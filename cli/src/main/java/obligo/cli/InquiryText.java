@@ -71,7 +71,8 @@ final class InquiryText {
     if (told.trigger() != null) {
       line("  trigger  %s", event(told.trigger()));
     }
-    if (told.logged() instanceof Explanation.Logged logged) {
+    Explanation.Logged logged = told.logged();
+    if (logged != null) {
       line(
           "  logged   %s%s",
           logged.verdict(), logged.reason() == null ? "" : ": " + logged.reason());
@@ -107,10 +108,10 @@ final class InquiryText {
     Long through = asked.answeredThrough();
     if (through == null) {
       answers.add("no answer");
-    } else if (through < asked.from()) {
-      answers.add("nothing yet");
-    } else {
+    } else if (through >= asked.from()) {
       answers.add((answers.isEmpty() ? "no sighting" : "nothing else") + " through " + through);
+    } else if (answers.isEmpty()) {
+      answers.add("nothing yet");
     }
     String window =
         asked.to() == null

@@ -81,7 +81,9 @@ final class Account implements Witness {
 
   /** Lets all be known that the node had saved by the end of this epoch. */
   void reveal(long epoch, Consumer<String> news) {
-    for (; revealed < all.size() && all.get(revealed).epoch() <= epoch; revealed++) {
+    // A close speaks for all later epochs too: from then on each state is unknown.
+    long known = epoch >= closedFrom ? FOREVER : epoch;
+    for (; revealed < all.size() && all.get(revealed).epoch() <= known; revealed++) {
       Sighting each = all.get(revealed);
       if (isOfState()) {
         sightings.setState(each.epoch(), probe.id(), each.amount());

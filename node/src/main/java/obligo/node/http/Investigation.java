@@ -123,9 +123,9 @@ final class Investigation {
   /** The evidence of a broken or undecided instance has its trigger, which others may remember. */
   private Explanation fromTheLog(String why) {
     LogSearch.Entry logged = logged(epoch);
-    if (logged != null
-        && logged.evidence() instanceof Evidence evidence
-        && evidence.trigger() instanceof Event trigger) {
+    Evidence evidence = logged == null ? null : logged.evidence();
+    Event trigger = evidence == null ? null : evidence.trigger();
+    if (trigger != null) {
       return explanation(trigger, storyOf(trigger), logged, List.of(why));
     }
     return explanation(Event.UNDECLARED, Story.untold(why), logged, List.of());
@@ -187,7 +187,8 @@ final class Investigation {
   private boolean mayNotExist(Story story) {
     return rule.rule().trigger() instanceof Trigger.OnEpoch
         && story.obligations().stream()
-            .allMatch(each -> each.answeredThrough() instanceof Long through && through < epoch);
+            .map(Story.Obligation::answeredThrough)
+            .allMatch(through -> through != null && through < epoch);
   }
 
   private Explanation.Logged shown(LogSearch.Entry logged) {

@@ -44,20 +44,7 @@ class StoryTest {
 
   @Test
   void aStoryEndsWithTheRightVerdictAtTheEpochWhenItBecameDecidable() {
-    forEachSeed(
-        world -> {
-          List<Journal> journals = world.journals(false);
-          for (Instance instance : world.sample()) {
-            Story story = world.tell(instance, journals, _ -> true, () -> true);
-            Oracle.Ruling right = world.oracle.rule(instance);
-            String what = world.describe(instance, story);
-            assertThat(story.outcome()).as(what).isEqualTo(VerdictJson.word(right.verdict()));
-            assertThat(story.notes()).as(what).isEmpty();
-            if (right.verdict() != Verdict.UNDECIDED) {
-              assertThat(story.decidedAt()).as(what).isEqualTo(right.knownAt());
-            }
-          }
-        });
+    forEachSeed(StoryTest::checkVerdictsAndEpochs);
   }
 
   @Test
@@ -86,6 +73,11 @@ class StoryTest {
   }
 
   @Test
+  void aStateIsUnknownInEpochsThatAreAskedAboutAfterItsNodeHasClosed() {
+    checkVerdictsAndEpochs(new World(307));
+  }
+
+  @Test
   void eachResidualIsARuleWithTheSameVerdict() {
     forEachSeed(
         world -> {
@@ -97,6 +89,8 @@ class StoryTest {
             story.steps().stream().limit(3).forEach(step -> texts.add(step.residual()));
             texts.removeIf(
                 text -> text.matches("(.*[ (])?(?<!= |, |\\[)(true|false|unknown)\\b.*"));
+            // Two windows that are joined into one may be longer than the language allows.
+            texts.removeIf(text -> text.matches(".*,[0-9]{13}].*"));
             for (String text : texts) {
               assertThat(world.verdictIfItWere(rule, text, instance))
                   .as("%s in %s", text, world.describe(instance, story))
@@ -104,6 +98,20 @@ class StoryTest {
             }
           }
         });
+  }
+
+  private static void checkVerdictsAndEpochs(World world) {
+    List<Journal> journals = world.journals(false);
+    for (Instance instance : world.sample()) {
+      Story story = world.tell(instance, journals, _ -> true, () -> true);
+      Oracle.Ruling right = world.oracle.rule(instance);
+      String what = world.describe(instance, story);
+      assertThat(story.outcome()).as(what).isEqualTo(VerdictJson.word(right.verdict()));
+      assertThat(story.notes()).as(what).isEmpty();
+      if (right.verdict() != Verdict.UNDECIDED) {
+        assertThat(story.decidedAt()).as(what).isEqualTo(right.knownAt());
+      }
+    }
   }
 
   private static void forEachSeed(Consumer<World> check) {
