@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.client.Operator;
+import obligo.client.Unavailable;
+import java.time.Duration;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
@@ -19,6 +21,8 @@ import picocli.CommandLine.Parameters;
     description = "Move the processes of a machine that is gone for good to a new one.",
     footer = {"", "Example:", "  ./obligo replace cluster/deployment.json m3 m9 --host 10.0.0.9"})
 public final class ReplaceCommand implements Subcommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
   @Parameters(index = "0", paramLabel = "DEPLOYMENT", description = "The deployment file.")
   Path file = Path.of("");
 
@@ -45,10 +49,8 @@ public final class ReplaceCommand implements Subcommand {
         DeploymentFile.readAsWritten(file)
             .replacing(lost, machine, host.isEmpty() ? machine : host);
     Deployment before = DeploymentFile.read(file);
+    Connection survivors = giveUp ? new Connection(before, token()) : null;
     Secrets.of(before).certify(replaced.processesOn(machine));
-    if (giveUp) {
-      tellSurvivors(before);
-    }
     DeploymentFile.write(replaced, file);
     System.err.printf(
         """
@@ -56,19 +58,28 @@ public final class ReplaceCommand implements Subcommand {
         Copy it with the rules and the secrets to %2$s, and run there: ./obligo machine %1$s %2$s
         """,
         file, machine);
+    if (survivors != null) {
+      before.processes().parallelStream()
+          .filter(process -> !process.machine().equals(lost))
+          .forEach(process -> tell(process, survivors));
+    }
     return 0;
   }
 
-  private void tellSurvivors(Deployment deployment) throws IOException {
-    String token = new DataFolder(file.toAbsolutePath().resolveSibling("")).token();
-    var connection = new Connection(deployment, token);
-    for (ProcessSpec survivor : deployment.processes()) {
-      if (!survivor.machine().equals(lost)) {
-        var operator = new Operator(connection.only(survivor));
-        for (ProcessSpec gone : deployment.processesOn(lost)) {
-          operator.post("/v1/processes/" + gone.name() + "/lost", "{}");
-        }
+  private String token() throws IOException {
+    return new DataFolder(file.toAbsolutePath().resolveSibling("")).token();
+  }
+
+  /** One that is down must not keep the others waiting. */
+  private void tell(ProcessSpec survivor, Connection connection) {
+    var operator = new Operator(connection.only(survivor).withPatience(PATIENCE));
+    try {
+      for (ProcessSpec gone : connection.deployment().processesOn(lost)) {
+        operator.post("/v1/processes/" + gone.name() + "/lost", "{}");
       }
+    } catch (Unavailable _) {
+      System.err.printf(
+          "%s does not answer; once it runs, it will wait for %s%n", survivor.name(), machine);
     }
   }
 }

@@ -27,7 +27,7 @@ public final class NodeMonitor implements Monitor {
   private static final int WORK_A_STEP = 20_000;
 
   /** Even on the shelf an entry takes a few bytes, so in the end ingest must stop. */
-  private static final long MOST_SHELVED = 30_000_000;
+  private static final long MOST_SHELVED_FOR_A_LIVE_CASE = 150;
 
   private final Seating seating;
   private final SavedEpochs journal;
@@ -144,7 +144,7 @@ public final class NodeMonitor implements Monitor {
       post.hurryEnclosure(
           hub, pace.deadlineMs(Pace.Leg.RECORD, Math.min(news, declaredBefore)), false);
     }
-    overloaded = owner.shelved() > MOST_SHELVED;
+    overloaded = owner.shelved() > MOST_SHELVED_FOR_A_LIVE_CASE * seating.tuning().liveCases();
     return isLeft;
   }
 

@@ -5,6 +5,8 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import it.unimi.dsi.fastutil.objects.ReferenceArraySet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import obligo.formats.BatchBytes;
@@ -188,40 +190,23 @@ public final class EventOwner {
 
   /** Counts the instances whose progress marks are late. */
   public Waits waits() {
-    Waits waits = new Waits();
+    Waits waits = shelf.waits().copy();
     long late = docket.next() - Waits.LATE_EPOCHS;
+    Set<Source> awaited = new ReferenceArraySet<>();
     cases.visitBefore(
         late,
         each -> {
+          awaited.clear();
           for (Obligation[] strand : each.obligations) {
             for (Obligation obligation : strand) {
-              if (obligation.due() < late) {
-                count(each.sheet.page, each.entry, obligation.source(), waits);
+              if (obligation.due() < late && awaited.add(obligation.source())) {
+                waits.addEntry(obligation.source(), each.sheet.plan, each.sheet.page, each.entry, 1);
               }
             }
           }
           return true;
         });
-    shelf
-        .bySource()
-        .forEach(
-            (source, bundles) ->
-                bundles
-                    .values()
-                    .forEach(
-                        bundle ->
-                            bundle.entries.forEach(
-                                entry -> count(bundle.page, entry, source, waits))));
     return waits;
-  }
-
-  private void count(Page page, int entry, Source source, Waits waits) {
-    Plan plan = plans.inForceAt(page.epoch());
-    int[] rules = page.rules(entry);
-    for (int slot = 0; slot < rules.length; slot++) {
-      waits.add(
-          source, plan.rules().get(rules[slot]).rule().name(), page.isOpen(entry, slot) ? 1 : 0);
-    }
   }
 
   private void wakeBefore(long anchor, long newsEpoch) {

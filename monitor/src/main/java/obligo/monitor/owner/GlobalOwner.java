@@ -165,7 +165,7 @@ public final class GlobalOwner {
               each.open()
                   .intersection(EpochSet.of(source.mark() + 1 - each.rule.reach().last(), late));
           for (int run = 0; run < waiting.runs(); run++) {
-            waits.add(source, each.rule.rule().name(), waiting.end(run) - waiting.start(run));
+            waits.add(source, each.plan, each.number, waiting.end(run) - waiting.start(run));
           }
         }
       }

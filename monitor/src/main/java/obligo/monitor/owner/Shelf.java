@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import obligo.monitor.plan.Plan;
 import obligo.verdicts.Page;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,18 @@ final class Shelf {
   /** Entries of one page that wait for one node. */
   static final class Bundle {
     final Page page;
+    final Plan plan;
     final IntArrayList entries = new IntArrayList();
     long due = Long.MAX_VALUE;
 
-    Bundle(Page page) {
+    Bundle(Page page, Plan plan) {
       this.page = page;
+      this.plan = plan;
     }
   }
 
   private final Map<Source, NavigableMap<Long, Bundle>> bySource = new LinkedHashMap<>();
+  private final Waits waits = new Waits();
   private long size;
 
   long size() {
@@ -35,12 +39,18 @@ final class Shelf {
     return bySource;
   }
 
+  /** Kept as entries come and go. None of their instances is decided while they are here. */
+  Waits waits() {
+    return waits;
+  }
+
   void put(Case leaving, Obligation awaited) {
     var bundles = bySource.computeIfAbsent(awaited.source(), _ -> new TreeMap<>());
-    Bundle bundle = bundles.computeIfAbsent(leaving.anchor(), _ -> new Bundle(leaving.sheet.page));
+    Bundle bundle = bundles.computeIfAbsent(leaving.anchor(), _ -> new Bundle(leaving.sheet.page, leaving.sheet.plan));
     bundle.entries.add(leaving.entry);
     bundle.due = Math.min(bundle.due, awaited.due());
     size++;
+    waits.addEntry(awaited.source(), bundle.plan, bundle.page, leaving.entry, 1);
     awaited.source().awaitForShelf(bundles.firstEntry().getValue().due);
   }
 
@@ -53,10 +63,12 @@ final class Shelf {
       if (!source.congested() && source.mark() >= bundles.firstEntry().getValue().due) {
         Bundle ready = bundles.pollFirstEntry().getValue();
         size -= ready.entries.size();
+        ready.entries.forEach(each -> waits.addEntry(source, ready.plan, ready.page, each, -1));
         source.awaitForShelf(
             bundles.isEmpty() ? Long.MAX_VALUE : bundles.firstEntry().getValue().due);
         if (bundles.isEmpty()) {
           sources.remove();
+          waits.remove(source);
         }
         return ready;
       }

@@ -1,26 +1,76 @@
 package obligo.monitor.owner;
 
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import obligo.monitor.plan.Plan;
+import obligo.verdicts.Page;
 
 /** A census of the instances that wait for nodes that are behind. */
 public final class Waits {
   /** A mark that is this many epochs late is later than the promise allows. */
   static final int LATE_EPOCHS = 5;
 
-  private final SortedMap<Source, Map<String, Long>> bySource =
-      new TreeMap<>(Comparator.comparingInt(Source::node));
+  /** By the number of the rule: a monitor stands still while millions are counted. */
+  private final Map<Source, Map<Plan, long[]>> counts = new IdentityHashMap<>();
 
   /** For each node, the number of instances by the name of their rule. */
   public SortedMap<Source, Map<String, Long>> bySource() {
-    return bySource;
+    var named = new TreeMap<Source, Map<String, Long>>(Comparator.comparingInt(Source::node));
+    forEach(
+        (source, plan, rule, instances) ->
+            named
+                .computeIfAbsent(source, _ -> new TreeMap<>())
+                .merge(plan.rules().get(rule).rule().name(), instances, Long::sum));
+    return named;
   }
 
-  void add(Source source, String rule, long instances) {
-    if (instances > 0) {
-      bySource.computeIfAbsent(source, _ -> new TreeMap<>()).merge(rule, instances, Long::sum);
+  Waits copy() {
+    Waits copy = new Waits();
+    forEach(copy::add);
+    return copy;
+  }
+
+  void add(Source source, Plan plan, int rule, long instances) {
+    row(source, plan)[rule] += instances;
+  }
+
+  /** Counts an entry's open instances in, with a sign of 1, or out again, with -1. */
+  void addEntry(Source source, Plan plan, Page page, int entry, int sign) {
+    long[] row = row(source, plan);
+    int[] rules = page.rules(entry);
+    for (int slot = 0; slot < rules.length; slot++) {
+      row[rules[slot]] += page.isOpen(entry, slot) ? sign : 0;
     }
+  }
+
+  /** Nothing waits for this node any more. */
+  void remove(Source source) {
+    counts.remove(source);
+  }
+
+  private long[] row(Source source, Plan plan) {
+    return counts
+        .computeIfAbsent(source, _ -> new IdentityHashMap<>())
+        .computeIfAbsent(plan, each -> new long[each.rules().size()]);
+  }
+
+  private interface Visitor {
+    void accept(Source source, Plan plan, int rule, long instances);
+  }
+
+  private void forEach(Visitor visitor) {
+    counts.forEach(
+        (source, rows) ->
+            rows.forEach(
+                (plan, row) -> {
+                  for (int rule = 0; rule < row.length; rule++) {
+                    if (row[rule] > 0) {
+                      visitor.accept(source, plan, rule, row[rule]);
+                    }
+                  }
+                }));
   }
 }
