@@ -1,5 +1,7 @@
 package obligo.verdicts;
 
+import java.util.Arrays;
+
 /**
  * Rows of bits in plain arrays, which unlike a {@code BitSet} can be read 64 at a time anywhere.
  */
@@ -29,6 +31,10 @@ final class Bits {
   static void set(long[] row, int from, long bits) {
     row[from >>> 6] |= bits << from;
     row[(from >>> 6) + 1] |= bits >>> 1 >>> ~from;
+  }
+
+  static int count(long[] row) {
+    return Arrays.stream(row).mapToInt(Long::bitCount).sum();
   }
 
   static boolean any(long[] row, int from, int to) {

@@ -202,7 +202,7 @@ final class DecisionCodec {
 
     /** What was open before this record: the writer has already closed what it decides. */
     private long wereOpen(int from, int end) {
-      return Bits.read(page.open, from, end) | Bits.read(decisions.decided, from, end);
+      return Bits.read(page.open(), from, end) | Bits.read(decisions.decided, from, end);
     }
 
     private int phase(int outlook) {

@@ -38,7 +38,7 @@ final class Decisions {
   /** Whether every instance decided here is open, and every failure is one of them, once. */
   boolean areSound() {
     for (int word = 0; word < decided.length; word++) {
-      if ((decided[word] & ~page.open[word]) != 0) {
+      if ((decided[word] & ~page.open()[word]) != 0) {
         return false;
       }
     }

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * its own copy, one {@link Report} at a time.
  */
 public final class Docket {
+  private static final int EPOCHS_BETWEEN_FOLDINGS = 32;
+
   private final Layout layout;
   private final int owner;
   private final Int2ObjectMap<Triggers> triggersByVersion = new Int2ObjectArrayMap<>();
@@ -37,6 +39,7 @@ public final class Docket {
   private final News news = new News();
   private Rulebook rulebook;
   private long next;
+  private long nextFolding;
   private boolean started;
   private long openInstances;
   private long openEntries;
@@ -129,7 +132,7 @@ public final class Docket {
   /** Gives an open instance its verdict. The evidence of a met one is dropped. */
   public void decide(Page page, int entry, int slot, Verdict verdict, @Nullable Evidence evidence) {
     int instance = page.instance(entry, slot);
-    if (!Bits.get(page.open, instance)) {
+    if (!Bits.get(page.open(), instance)) {
       throw new IllegalStateException("An instance of epoch " + page.epoch() + " is decided twice");
     }
     Decisions decisions = news.about(page);
@@ -230,8 +233,8 @@ public final class Docket {
     adopt(report.next(), report.started(), declared);
     for (Decisions decisions : report.decided()) {
       Page page = decisions.page;
-      for (int word = 0; word < page.open.length; word++) {
-        page.open[word] &= ~decisions.decided[word];
+      for (int word = 0; word < page.open().length; word++) {
+        page.open()[word] &= ~decisions.decided[word];
         openInstances -= Long.bitCount(decisions.decided[word]);
       }
       var touched = decisions.touched;
@@ -242,10 +245,19 @@ public final class Docket {
       }
       decisions.announce(isHub() ? VerdictSink.NONE : owner, sink);
     }
+    foldOldPages();
+  }
+
+  private void foldOldPages() {
+    if (next >= nextFolding) {
+      nextFolding = next + EPOCHS_BETWEEN_FOLDINGS;
+      pages.values().forEach(page -> page.foldIfDue(next));
+    }
   }
 
   private @Nullable Page announce(Page.Builder builder, long key, IntList cells) {
     news.advanced();
+    foldOldPages();
     if (builder.isEmpty()) {
       return null;
     }

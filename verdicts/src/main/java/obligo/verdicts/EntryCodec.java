@@ -11,7 +11,7 @@ import obligo.model.BadInput;
  * as its rules: the reader has the same index, and looks them up.
  */
 final class EntryCodec {
-  private static final int MAX_ENTRIES = 1 << 24;
+  static final int MAX_ENTRIES = 1 << 24;
   private static final int SIZE = 0;
   private static final int SKIPPED = 1;
 

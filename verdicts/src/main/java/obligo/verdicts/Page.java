@@ -11,43 +11,52 @@ import org.jspecify.annotations.Nullable;
 /**
  * One owner's instances of one epoch. An <b>entry</b> is a triggering event with at least one rule,
  * and a <b>slot</b> is a place among those rules. A hub's page has one entry, with no index.
+ *
+ * <p>A page that stays open for long, as when a node is away, is kept as a {@link Fold} until it is
+ * next used. Otherwise one open entry would hold the memory of all the closed ones.
  */
 public final class Page {
   /** The key of the page of {@code on start} rules that shares epoch 0 with another. */
   static final long START = -1;
 
-  private static final int MAX_INSTANCES = 1 << 30;
+  static final int MAX_INSTANCES = 1 << 30;
+
+  /** Most pages are closed by this age. */
+  private static final int FOLD_AFTER_EPOCHS = 64;
+
+  private static final long NOT_SET = -1;
 
   private final long key;
-  private final int[] indices;
-  private final int[][] rules;
-
-  /** The instances are numbered through the page. This is each entry's first, then their count. */
-  private final int[] firstInstance;
-
-  /** A bit for each instance. */
-  final long[] open;
-
-  private final int[] outlooks;
+  private @Nullable Entries entries;
+  private @Nullable Fold fold;
   private int openEntries;
+
+  /** Doubles whenever it is unfolded, so that a page in use is not folded over and over. */
+  private long foldAfterEpochs = FOLD_AFTER_EPOCHS;
+
+  private long foldAt = NOT_SET;
 
   /** On the owner's side, what was decided since the last record. */
   @Nullable Decisions unreported;
 
   private Page(long key, int[] indices, int[][] rules) {
-    this.key = key;
-    this.indices = indices;
-    this.rules = rules;
-    firstInstance = new int[indices.length + 1];
+    int[] firstInstance = new int[indices.length + 1];
     for (int entry = 0; entry < indices.length; entry++) {
       firstInstance[entry + 1] = firstInstance[entry] + rules[entry].length;
     }
-    int instances = instances();
-    open = Bits.row(instances);
+    int instances = firstInstance[indices.length];
+    long[] open = Bits.row(instances);
     Arrays.fill(open, 0, instances >>> 6, -1L);
     open[instances >>> 6] = (1L << instances) - 1;
-    outlooks = new int[indices.length];
+    this.key = key;
+    entries = new Entries(indices, rules, firstInstance, open, new int[indices.length]);
     openEntries = indices.length;
+  }
+
+  Page(long key, Fold fold) {
+    this.key = key;
+    this.fold = fold;
+    openEntries = fold.openEntries();
   }
 
   public long epoch() {
@@ -56,25 +65,28 @@ public final class Page {
 
   /** The number of entries, open or not. */
   public int size() {
-    return indices.length;
+    return entries().size();
   }
 
-  /** The index of the entry's event in its epoch. */
+  /** The index of an open entry's event in its epoch. That of a closed one only keeps the order. */
   public int index(int entry) {
-    return indices[entry];
+    return entries().indices()[entry];
   }
 
-  /** Ascending rule numbers in the edition in force at the epoch. Shared: never change them. */
+  /**
+   * An open entry's rules, by ascending number in the edition in force at the epoch. Shared: never
+   * change them.
+   */
   public int[] rules(int entry) {
-    return rules[entry];
+    return entries().rules()[entry];
   }
 
   public boolean isOpen(int entry, int slot) {
-    return Bits.get(open, instance(entry, slot));
+    return Bits.get(open(), instance(entry, slot));
   }
 
   public boolean isOpen(int entry) {
-    return Bits.any(open, firstInstance[entry], firstInstance[entry + 1]);
+    return entries().isOpen(entry);
   }
 
   public boolean isOpen() {
@@ -87,21 +99,32 @@ public final class Page {
   }
 
   int instances() {
-    return firstInstance[indices.length];
+    return entries().instances();
   }
 
   int firstInstance(int entry) {
-    return firstInstance[entry];
+    return entries().firstInstance()[entry];
   }
 
   int instance(int entry, int slot) {
-    int first = firstInstance[entry];
-    return first + Objects.checkIndex(slot, firstInstance[entry + 1] - first);
+    int first = firstInstance(entry);
+    return first + Objects.checkIndex(slot, firstInstance(entry + 1) - first);
+  }
+
+  /** A bit for each instance. */
+  long[] open() {
+    return entries().open();
   }
 
   /** What the {@link DecisionCodec} remembers of each entry. It can always be worked out anew. */
   int[] outlooks() {
-    return outlooks;
+    return entries().outlooks();
+  }
+
+  void forgetOutlooks() {
+    if (entries != null) {
+      Arrays.fill(entries.outlooks(), 0);
+    }
   }
 
   int openEntries() {
@@ -109,14 +132,41 @@ public final class Page {
   }
 
   int openInstances() {
-    return Arrays.stream(open).mapToInt(Long::bitCount).sum();
+    return fold != null ? fold.openInstances() : Bits.count(open());
+  }
+
+  Fold asFold() {
+    return fold != null ? fold : Fold.of(entries());
+  }
+
+  /** Says that the docket has come to this epoch. The next record needs the entries just closed. */
+  void foldIfDue(long epoch) {
+    if (foldAt == NOT_SET) {
+      foldAt = epoch + foldAfterEpochs;
+    } else if (epoch >= foldAt && unreported == null) {
+      fold = asFold();
+      entries = null;
+    }
+  }
+
+  private Entries entries() {
+    return entries != null ? entries : unfold();
+  }
+
+  private Entries unfold() {
+    entries = Objects.requireNonNull(fold).unfold();
+    fold = null;
+    foldAt = NOT_SET;
+    foldAfterEpochs *= 2;
+    return entries;
   }
 
   /** Clears an open instance's bit, and says whether it was the last of its entry. */
   boolean close(int entry, int instance) {
+    long[] open = open();
     Bits.flip(open, instance);
     // Slots are mostly decided in order, so the next one is nearly always still open.
-    boolean nextIsOpen = instance + 1 < firstInstance[entry + 1] && Bits.get(open, instance + 1);
+    boolean nextIsOpen = instance + 1 < firstInstance(entry + 1) && Bits.get(open, instance + 1);
     return !nextIsOpen && retireIfClosed(entry);
   }
 

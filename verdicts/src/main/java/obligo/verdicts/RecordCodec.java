@@ -58,7 +58,7 @@ final class RecordCodec {
     this.docket = docket;
     next = docket.next();
     // A record that was refused may have left outlooks that never came true.
-    docket.pages().forEach(page -> Arrays.fill(page.outlooks(), 0));
+    docket.pages().forEach(Page::forgetOutlooks);
     entryCodec = new EntryCodec(docket.triggersAt(next));
     failureCodec = new FailureCodec(docket.rulebook().schema(), docket.nodes());
   }

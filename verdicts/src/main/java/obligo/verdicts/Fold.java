@@ -1,0 +1,159 @@
+package obligo.verdicts;
+
+import java.util.Arrays;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/**
+ * A page's open entries as bytes. The closed ones leave only their count, so that the others keep
+ * their numbers. Pages with the same open instances have the same bytes.
+ *
+ * <pre>
+ * fold  = size instances entry...
+ * entry = entries-skipped [instances-skipped] index-step count (2 * rule-step + is-open)...
+ * </pre>
+ */
+final class Fold {
+  /** Takes an open entry. Each slot is twice its rule's number, plus one if it is open. */
+  private interface Visitor {
+    void accept(int entry, int firstInstance, int index, int[] slots);
+  }
+
+  private final byte[] bytes;
+  private final int size;
+  private final int instances;
+  private int openEntries;
+  private int openInstances;
+
+  private Fold(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    this.bytes = bytes;
+    size = (int) in.readAtMost(EntryCodec.MAX_ENTRIES);
+    instances = (int) in.readAtMost(Page.MAX_INSTANCES);
+  }
+
+  static Fold of(Entries entries) {
+    var out = new ByteWriter();
+    out.writeVarint(entries.size());
+    out.writeVarint(entries.instances());
+    int last = -1;
+    int openEntries = 0;
+    for (int entry = 0; entry < entries.size(); entry++) {
+      if (entries.isOpen(entry)) {
+        writeEntry(entries, last, entry, out);
+        last = entry;
+        openEntries++;
+      }
+    }
+    Fold fold = new Fold(out.toByteArray());
+    fold.openEntries = openEntries;
+    fold.openInstances = Bits.count(entries.open());
+    return fold;
+  }
+
+  /** Reads and checks the page of an edition with this many rules. */
+  static Fold read(ByteReader in, int ruleCount) {
+    Fold fold = new Fold(in.readBytes());
+    fold.forEach(
+        (_, _, _, slots) -> {
+          int open = Arrays.stream(slots).map(slot -> slot & 1).sum();
+          if (open == 0 || slots[slots.length - 1] / 2 >= ruleCount) {
+            throw in.bad("an entry is closed, or has a rule that its edition lacks");
+          }
+          fold.openEntries++;
+          fold.openInstances += open;
+        });
+    if (fold.openEntries == 0) {
+      throw in.bad("a page is closed");
+    }
+    return fold;
+  }
+
+  void write(ByteWriter out) {
+    out.writeBytes(bytes);
+  }
+
+  int openEntries() {
+    return openEntries;
+  }
+
+  int openInstances() {
+    return openInstances;
+  }
+
+  /** A closed entry comes back with no rules, and with the index of the entry before it. */
+  Entries unfold() {
+    var entries =
+        new Entries(
+            new int[size], new int[size][], new int[size + 1], Bits.row(instances), new int[size]);
+    int[] last = {-1};
+    forEach(
+        (entry, firstInstance, index, slots) -> {
+          fillClosed(entries, last[0], entry);
+          for (int slot = 0; slot < slots.length; slot++) {
+            Bits.set(entries.open(), firstInstance + slot, slots[slot] & 1);
+            slots[slot] /= 2;
+          }
+          entries.indices()[entry] = index;
+          entries.rules()[entry] = slots;
+          entries.firstInstance()[entry] = firstInstance;
+          entries.firstInstance()[entry + 1] = firstInstance + slots.length;
+          last[0] = entry;
+        });
+    fillClosed(entries, last[0], size);
+    entries.firstInstance()[size] = instances;
+    return entries;
+  }
+
+  private static void fillClosed(Entries entries, int after, int before) {
+    int from = after + 1;
+    Arrays.fill(entries.indices(), from, before, after < 0 ? -1 : entries.indices()[after]);
+    Arrays.fill(entries.rules(), from, before, Triggers.NO_RULES);
+    Arrays.fill(entries.firstInstance(), from, before, entries.firstInstance()[from]);
+  }
+
+  private static void writeEntry(Entries entries, int last, int entry, ByteWriter out) {
+    int first = entries.firstInstance()[entry];
+    out.writeVarint(entry - last - 1);
+    if (entry > last + 1) {
+      out.writeVarint(first - entries.firstInstance()[last + 1]);
+    }
+    out.writeVarint(entries.indices()[entry] - (last < 0 ? -1L : entries.indices()[last]));
+    int[] rules = entries.rules()[entry];
+    out.writeVarint(rules.length);
+    for (int slot = 0; slot < rules.length; slot++) {
+      int step = rules[slot] - (slot == 0 ? 0 : rules[slot - 1]);
+      out.writeVarint(2L * step + (Bits.get(entries.open(), first + slot) ? 1 : 0));
+    }
+  }
+
+  private void forEach(Visitor visitor) {
+    var in = new ByteReader(bytes);
+    in.readVarint();
+    in.readVarint();
+    int instance = 0;
+    int index = -1;
+    for (int entry = 0; in.hasMore(); entry++) {
+      int skipped = in.readBelow(size - entry);
+      entry += skipped;
+      instance += skipped == 0 ? 0 : in.readBelow(instances - instance);
+      index += (int) in.readAtMost(Integer.MAX_VALUE - (long) index);
+      int[] slots = readSlots(in);
+      int left = instances - instance - slots.length;
+      if (left < 0 || (left > 0 && entry == size - 1)) {
+        throw in.bad("a page has other instances than it says");
+      }
+      visitor.accept(entry, instance, index, slots);
+      instance += slots.length;
+    }
+  }
+
+  private static int[] readSlots(ByteReader in) {
+    int[] slots = new int[in.readCount()];
+    for (int slot = 0; slot < slots.length; slot++) {
+      int before = slot == 0 ? 0 : slots[slot - 1] & ~1;
+      slots[slot] = before + in.readBelow(Integer.MAX_VALUE - before);
+    }
+    return slots;
+  }
+}
