@@ -150,7 +150,7 @@ public final class NodeMonitor implements Monitor {
 
   private long takeEpoch(EventOwner owner) {
     long work = 0;
-    boolean mayDeclare = mayOpenMore();
+    boolean mayDeclare = keepsPace(owner) ? !reporter.congested() : mayOpenMore();
     if (reporter.docket().next() >= settler.next() || !mayDeclare) {
       work = settler.advance();
       pace.beat(settler.ended());
@@ -159,6 +159,12 @@ public final class NodeMonitor implements Monitor {
       return work + owner.declareNext();
     }
     return work == 0 ? 0 : work + owner.progress();
+  }
+
+  /** One that does must not be held up by a settler with a backlog, which few instances need. */
+  private boolean keepsPace(EventOwner owner) {
+    return journal.next() - reporter.docket().next() <= seating.tuning().segmentEpochs()
+        && !owner.crowded();
   }
 
   private boolean mayOpenMore() {

@@ -172,16 +172,20 @@ final class Case implements Knowledge, Obligation.Reader {
     return Math.max(0, first);
   }
 
-  /** One of the obligations that it waits for, if all of them were due before this epoch. */
+  /**
+   * If all that it waits for was late before this epoch, the obligation of the node furthest on.
+   */
   @Nullable Obligation overdue(long epoch) {
     Obligation found = null;
     for (Obligation[] strand : obligations) {
       for (Obligation obligation : strand) {
         if (obligation.isScheduled()) {
-          if (obligation.due() >= epoch || obligation.due() <= obligation.source().mark()) {
+          if (obligation.lateAfter() >= epoch
+              || obligation.lateAfter() <= obligation.source().mark()) {
             return null;
           }
-          found = obligation;
+          boolean isNearer = found == null || obligation.source().mark() > found.source().mark();
+          found = isNearer ? obligation : found;
         }
       }
     }

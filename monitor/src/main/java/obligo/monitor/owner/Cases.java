@@ -138,7 +138,11 @@ final class Cases {
    * them.
    */
   void visitBefore(long epoch, Predicate<Case> visitor) {
-    for (Case.Sheet sheet : new ArrayList<>(sheets.headMap(epoch).values())) {
+    visit(Long.MIN_VALUE, epoch, visitor);
+  }
+
+  void visit(long from, long before, Predicate<Case> visitor) {
+    for (Case.Sheet sheet : new ArrayList<>(sheets.subMap(from, before).values())) {
       for (Case each : sheet.cases) {
         if (each != null && !visitor.test(each)) {
           return;

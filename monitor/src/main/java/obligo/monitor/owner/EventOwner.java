@@ -2,11 +2,12 @@ package obligo.monitor.owner;
 
 import static obligo.model.Epochs.FOREVER;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
-import it.unimi.dsi.fastutil.objects.ReferenceArraySet;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import obligo.formats.BatchBytes;
@@ -18,7 +19,6 @@ import obligo.model.Evidence;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
 import obligo.monitor.logic.Term;
-import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.verdicts.Docket;
 import obligo.verdicts.Page;
@@ -37,6 +37,8 @@ public final class EventOwner {
    */
   public record Limits(int liveCases, int overdueEpochs) {}
 
+  private static final int MOST_PASSED_OVER = 60_000;
+
   private final LocalSource local;
   private final SavedEpochs journal;
   private final Plans plans;
@@ -44,9 +46,10 @@ public final class EventOwner {
   private final Limits limits;
   private final Cases cases;
   private final Shelf shelf = new Shelf();
-  private final Deque<Page> unrecovered;
+  private final NavigableMap<Long, Page> unrecovered = new TreeMap<>();
   private final BatchBytes events;
   private long lastShelving;
+  private long shelvingFrom = Long.MIN_VALUE;
   private int versionSeen = 1;
 
   public EventOwner(
@@ -68,13 +71,18 @@ public final class EventOwner {
             docket,
             node -> node == local.node() ? local : remote.apply(node),
             limits.overdueEpochs);
-    this.unrecovered = new ArrayDeque<>(docket.pages());
+    docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
     int nodes = plans.rulebook().editions().getFirst().ruleSet().topology().nodes().size();
     this.events = new BatchBytes(plans.rulebook().schema(), nodes);
   }
 
   public long shelved() {
     return shelf.size();
+  }
+
+  /** Whether memory holds far more cases than it should. */
+  public boolean crowded() {
+    return cases.size() > 2L * limits.liveCases;
   }
 
   /** Starts the instances of the next epoch that is not yet declared. Returns its work. */
@@ -94,11 +102,15 @@ public final class EventOwner {
     return 1 + progress();
   }
 
-  /** Brings one page's entries back into memory, if any are ready. Returns its work, or 0. */
+  /**
+   * Brings one page's entries back into memory, if any are ready. After a restart the newest come
+   * first, since old ones are likely to wait for long in any case.
+   *
+   * @return its work, or 0
+   */
   public long reopenSome() {
-    Page lost = unrecovered.peek();
-    if (lost != null && lost.epoch() <= local.mark()) {
-      unrecovered.remove();
+    if (unrecovered.floorKey(local.mark()) instanceof Long epoch) {
+      Page lost = Objects.requireNonNull(unrecovered.remove(epoch));
       return reopen(
           lost, IntStream.range(0, lost.size()).filter(entry -> !cases.holds(lost, entry)));
     }
@@ -111,7 +123,7 @@ public final class EventOwner {
     long epoch = docket.next() - 1;
     if (versionSeen != plans.latestVersion()) {
       versionSeen = plans.latestVersion();
-      wakeBefore(FOREVER, epoch);
+      wakeAll(epoch);
     }
     long work = local.settle() + cases.progressWoken();
     if (cases.size() > limits.liveCases && epoch > lastShelving + limits.overdueEpochs / 8) {
@@ -133,23 +145,17 @@ public final class EventOwner {
    * @return the first epoch that an owner recovering from this could ask any node about
    */
   public long save(long oldBefore, ByteWriter out) {
-    wakeBefore(oldBefore, docket.next() - 1);
+    chooseForCheckpoint(oldBefore);
     progress();
     long[] floor = {
       local.mark() == FOREVER && docket.next() >= journal.next()
           ? FOREVER
           : plans.firstReadFrom(docket.next())
     };
-    int[] room = {limits.liveCases / 4 + 1};
     cases.visitBefore(
         FOREVER,
         each -> {
-          boolean worthSaving =
-              each.anchor() < oldBefore
-                  && room[0] > 0
-                  && each.overdue(docket.next() - limits.overdueEpochs) == null;
-          if (each.checkpointed || worthSaving) {
-            room[0]--;
+          if (each.checkpointed) {
             save(each, out);
             floor[0] = Math.min(floor[0], each.firstRead());
           } else if (each.anchor() < floor[0] + plans.lookBack()) {
@@ -163,7 +169,7 @@ public final class EventOwner {
     }
     return unrecovered.isEmpty()
         ? floor[0]
-        : Math.min(floor[0], plans.firstReadFrom(unrecovered.element().epoch()));
+        : Math.min(floor[0], plans.firstReadFrom(unrecovered.firstKey()));
   }
 
   /** Takes up the cases of a checkpoint that the docket still has open. */
@@ -192,7 +198,7 @@ public final class EventOwner {
   public Waits waits() {
     Waits waits = shelf.waits().copy();
     long late = docket.next() - Waits.LATE_EPOCHS;
-    Set<Source> awaited = new ReferenceArraySet<>();
+    Set<Source> awaited = new ObjectArraySet<>();
     cases.visitBefore(
         late,
         each -> {
@@ -200,7 +206,8 @@ public final class EventOwner {
           for (Obligation[] strand : each.obligations) {
             for (Obligation obligation : strand) {
               if (obligation.due() < late && awaited.add(obligation.source())) {
-                waits.addEntry(obligation.source(), each.sheet.plan, each.sheet.page, each.entry, 1);
+                waits.addEntry(
+                    obligation.source(), each.sheet.plan, each.sheet.page, each.entry, 1);
               }
             }
           }
@@ -209,23 +216,47 @@ public final class EventOwner {
     return waits;
   }
 
-  private void wakeBefore(long anchor, long newsEpoch) {
+  /** Wakes them too, so that their residuals read as little of the past as they can. */
+  private void chooseForCheckpoint(long oldBefore) {
+    int[] room = {limits.liveCases / 4 + 1};
     cases.visitBefore(
-        anchor,
+        oldBefore,
+        each -> {
+          each.checkpointed |=
+              room[0] > 0 && each.overdue(docket.next() - limits.overdueEpochs) == null;
+          if (each.checkpointed) {
+            room[0]--;
+            each.wake(docket.next() - 1);
+          }
+          return true;
+        });
+  }
+
+  private void wakeAll(long newsEpoch) {
+    cases.visitBefore(
+        FOREVER,
         each -> {
           each.wake(newsEpoch);
           return true;
         });
   }
 
+  /** Goes on from where it left off, since long deadlines can keep millions that must stay. */
   private void shelveOverdue(long dueBefore) {
-    cases.visitBefore(
+    long from = Math.min(shelvingFrom, dueBefore);
+    int[] passedOver = {0};
+    shelvingFrom = Long.MIN_VALUE;
+    cases.visit(
+        from,
         dueBefore,
         each -> {
           Obligation awaited = each.checkpointed ? null : each.overdue(dueBefore);
           if (awaited != null) {
             shelf.put(each, awaited);
             cases.close(each);
+          } else if (++passedOver[0] > MOST_PASSED_OVER && each.anchor() > from) {
+            shelvingFrom = each.anchor();
+            return false;
           }
           return cases.size() > limits.liveCases;
         });
@@ -257,7 +288,6 @@ public final class EventOwner {
   }
 
   private void save(Case old, ByteWriter out) {
-    old.checkpointed = true;
     out.writeBool(true);
     out.writeVarint(old.anchor());
     out.writeVarint(old.sheet.page.index(old.entry));

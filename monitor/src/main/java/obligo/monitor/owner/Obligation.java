@@ -142,6 +142,13 @@ public final class Obligation extends Agenda.Entry implements Witness {
     }
   }
 
+  /**
+   * When it falls due; or its own epoch, however far off that is, until its node has taken it on.
+   */
+  long lateAfter() {
+    return ticket != null && ticket.admitted() ? due() : Math.min(due(), anchor);
+  }
+
   Source source() {
     return source;
   }

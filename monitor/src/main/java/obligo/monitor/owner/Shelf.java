@@ -46,9 +46,11 @@ final class Shelf {
 
   void put(Case leaving, Obligation awaited) {
     var bundles = bySource.computeIfAbsent(awaited.source(), _ -> new TreeMap<>());
-    Bundle bundle = bundles.computeIfAbsent(leaving.anchor(), _ -> new Bundle(leaving.sheet.page, leaving.sheet.plan));
+    Bundle bundle =
+        bundles.computeIfAbsent(
+            leaving.anchor(), _ -> new Bundle(leaving.sheet.page, leaving.sheet.plan));
     bundle.entries.add(leaving.entry);
-    bundle.due = Math.min(bundle.due, awaited.due());
+    bundle.due = Math.min(bundle.due, awaited.lateAfter());
     size++;
     waits.addEntry(awaited.source(), bundle.plan, bundle.page, leaving.entry, 1);
     awaited.source().awaitForShelf(bundles.firstEntry().getValue().due);
