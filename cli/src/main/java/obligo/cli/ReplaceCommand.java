@@ -2,11 +2,11 @@ package obligo.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.client.Operator;
 import obligo.client.Unavailable;
-import java.time.Duration;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;

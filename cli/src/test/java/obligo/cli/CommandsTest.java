@@ -157,6 +157,25 @@ class CommandsTest {
     assertThat(Files.readString(secrets.identity(moved))).isNotEqualTo(identity);
   }
 
+  @Test
+  void givingUpReplacesTheMachineEvenIfSomeSurvivorsDoNotAnswer() {
+    run(
+        "place",
+        RESPONSE,
+        "--data",
+        folder,
+        "--machine=m1,a,127.0.9.1",
+        "--machine=m2,a,127.0.9.2");
+    var data = new DataFolder(folder);
+
+    Outcome outcome = run("replace", data.deploymentFile(), "m2", "m9", "--give-up");
+
+    assertThat(outcome.status()).as(outcome.err()).isZero();
+    assertThat(outcome.err())
+        .contains(data.deployment().processesOn("m1").getFirst().name() + " does not answer");
+    assertThat(data.deployment().processesOn("m9")).isNotEmpty();
+  }
+
   private Deployment createCluster() throws IOException {
     WorkloadFolder workload = WorkloadFolder.load(RESPONSE);
     List<String> nodes = workload.topology().nodes();
