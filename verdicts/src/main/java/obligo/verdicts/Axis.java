@@ -57,6 +57,7 @@ abstract sealed class Axis {
   static final class Names extends Axis {
     private final Field field;
     private final Long2IntOpenHashMap words = new Long2IntOpenHashMap();
+    private final Object2IntOpenHashMap<String> texts = new Object2IntOpenHashMap<>();
     private final Object2IntOpenHashMap<Literal> literals = new Object2IntOpenHashMap<>();
 
     private Names(List<FieldTest> tests) {
@@ -66,6 +67,8 @@ abstract sealed class Axis {
           literals.putIfAbsent(value, literals.size() + 1);
           if (value instanceof Literal.Word word) {
             words.put(word.value(), literals.getInt(value));
+          } else if (value instanceof Literal.Text(String text)) {
+            texts.put(text, literals.getInt(value));
           }
         }
       }
@@ -81,7 +84,7 @@ abstract sealed class Axis {
       int slot = field.slot();
       return switch (field.type()) {
         case INT, BOOL, NODE -> words.get(event.words()[slot]);
-        case TEXT -> literals.getInt(new Literal.Text(event.texts()[slot]));
+        case TEXT -> texts.getInt(event.texts()[slot]);
         case UUID ->
             literals.getInt(new Literal.Uuid(event.words()[slot], event.words()[slot + 1]));
       };

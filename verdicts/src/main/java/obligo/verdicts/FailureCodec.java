@@ -1,5 +1,7 @@
 package obligo.verdicts;
 
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +47,19 @@ final class FailureCodec {
     LENGTH
   }
 
+  /** A reason's pieces of wording, and the numbers between them. */
+  private record Split(String reason, List<String> wording, LongList numbers) {
+    static Split of(String reason) {
+      String[] parts = NUMBER.splitWithDelimiters(reason, -1);
+      var split = new Split(reason, new ArrayList<>(List.of(parts[0])), new LongArrayList());
+      for (int i = 1; i < parts.length; i += 2) {
+        split.numbers.add(Long.parseLong(parts[i]));
+        split.wording.add(parts[i + 1]);
+      }
+      return split;
+    }
+  }
+
   private final Schema schema;
   private final int nodes;
   private final Odds flags = new Odds(Flag.values().length);
@@ -56,6 +71,9 @@ final class FailureCodec {
   private final Recent<Event> events = new Recent<>();
   private final Recent<String> texts = new Recent<>();
   private final Recent<List<String>> wordings = new Recent<>();
+
+  /** In a flood of failures, one reason follows itself. */
+  private Split lastSplit = Split.of("");
 
   FailureCodec(Schema schema, int nodes) {
     this.schema = schema;
@@ -143,16 +161,14 @@ final class FailureCodec {
   }
 
   private String reason(Coder coder, String given, long epoch) {
-    // Pieces of wording are at the even places, and numbers between them.
-    String[] parts = NUMBER.splitWithDelimiters(given, -1);
-    List<String> pieces = new ArrayList<>();
-    for (int i = 0; i < parts.length; i += 2) {
-      pieces.add(parts[i]);
+    if (!given.equals(lastSplit.reason)) {
+      lastSplit = Split.of(given);
     }
-    List<String> wording = wordings.code(coder, pieces, each -> wording(coder, each));
+    Split split = lastSplit;
+    List<String> wording = wordings.code(coder, split.wording, each -> wording(coder, each));
     var reason = new StringBuilder(wording.getFirst());
     for (int i = 1; i < wording.size(); i++) {
-      long number = coder.reading() ? 0 : Long.parseLong(parts[2 * i - 1]);
+      long number = coder.reading() ? 0 : split.numbers.getLong(i - 1);
       int place = Math.floorMod(wording.get(i - 1).hashCode(), PLACES);
       number =
           coder.flag(isEpoch, place, Math.abs(number - epoch) < number)

@@ -220,7 +220,6 @@ public final class Asker extends Source {
 
   /** No sighting of a fingerprint is believed unless the settler saw the very keys that we hold. */
   private List<Slip> doubted(Answers answers, long serials, BitReader in) {
-    BitWriter keys = new BitWriter();
     List<Slip> fingerprints = new ArrayList<>();
     forEachSighting(
         answers,
@@ -229,10 +228,11 @@ public final class Asker extends Source {
           var question = Objects.requireNonNull(slip.asked).question();
           in.require(run.slot() < question.probes().size());
           if (slip.isFingerprint()) {
-            Values.write(slip.trigger(), question.strand().key(), keys);
             fingerprints.add(slip);
           }
         });
+    BitWriter keys = new BitWriter();
+    fingerprints.forEach(slip -> slip.writeKey(keys));
     if (fingerprints.isEmpty() || Arrays.equals(Values.digest(keys), answers.digest())) {
       return List.of();
     }

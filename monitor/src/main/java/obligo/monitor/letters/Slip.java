@@ -1,5 +1,7 @@
 package obligo.monitor.letters;
 
+import java.util.Objects;
+import obligo.monitor.bits.BitWriter;
 import obligo.model.Event;
 import obligo.monitor.owner.Obligation;
 import obligo.monitor.settler.Watch;
@@ -48,6 +50,10 @@ final class Slip implements Obligation.Ticket, Asks.Item {
   @Override
   public Event trigger() {
     return trigger;
+  }
+
+  void writeKey(BitWriter out) {
+    Values.write(trigger, Objects.requireNonNull(asked).question().strand().key(), out);
   }
 
   boolean isFingerprint() {

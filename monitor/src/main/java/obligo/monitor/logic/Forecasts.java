@@ -26,7 +26,8 @@ final class Forecasts {
     if (firstRead < 0 || !describe(operands, knowledge, anchor, firstRead)) {
       return null;
     }
-    long hash = claim.hashCode();
+    // Mixed first, or a later deadline with an earlier sighting would come to the same sum.
+    long hash = HashCommon.mix((long) claim.hashCode());
     for (int i = 0; i < words; i++) {
       hash = HashCommon.mix(hash + situation[i]);
     }

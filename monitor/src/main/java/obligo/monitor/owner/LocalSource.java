@@ -1,5 +1,8 @@
 package obligo.monitor.owner;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import obligo.monitor.plan.Question;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.model.Event;
@@ -10,7 +13,9 @@ import obligo.monitor.settler.Watch;
 /** The owner's own node. It settles obligations like any other, with nothing sent. */
 public final class LocalSource extends Source {
   private final Settler settler;
-  private final List<OwnWatch> asked = new ArrayList<>();
+
+  /** By question, because the settler recalls alike watches together if they are neighbours. */
+  private final Map<Question, List<OwnWatch>> asked = new LinkedHashMap<>();
 
   public LocalSource(int node, Settler settler) {
     super(node);
@@ -34,7 +39,9 @@ public final class LocalSource extends Source {
 
   /** Hands over what has been asked, and wakes what the settler has reached. Returns its work. */
   long settle() {
-    long work = asked.isEmpty() ? 0 : settler.admit(asked);
+    List<OwnWatch> watches = new ArrayList<>();
+    asked.values().forEach(watches::addAll);
+    long work = watches.isEmpty() ? 0 : settler.admit(watches);
     asked.clear();
     wakeDue();
     return work;
@@ -42,9 +49,15 @@ public final class LocalSource extends Source {
 
   @Override
   protected void ask(Obligation obligation) {
-    OwnWatch watch = new OwnWatch(obligation);
+    List<OwnWatch> alike = asked.computeIfAbsent(obligation.question(), _ -> new ArrayList<>());
+    long resume = Math.max(0, obligation.resume());
+    Watch.Asked what = alike.isEmpty() ? null : alike.getLast().asked();
+    if (what == null || what.anchor() != obligation.anchor() || what.resume() != resume) {
+      what = new Watch.Asked(obligation.question(), obligation.anchor(), resume, Watch.WHOLE);
+    }
+    OwnWatch watch = new OwnWatch(what, obligation);
     obligation.issue(watch);
-    asked.add(watch);
+    alike.add(watch);
   }
 
   @Override
@@ -69,10 +82,9 @@ public final class LocalSource extends Source {
   private static final class OwnWatch extends Watch implements Obligation.Ticket {
     private final Obligation obligation;
 
-    OwnWatch(Obligation obligation) {
+    OwnWatch(Asked asked, Obligation obligation) {
       super(
-          new Asked(
-              obligation.question(), obligation.anchor(), Math.max(0, obligation.resume()), WHOLE),
+ asked,
           obligation.question().strand().keyHash(obligation.trigger()),
           obligation.trigger());
       this.obligation = obligation;

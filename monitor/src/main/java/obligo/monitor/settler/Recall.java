@@ -23,7 +23,7 @@ final class Recall {
   }
 
   void recall(List<? extends Watch> watches, long firstKept, long through) {
-    Collection<List<Watch>> groups = alike(watches);
+    List<List<Watch>> groups = alike(watches);
     long first = Long.MAX_VALUE;
     long last = -1;
     for (List<Watch> group : groups) {
@@ -45,15 +45,20 @@ final class Recall {
     }
   }
 
-  /** The watches of events, in groups that differ only in their keys and parameters. */
-  private static Collection<List<Watch>> alike(List<? extends Watch> watches) {
-    Map<Watch.Asked, List<Watch>> groups = new LinkedHashMap<>();
-    for (Watch watch : watches) {
-      if (!watch.asked.question().ofState()) {
-        groups.computeIfAbsent(watch.asked, _ -> new ArrayList<>()).add(watch);
+  /** The watches of events, in runs that differ only in their keys and parameters. */
+  @SuppressWarnings("ReferenceEquality") // Those that were asked together share the object.
+  private static List<List<Watch>> alike(List<? extends Watch> watches) {
+    List<List<Watch>> groups = new ArrayList<>();
+    for (int from = 0, to = 0; from < watches.size(); from = to) {
+      Watch.Asked asked = watches.get(from).asked;
+      while (to < watches.size() && watches.get(to).asked == asked) {
+        to++;
+      }
+      if (!asked.question().ofState()) {
+        groups.add(new ArrayList<>(watches.subList(from, to)));
       }
     }
-    return groups.values();
+    return groups;
   }
 
   /** Searches for the probes that want the latest sightings, or for all the others. */
