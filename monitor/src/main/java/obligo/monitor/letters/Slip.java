@@ -1,8 +1,8 @@
 package obligo.monitor.letters;
 
 import java.util.Objects;
-import obligo.monitor.bits.BitWriter;
 import obligo.model.Event;
+import obligo.monitor.bits.BitWriter;
 import obligo.monitor.owner.Obligation;
 import obligo.monitor.settler.Watch;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package obligo.monitor.owner;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import obligo.monitor.plan.Question;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import obligo.model.Event;
 import obligo.monitor.logic.EpochSet;
+import obligo.monitor.plan.Question;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.settler.Watch;
 
@@ -84,7 +84,7 @@ public final class LocalSource extends Source {
 
     OwnWatch(Asked asked, Obligation obligation) {
       super(
- asked,
+          asked,
           obligation.question().strand().keyHash(obligation.trigger()),
           obligation.trigger());
       this.obligation = obligation;

@@ -2,10 +2,7 @@ package obligo.monitor.settler;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import obligo.monitor.plan.Need.Order;
 import obligo.monitor.plan.Probe;
 
