@@ -46,3 +46,14 @@ export function pairs(object) {
     html("span.pair", html("i", name), String(value)),
   );
 }
+
+export function instanceLink({ rule, node, epoch, index }, text) {
+  const identity = node ? { rule, node, epoch, index } : { rule, epoch };
+  return link("instance", new URLSearchParams(identity), text);
+}
+
+/** An event's fields. Each value leads to the other events that have it. */
+export function event({ type, ...fields }) {
+  const field = ([name, value]) => html("span.pair", html("i", name), link("find", String(value)));
+  return html("p.event", html("b", type), Object.entries(fields).map(field));
+}

@@ -1,14 +1,13 @@
 // The newest broken and undecided verdicts, with their evidence, as they are logged.
 
 import { catalog, follow, get } from "./api.js";
-import { card, html, link, pairs, show } from "./dom.js";
+import { card, event, html, instanceLink, link, show } from "./dom.js";
 import { whole } from "./format.js";
 
 const SHOWN = 100;
 const DRAW_MS = 500;
 
 function row(verdict, rules) {
-  const { type, ...fields } = verdict.trigger ?? {};
   return html(
     `li.${verdict.verdict}`,
     html(
@@ -20,10 +19,11 @@ function row(verdict, rules) {
         verdict.node && [link("node", verdict.node), " · "],
         `epoch ${whole(verdict.epoch)}`,
       ),
+      html("span.explain", instanceLink(verdict, "Explain")),
     ),
     html("p.described", rules.get(verdict.rule)?.description),
     html("p.reason", verdict.reason),
-    type && html("p.event", html("b", type), pairs(fields)),
+    verdict.trigger && event(verdict.trigger),
   );
 }
 

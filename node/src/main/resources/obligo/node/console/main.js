@@ -2,11 +2,18 @@
 
 import { get, session } from "./api.js";
 import { html, show } from "./dom.js";
+import { findPage, instancePage } from "./instance.js";
 import { nodePage } from "./node.js";
 import { overviewPage } from "./overview.js";
 import { rulePage, rulesPage } from "./rules.js";
 
-const PAGES = { "": overviewPage, rules: rulesPage, rule: rulePage, node: nodePage };
+const PAGES = {
+  rules: rulesPage,
+  rule: rulePage,
+  node: nodePage,
+  instance: instancePage,
+  find: findPage,
+};
 
 const main = document.querySelector("main");
 const nav = document.querySelector("nav");
@@ -79,6 +86,12 @@ function arrive() {
   else route();
 }
 
+function find(event) {
+  event.preventDefault();
+  location.hash = `#/find/${encodeURIComponent(document.getElementById("key").value.trim())}`;
+}
+
+nav.querySelector("form").addEventListener("submit", find);
 session.onRevoked = () => askForToken("This token is not known.");
 document.getElementById("sign-out").addEventListener("click", () => askForToken());
 addEventListener("hashchange", arrive);

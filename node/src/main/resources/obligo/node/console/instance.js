@@ -1,0 +1,96 @@
+// One instance's story, and the search for the instances of a key such as a payment's id.
+
+import { get } from "./api.js";
+import { card, event, html, instanceLink, link, show } from "./dom.js";
+import { counted, whole } from "./format.js";
+import { relative, timeline } from "./timeline.js";
+
+function answering(path, signal, title, draw) {
+  const banner = (...parts) => html("div.banner", html("h1", title), parts);
+  const page = html("div.page", banner(html("span.note", "Reading the journals…")));
+  get(path, signal).then(
+    (answer) => show(page, draw(answer), answer.notes.map((note) => html("p.note", note))),
+    (error) => show(page, banner(html("span.complaint", error.message))),
+  );
+  return page;
+}
+
+const badge = (word) => html(`span.verdict.${word}`, word);
+
+function step({ from, epoch, news, residual }, own) {
+  const first = from < epoch ? `${relative(from, own)} to ` : "";
+  return html(
+    "tr",
+    html("td.epochs", first + relative(epoch, own)),
+    html("td", news.length > 0 ? news.join("; ") : html("span.note", "nothing")),
+    html("td", html("code", residual)),
+  );
+}
+
+function steps(story) {
+  const headings = ["epochs", "what came back", "what is left to prove"];
+  return card(
+    "How the formula shrank",
+    story.steps_left_out > 0 && html("span.note", `${counted(story.steps_left_out, "step")} left out`),
+    html(
+      "table.steps",
+      html("thead", html("tr", headings.map((heading) => html("th", heading)))),
+      html("tbody", story.steps.map((each) => step(each, story.epoch))),
+    ),
+  );
+}
+
+function facts(story) {
+  const trigger = story.trigger ?? story.logged?.trigger;
+  const fact = (name, ...value) => [html("dt", name), html("dd", value)];
+  return html(
+    "dl.card.facts",
+    fact("on", html("code", story.on)),
+    fact("expect", html("code", story.formula)),
+    trigger && fact("trigger", event(trigger)),
+    fact("in the log", story.logged ? [html("b", story.logged.verdict), " ", story.logged.reason] : "no verdict"),
+  );
+}
+
+export function instancePage(signal, query) {
+  const identity = new URLSearchParams(query);
+  return answering(`v1/explain?${identity}`, signal, identity.get("rule"), (story) => [
+    html(
+      "div.banner",
+      badge(story.logged?.verdict ?? story.outcome),
+      html("h1", link("rule", story.rule)),
+      story.description,
+      html(
+        "span.where",
+        story.node ? [link("node", story.node), ` · index ${story.index}`] : story.owner,
+        ` · epoch ${whole(story.epoch)} · version ${story.version}`,
+      ),
+    ),
+    facts(story),
+    card("What was asked of which node", null, timeline(story)),
+    steps(story),
+  ]);
+}
+
+function found({ node, epoch, index, event: fields, instances }) {
+  const row = ({ rule, verdict, reason }) =>
+    html(
+      "li",
+      badge(verdict ?? "open"),
+      html("b", instanceLink({ rule, node, epoch, index }, rule)),
+      html("span.described", reason),
+    );
+  return card(
+    [fields.type, " at ", link("node", node)],
+    html("span.where", `epoch ${whole(epoch)} · index ${index}`),
+    event(fields),
+    html("ul.blame", instances.map(row)),
+  );
+}
+
+export function findPage(signal, key) {
+  return answering(`v1/instances?${new URLSearchParams({ key })}`, signal, key, ({ events }) => [
+    html("div.banner", html("h1", key), html("span.where", counted(events.length, "event"))),
+    events.map(found),
+  ]);
+}

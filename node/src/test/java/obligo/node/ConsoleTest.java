@@ -1,0 +1,119 @@
+package obligo.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import obligo.node.security.Grant;
+import org.assertj.core.api.InstanceOfAssertFactories;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The console in a real browser, served by a process that holds none of the verdict log. */
+@Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConsoleTest {
+  @AutoClose private Browser browser;
+  @AutoClose private LocalServers cluster;
+  private URI home;
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws IOException {
+    browser = new Browser();
+    cluster = Scene.start(folder);
+    home = cluster.deployment().process("c").url(cluster.deployment().settings()).resolve("/");
+  }
+
+  @AfterEach
+  void signOut() {
+    try {
+      assertThat(browser.errors()).allMatch(error -> error.contains("status of 401"));
+    } finally {
+      browser.click("#sign-out");
+    }
+  }
+
+  @Test
+  void onlyATokenThatMayReadSignsInAndOnlyUntilItIsRevoked() throws IOException {
+    browser.open(home);
+    browser.enter("#token", "guess");
+    browser.sees(".complaint", "not known");
+    browser.enter("#token", cluster.secrets.tokens().issue(new Grant.Ledger("a")));
+    browser.sees(".complaint", "may not read");
+
+    browser.enter("#token", cluster.secrets.tokens().issue(new Grant.Reader()));
+    browser.sees("#role", "reader");
+    browser.sees(".feed li", "answered");
+
+    cluster.secrets.tokens().revoke(new Grant.Reader());
+    browser.sees(".complaint", "not known");
+    assertThat(browser.texts(".feed")).isEmpty();
+  }
+
+  @Test
+  void nothingIsAskedOfAnotherHostAndTheTokenIsInNoUrl() {
+    signIn(home);
+    browser.sees(".feed li", "answered");
+
+    Object asked = browser.run("return performance.getEntriesByType('resource').map(e => e.name)");
+    assertThat(asked)
+        .asInstanceOf(InstanceOfAssertFactories.list(String.class))
+        .isNotEmpty()
+        .allMatch(url -> url.startsWith(home.toString()) && !url.contains(cluster.token));
+    assertThat(browser.url()).doesNotContain(cluster.token);
+  }
+
+  @Test
+  void aBrokenVerdictAppearsWithItsEvidenceAsItIsLogged() {
+    signIn(home);
+    browser.sees(".feed li .event", "askid2");
+    browser.sees(".feed li .reason", "no reply");
+    assertThat(browser.texts(".feed li")).hasSize(1);
+
+    cluster.post("b", "{'node':'b','epoch':5,'through':6}");
+    browser.sees(".feed li:first-child .event", "askid3");
+  }
+
+  @Test
+  void theMapShowsWhoWaitsOnWhom() {
+    signIn(home);
+    browser.sees(".banner", "Behind: b");
+    assertThat(browser.texts(".map .waits path")).isNotEmpty();
+
+    browser.click(".blame a");
+    browser.sees(".card", "Owners that wait on ita");
+  }
+
+  @Test
+  void itDrawsLittleOfAFullSizeClusterAndFindsTheRest() throws IOException {
+    try (var fake = new FullSizeFake()) {
+      signIn(fake.url());
+      browser.sees(".blame", "399,000 wait, at 399 owners");
+      browser.sees(".feed li:first-child", "epoch 49,999");
+      assertThat(browser.texts(".map .node")).hasSize(FullSizeFake.NODES);
+      assertThat(browser.texts(".feed li"))
+          .hasSize(100)
+          .allMatch(
+              row -> row.contains(FullSizeFake.MARKUP) && row.contains("id" + Long.MAX_VALUE));
+      assertThat(browser.texts("*")).hasSizeLessThan(5000);
+
+      browser.click("nav a[href='#/rules']");
+      browser.sees("tbody tr:first-child", "rule_4999");
+      assertThat(browser.texts("tbody tr")).hasSize(100);
+      browser.enter("main input", "team=t17 rule_11");
+      browser.sees(".banner", "3 of 5,000 rules");
+      assertThat(browser.texts("tbody b")).containsExactly("rule_1167", "rule_1117", "rule_117");
+      browser.click("#sign-out");
+    }
+  }
+
+  private void signIn(URI url) {
+    browser.open(URI.create(url + "#token=" + cluster.token));
+  }
+}

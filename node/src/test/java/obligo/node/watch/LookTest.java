@@ -1,0 +1,80 @@
+package obligo.node.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import obligo.formats.Cursor;
+import obligo.node.link.Traffic;
+import obligo.node.report.Activity;
+import obligo.node.report.Activity.Percentiles;
+import obligo.node.report.Counts;
+import obligo.node.report.ProcessReport;
+import org.junit.jupiter.api.Test;
+
+class LookTest {
+  private static final Traffic NONE = new Traffic(0, 0, 0, 0, 0);
+
+  @Test
+  void aProcessThatWasAwayOrStartedAgainMakesNoLeapInARate() {
+    Look before = new Look(0, List.of(node("a", 1, 100, 0), node("restarted", 2, 10, 0)));
+    Look now =
+        new Look(
+            2000,
+            List.of(node("a", 1, 300, 0), node("restarted", 3, 900, 0), node("back", 4, 9000, 0)));
+
+    assertThat(now.since(before).eventsPerS()).isEqualTo(100);
+    assertThat(now.eventsPerS(before)).isEqualTo(Map.of("a", 100.0));
+  }
+
+  @Test
+  void theDelayIsTheSlowestPartitionsAndOneLateLedgerDoesNotHideIt() {
+    Look look =
+        new Look(
+            1,
+            List.of(
+                node("a", 1, 0, 1000),
+                node("b", 2, 0, 1000),
+                node("late", 3, 0, 9000),
+                log(0, new Percentiles(1200, 1900)),
+                log(1, new Percentiles(1300, 1400))));
+
+    assertThat(look.since(new Look(0, List.of())).delayMs()).isEqualTo(new Percentiles(300, 900));
+  }
+
+  @Test
+  void theRecentCursorIsOfEveryPartitionAndWithinWhatIsKept() {
+    Look look = new Look(0, List.of(log(0, new Percentiles(0, 0))));
+
+    assertThat(look.recent(1)).contains(Cursor.of(40));
+    assertThat(look.recent(2)).isEmpty();
+  }
+
+  @Test
+  void aVerdictIsTimedByWhenItWasLoggedAndNotByWhenItIsRead() {
+    Stopwatch stopwatch = new Stopwatch(100);
+    stopwatch.logged(99, 1250);
+    stopwatch.logged(100, 1700);
+
+    stopwatch.beginBlock(99, 2000);
+    for (int verdict = 0; verdict < 99; verdict++) {
+      stopwatch.verdict(10);
+    }
+    stopwatch.beginBlock(100, 2000);
+    stopwatch.verdict(10);
+
+    assertThat(stopwatch.origins(2000)).contains(new Percentiles(250, 700));
+    assertThat(stopwatch.origins(60_000)).isEmpty();
+  }
+
+  private static ProcessReport node(String name, long pid, long events, long originMs) {
+    var activity = new Activity(List.of(new Activity.Intake(name, events, 0, originMs)), List.of());
+    return new ProcessReport(name, pid, events, 0, 0, 0, 0, NONE, NONE, List.of(), activity);
+  }
+
+  private static ProcessReport log(int partition, Percentiles origins) {
+    var output = new Activity.Output(partition, 40, 90, Counts.ZERO, origins);
+    var activity = new Activity(List.of(), List.of(output));
+    return new ProcessReport("log-" + partition, 9, 0, 0, 0, 0, 0, NONE, NONE, List.of(), activity);
+  }
+}
