@@ -91,6 +91,25 @@ class ConsoleTest {
   }
 
   @Test
+  void aKeyLeadsToItsInstancesAndEachToItsTimeline() {
+    signIn(home);
+    browser.sees("#role", "operator");
+    browser.enter("#key", "1");
+    browser.sees(".blame li", "metanswered");
+
+    browser.click(".blame li a");
+    browser.sees(".lane", "reply(id == 1)");
+    browser.sees(".steps tr:last-child", "true");
+    assertThat(browser.texts(".lane .sighting")).hasSize(1);
+
+    browser.click("nav a[href='#/']");
+    browser.sees(".feed li", "askid2");
+    browser.click(".feed li:last-child .explain a");
+    browser.sees(".lane .decided", "broken");
+    assertThat(browser.texts(".lane .sighting")).isEmpty();
+  }
+
+  @Test
   void itDrawsLittleOfAFullSizeClusterAndFindsTheRest() throws IOException {
     try (var fake = new FullSizeFake()) {
       signIn(fake.url());

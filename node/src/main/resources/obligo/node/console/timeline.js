@@ -69,7 +69,7 @@ function ticks([first, last], own, span) {
 
 const KEYS = {
   answered: "answered",
-  asked: "no answer yet",
+  asked: "asked",
   gap: "gap",
   sighting: "matching event",
   on: "state on",
