@@ -15,3 +15,8 @@ has no end until Alertmanager has taken it. `AlertTest` kills each side in turn,
 waiting instances as one.
 
 A stall is not in the log, since waiting is never a verdict. It comes from the overview, by the node that is late rather than by those that wait for it.
+With 20 nodes and 1,000 rules, stopping one settlement node's ledger left 577,688 instances waiting, and raised one alert. Pausing another node's process, whose
+replica took over, raised none.
+
+That pause showed a mistake. The overview then took 2.5 s, waiting for the silent process, and the alerter gave a request 3 s: with a site away it would
+have seen nothing just when it was needed. It now waits 15 s, on a thread of its own, and stays with a process that answers.

@@ -3,10 +3,11 @@ package obligo.cli.alert;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.ExecutorCompletionService;
 import obligo.client.Endpoints;
 import obligo.client.Operator;
 import obligo.client.Subscriber;
@@ -15,9 +16,8 @@ import obligo.formats.VerdictQuery;
 import obligo.model.Verdict;
 import obligo.node.report.ReportJson;
 import obligo.node.watch.Catalog;
-import obligo.node.watch.Overview;
 
-/** Reads broken verdicts on one thread, and on another tells Alertmanager and keeps its place. */
+/** Reads broken verdicts, delivers them and looks for stalls, none waiting for another. */
 final class Alerter {
   private static final Duration TURN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(8);
@@ -35,10 +35,8 @@ final class Alerter {
   private final Operator operator;
   private final Alertmanagers alertmanagers;
   private final Timing timing;
-  private final Stalls stalls;
   private final Map<String, Catalog.Entry> rules = new HashMap<>();
   private int rulesVersion;
-  private long nextLookNanos = System.nanoTime();
   private String trouble = "";
 
   Alerter(Endpoints cluster, Alertmanagers alertmanagers, Timing timing) {
@@ -46,7 +44,6 @@ final class Alerter {
     this.operator = new Operator(cluster.withPatience(PATIENCE));
     this.alertmanagers = alertmanagers;
     this.timing = timing;
-    this.stalls = new Stalls(timing.mostBehindEpochs);
   }
 
   /** Waits out any outage. It ends only if the cluster refuses it, or the file cannot be saved. */
@@ -54,56 +51,77 @@ final class Alerter {
     VerdictQuery broken = VerdictQuery.ALL.following().withOnly(Verdict.BROKEN);
     VerdictQuery query = from.after().map(broken::after).orElse(broken);
     Episodes episodes = new Episodes(from);
+    List<Thread> threads = new ArrayList<>();
     try (var subscriber = new Subscriber(cluster.withPatience(Duration.ofDays(3650)), query)) {
-      var reading =
-          new FutureTask<>(
-              () -> subscriber.forEach(each -> episodes.add(each, System.currentTimeMillis())), 0);
-      Thread.startVirtualThread(reading);
-      Bookmark saved = from;
-      while (!reading.isDone()) {
-        subscriber.cursor().ifPresent(episodes::readTo);
-        deliver(episodes);
-        Bookmark reached = episodes.bookmark(System.currentTimeMillis());
-        if (!reached.equals(saved)) {
-          reached.write(file);
-          saved = reached;
-        }
-        Thread.sleep(TURN);
+      var tasks =
+          new ExecutorCompletionService<Void>(task -> threads.add(Thread.startVirtualThread(task)));
+      tasks.submit(
+          () -> subscriber.forEach(each -> episodes.add(each, System.currentTimeMillis())), null);
+      tasks.submit(() -> deliver(subscriber, episodes, file));
+      tasks.submit(this::lookForStalls);
+      switch (tasks.take().exceptionNow()) {
+        case IOException failure -> throw failure;
+        case RuntimeException failure -> throw failure;
+        case Throwable failure -> throw new IllegalStateException(failure);
       }
-      Throwable failure = reading.exceptionNow();
-      throw failure instanceof RuntimeException known ? known : new IllegalStateException(failure);
+    } finally {
+      threads.forEach(Thread::interrupt);
     }
   }
 
-  private void deliver(Episodes episodes) {
-    boolean looking = System.nanoTime() - nextLookNanos >= 0;
-    try {
-      if (looking) {
-        nextLookNanos = System.nanoTime() + timing.look.toNanos();
-        alertmanagers.send(look());
+  private Void deliver(Subscriber subscriber, Episodes episodes, Path file)
+      throws IOException, InterruptedException {
+    Bookmark saved = null;
+    for (long turn = 0; ; turn++) {
+      subscriber.cursor().ifPresent(episodes::readTo);
+      send(episodes, /* all= */ turn % timing.look.dividedBy(TURN) == 0);
+      Bookmark reached = episodes.bookmark(System.currentTimeMillis());
+      if (!reached.equals(saved)) {
+        reached.write(file);
+        saved = reached;
       }
-      long nowMs = System.currentTimeMillis();
-      List<Episode> due =
-          episodes.bookmark(nowMs).episodes().stream()
-              .filter(episode -> looking || episode.unheard())
-              .toList();
-      if (!due.isEmpty()) {
-        long endsMs = nowMs + timing.quiet.toMillis();
-        alertmanagers.send(due.stream().map(each -> each.alert(ruleOf(each), endsMs)).toList());
+      Thread.sleep(TURN);
+    }
+  }
+
+  private void send(Episodes episodes, boolean all) {
+    long nowMs = System.currentTimeMillis();
+    long endsMs = nowMs + timing.quiet.toMillis();
+    List<Episode> due =
+        episodes.bookmark(nowMs).episodes().stream().filter(each -> all || each.unheard()).toList();
+    try {
+      if (send(due.stream().map(each -> each.alert(ruleOf(each), endsMs)).toList())) {
         episodes.heard(due, endsMs);
+      }
+    } catch (Unavailable noCatalog) {
+      report("no leader of the verdict log gives the rules' labels");
+    }
+  }
+
+  private Void lookForStalls() throws InterruptedException {
+    Lookout lookout = new Lookout(cluster);
+    Stalls stalls = new Stalls(timing.mostBehindEpochs);
+    while (true) {
+      try {
+        send(stalls.look(lookout.overview(), System.currentTimeMillis()));
+      } catch (Unavailable e) {
+        send(stalls.blind(String.valueOf(e.getMessage()), System.currentTimeMillis()));
+      }
+      Thread.sleep(timing.look);
+    }
+  }
+
+  /** Returns whether Alertmanager has them. */
+  private boolean send(List<Alert> alerts) {
+    try {
+      if (!alerts.isEmpty()) {
+        alertmanagers.send(alerts);
         report("");
       }
-    } catch (IOException | Unavailable e) {
+      return true;
+    } catch (IOException e) {
       report(String.valueOf(e.getMessage()));
-    }
-  }
-
-  private List<Alert> look() {
-    try {
-      Overview overview = ReportJson.read(operator.get("/v1/overview"), Overview.class);
-      return stalls.look(overview, System.currentTimeMillis());
-    } catch (Unavailable e) {
-      return stalls.blind(String.valueOf(e.getMessage()), System.currentTimeMillis());
+      return false;
     }
   }
 
@@ -118,7 +136,7 @@ final class Alerter {
   }
 
   /** Says when delivery stops and when it goes on, and not at every try. */
-  private void report(String now) {
+  private synchronized void report(String now) {
     if (!now.equals(trouble)) {
       System.err.println(now.isEmpty() ? "delivering again" : "will try again: " + now);
     }

@@ -35,9 +35,6 @@ final class Alertmanagers implements AutoCloseable {
 
   /** Returns once at least one replica has taken the alerts. */
   void send(List<Alert> alerts) throws IOException {
-    if (alerts.isEmpty()) {
-      return;
-    }
     String body =
         Json.write(
             out -> {

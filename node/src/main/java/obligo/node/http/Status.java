@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
@@ -16,6 +17,7 @@ import obligo.node.report.ReportJson;
 /** What an operator asks about this process and its cluster. */
 final class Status {
   private static final int PEERS_AT_ONCE = 64;
+  private static final int TURN_MS = 200;
 
   private final Host host;
   private final Directory directory;
@@ -78,10 +80,14 @@ final class Status {
       return Optional.of(host.report(true));
     }
     asking.acquireUninterruptibly();
+    // Silent processes soon give up their turn, or the others would be asked seconds apart, and
+    // the first to answer would seem to be behind.
+    var turn = new CompletableFuture<Boolean>();
+    var _ = turn.completeOnTimeout(false, TURN_MS, TimeUnit.MILLISECONDS).thenRun(asking::release);
     try {
       return peers.report(process, token);
     } finally {
-      asking.release();
+      turn.complete(true);
     }
   }
 }

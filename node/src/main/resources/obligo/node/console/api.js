@@ -2,6 +2,7 @@
 
 const TOKEN = "obligo-token";
 const RETRY_MS = 1000;
+const SILENCE_MS = 15_000;
 
 export class Refused extends Error {
   constructor(status, detail) {
@@ -47,7 +48,8 @@ const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 export async function poll(path, everyMs, signal, { onAnswer, onFailure }) {
   while (!signal.aborted) {
     if (!document.hidden) {
-      await get(path, signal).then(onAnswer, (error) => signal.aborted || onFailure(error));
+      const limited = AbortSignal.any([signal, AbortSignal.timeout(SILENCE_MS)]);
+      await get(path, limited).then(onAnswer, (error) => signal.aborted || onFailure(error));
     }
     await sleep(document.hidden ? RETRY_MS : everyMs);
   }

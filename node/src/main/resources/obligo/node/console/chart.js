@@ -46,7 +46,7 @@ export function chart(samples, { series, format, limit }) {
     cursor.setAttribute("d", hovering ? `M${x(sample.at_ms)},${TOP}V${HEIGHT - BOTTOM}` : "");
     const entry = ({ name, read, tone }) =>
       html("span", html(`span.dot.${tone}`), name, html("b", format(sample && read(sample))));
-    show(legend, series.map(entry));
+    show(legend, series.map(entry), limit && html("span", html("span.dashes"), limit.name));
   }
   function onpointermove({ offsetX }) {
     const away = (sample) => Math.abs(x(sample.at_ms) - (offsetX / plot.clientWidth) * WIDTH);
@@ -63,7 +63,6 @@ export function chart(samples, { series, format, limit }) {
     svg("text", { x: LEFT, y: HEIGHT - 6 }, clock(endMs - spanMs)),
     svg("text", { x: WIDTH, y: HEIGHT - 6, "text-anchor": "end" }, clock(endMs)),
     limit && level("path.limit", limit.value),
-    limit && svg("text", { x: LEFT + 4, y: y(limit.value) - 7 }, limit.name),
     series.map(({ read, tone }) => svg(`path.series.${tone}`, { d: trace(samples, read, x, y) })),
     cursor,
   );

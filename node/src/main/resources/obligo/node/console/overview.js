@@ -32,7 +32,7 @@ const FAILURES = {
 
 const delay = (epochMs) => ({
   format: duration,
-  limit: { name: `promised: ${PROMISED_EPOCHS} epochs`, value: PROMISED_EPOCHS * epochMs },
+  limit: { name: "promised", value: PROMISED_EPOCHS * epochMs },
   series: [
     { name: "p99", read: (sample) => sample.delay_ms?.p99, tone: "first" },
     { name: "most", read: (sample) => sample.delay_ms?.max, tone: "closed" },
