@@ -32,12 +32,6 @@ final class FullSizeFake implements AutoCloseable {
   static final int BROKEN = 50_000;
   static final String MARKUP = "<img src=x onerror=alert(1)>";
 
-  private static final String VERDICT =
-      """
-      {"rule":"rule_%d","node":"n1","epoch":%d,"index":0,"verdict":"broken","version":1,\
-      "cursor":"c1_","reason":"no capture","trigger":{"type":"hold","id":%d,"memo":"%s"}}
-      """;
-
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -136,9 +130,15 @@ final class FullSizeFake implements AutoCloseable {
   }
 
   private static String verdicts() {
-    return IntStream.range(0, BROKEN)
-        .mapToObj(n -> VERDICT.formatted(n % RULES, n, Long.MAX_VALUE, MARKUP))
-        .collect(joining());
+    return IntStream.range(0, BROKEN).mapToObj(n -> verdict(n % RULES, n)).collect(joining());
+  }
+
+  private static String verdict(int rule, int epoch) {
+    return """
+    {"rule":"rule_%d","node":"n1","epoch":%d,"index":0,"verdict":"broken","version":1,\
+    "cursor":"c1_","reason":"no capture","trigger":{"type":"hold","id":%d,"memo":"%s"}}
+    """
+        .formatted(rule, epoch, Long.MAX_VALUE, MARKUP);
   }
 
   private static <T> List<T> list(int size, IntFunction<T> each) {
