@@ -25,11 +25,12 @@ export function condition(node) {
 export function summary(overview) {
   const named = (state) => overview.nodes.filter((n) => condition(n) === state).map((n) => n.name);
   const leaderless = overview.partitions.filter((p) => p.led_by === null).map((p) => p.partition);
+  const absent = named("absent");
   const troubles = [
     ["absent", "No leader for log partition", leaderless],
-    ["absent", "Not served:", named("absent")],
+    ["absent", "Not served:", absent],
     ["behind", "Behind:", named("behind")],
-    ["behind", "Not answering:", overview.down],
+    ["behind", "Not answering:", overview.down.filter((name) => !absent.includes(name))],
   ].filter(([, , names]) => names.length > 0);
   if (troubles.length === 0) {
     return { level: "well", text: `${counted(overview.nodes.length, "node")}, all keeping up` };
