@@ -3,9 +3,14 @@ package obligo.testbed.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import obligo.model.Layout;
+import obligo.monitor.Tuning;
+import obligo.testbed.load.Sites;
+import obligo.testbed.oracle.RandomCase;
 import org.junit.jupiter.api.Test;
 
 /** Every run takes fresh seeds. A failure prints the command that repeats it. */
@@ -40,6 +45,29 @@ class SimulatorTest {
   @Test
   void rulesChangeAtOneEpochEverywhereWhateverGoesWrong() {
     assertEveryInvariantHolds(Mode.CHANGING, 60);
+  }
+
+  /** Random seeds hardly ever have a hub with no nodes and no rules that stalls just then. */
+  @Test
+  void journalsWaitForAnIdleHubThatHasJustBeenGivenARule() {
+    RandomCase any = RandomCase.lengthy(1);
+    String old = "rule r0 on t: tick at all expect tick at here";
+    var before = new RandomCase(any.topology(), List.of(old), any.batches());
+    var after =
+        new RandomCase(
+            any.topology(), List.of(old, "rule r1 on epoch expect not open at all"), any.batches());
+    var layout = new Layout(Collections.nCopies(any.batches().size(), 0), 2);
+    var sites = new Sites(Collections.nCopies(layout.participants(), 0));
+    var forgetful = new Tuning(Ledger.EPOCH_MS, 100, true, Tuning.ADAPTIVE, 1_000, 1, 1);
+    var stall = new Fault(3_500, 30_000, new Fault.Pause(layout.ownerOfGlobalRule("r1"), false));
+    var trouble =
+        new Trouble(
+            1, new Trouble.Setup(layout, sites, true, forgetful), Weather.CALM, List.of(stall));
+    var changes = List.of(new Operators.Change(3_000, after, true));
+
+    Run.Result result = Simulation.run(new Scenario(Mode.CHANGING, before, trouble, changes));
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.changes()).isOne();
   }
 
   @Test
