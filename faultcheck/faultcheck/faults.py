@@ -152,6 +152,22 @@ class Nemesis:
             time.sleep(OUTAGE_S)
             self._cluster.heal()
 
+    def flap(self, kind):
+        """Outages about as long as an election, so that a deposed leader's last messages arrive among its successor's first."""
+        cluster = self._cluster
+        with self._fault(f"{kind} leaders flap", self._everyone):
+            for _ in range(6):
+                leader, *followers = self._group(kind)
+                cluster.drop([leader], self._others(leader, *followers))
+                time.sleep(self._random.uniform(0, 0.5))
+                paused = [leader] if self._random.random() < 0.5 else []
+                cluster.pause(*paused)
+                cluster.drop([leader], followers)
+                time.sleep(self._random.uniform(0.6, 2))
+                cluster.heal()
+                cluster.resume(*paused)
+                time.sleep(1.5)
+
     def split(self):
         side = self._random.sample(self._everyone, len(self._everyone) // 2)
         with self._fault("the network splits in two", self._everyone):
@@ -325,6 +341,7 @@ SCENARIOS = {
     "partition": [*each(N.isolate, way="cut off"), *each(N.isolate, KINDS[1:], way="deaf"), *each(N.isolate, KINDS[1:], way="mute"),
                   N.split, *each(N.cut_one_link, KINDS[1:]), N.lose_packets],
     "storm": [N.storm],
+    "flap": each(N.flap),
     "closing": [N.closing_storm],
     "absence": [N.long_absence],
     "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],
