@@ -1,4 +1,6 @@
 package obligo.monitor;
+import obligo.monitor.pool.HubPools;
+import obligo.monitor.plan.Question;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -41,6 +43,7 @@ public final class HubMonitor implements Monitor {
   private final Post post;
   private final Conversations conversations;
   private final Roster roster;
+private final HubPools pools;
   private final Checkpoints checkpoints;
 
   /** The registrar speaks when the log replies, between steps, when the time is not known. */
@@ -68,7 +71,8 @@ public final class HubMonitor implements Monitor {
     post = new Post(seating.layout(), self, tuning.relay(), wire, pace, desk);
     conversations = new Conversations(seating, plans, null, post, pace, desk);
     roster = new Roster(seating.layout(), self, conversations, this::ownsNothing);
-    checkpoints = new Checkpoints(tuning, pace, reporter);
+    pools = new HubPools(seating, plans, conversations, pace);
+checkpoints = new Checkpoints(tuning, pace, reporter);
   }
 
   /** See {@link Registrar#amend}. Call {@link #step} afterwards. */
@@ -92,9 +96,8 @@ public final class HubMonitor implements Monitor {
       owner = recover();
     }
     post.deliver();
-    if (owner != null) {
-      work(owner);
-    }
+    long poolsAtMs = pools.step();
+if (owner != null) { work(owner); }
     if (reporter.hasNews() || reporter.retryAtMs() <= nowMs) {
       reporter.drain(
           nowMs, message -> registrar.receive(self, seating.self().seat(), message, nowMs));
@@ -103,7 +106,7 @@ public final class HubMonitor implements Monitor {
     if (!fromRegistrar.isEmpty()) {
       return nowMs;
     }
-    return Math.min(nextMs, Math.min(progressAtMs, nowMs + 10L * seating.tuning().epochMs()));
+    return Math.min(Math.min(nextMs, poolsAtMs), Math.min(progressAtMs, nowMs + 10L * seating.tuning().epochMs()));
   }
 
   @Override
@@ -134,7 +137,7 @@ public final class HubMonitor implements Monitor {
         && (pace.nowMs() >= progressAtMs || owner.hasHeardFromAll())) {
       boolean workIsLeft = reporter.congested() || owner.progress();
       progressAtMs = workIsLeft ? pace.soonMs() : Long.MAX_VALUE;
-      pace.follow(reporter.docket().next() - 1);
+      if (!pools.isServing()) { pace.follow(reporter.docket().next() - 1); }
     }
     checkpoints.step(owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
     if (saving instanceof Saving(long newsStamp, Runnable whenSaved)
@@ -179,8 +182,11 @@ public final class HubMonitor implements Monitor {
     @Override
     public void enclose(int participant, Consumer<byte[]> logMessages) {}
 
-    @Override
-    public void answered() {
+    @Override public void asked(Question question, int obligations) {}
+
+@Override public void noted(int peer, byte[] note) { pools.read(peer, note); }
+
+@Override public void answered() {
       progressAtMs = Math.min(progressAtMs, pace.nowMs() + pace.patientMs(WAIT_FOR_MARKS));
     }
 
@@ -196,7 +202,7 @@ public final class HubMonitor implements Monitor {
 
     @Override
     public void restarted(Conversation conversation, int peer) {
-      roster.brief(conversation, peer);
+      pools.restarted(peer); roster.brief(conversation, peer);
     }
 
     @Override

@@ -1,4 +1,6 @@
 package obligo.monitor;
+import obligo.monitor.pool.NodePools;
+import obligo.monitor.plan.Question;
 
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -38,7 +40,8 @@ public final class NodeMonitor implements Monitor {
   private final Settler settler;
   private final Post post;
   private final Conversations conversations;
-  private final Checkpoints checkpoints;
+  private final NodePools pools;
+private final Checkpoints checkpoints;
   private final @Nullable ByteReader checkpoint;
   private final @Nullable LoggedCases loggedCases;
   private @Nullable EventOwner owner;
@@ -60,7 +63,8 @@ public final class NodeMonitor implements Monitor {
     post =
         new Post(seating.layout(), seating.self().participant(), tuning.relay(), wire, pace, desk);
     conversations = new Conversations(seating, plans, settler, post, pace, desk);
-    checkpoints = new Checkpoints(tuning, pace, reporter);
+    pools = new NodePools(seating, plans, journal, conversations, pace);
+checkpoints = new Checkpoints(tuning, pace, reporter);
     loggedCases = seating.alone() ? new LoggedCases(reporter) : null;
     checkpoint = journal.checkpoint().map(ByteReader::new).orElse(null);
     if (checkpoint != null) {
@@ -111,7 +115,7 @@ public final class NodeMonitor implements Monitor {
     EventOwner recovered =
         new EventOwner(
             new LocalSource(seating.self().participant(), settler),
-            node -> conversations.with(node).asker(),
+            node -> conversations.with(node).asker(), pools,
             journal,
             plans,
             reporter.docket(),
@@ -136,6 +140,8 @@ public final class NodeMonitor implements Monitor {
     if (settler.through() != settledBefore || pace.nowMs() >= reviewAtMs) {
       reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
       conversations.review();
+pools.review(settler.next(), settler.closed());
+owner.progress();
     }
     checkpoints.step(
         out -> takeCheckpoint(owner, out), journal::saveCheckpoint, this::announceFloor);
@@ -235,6 +241,10 @@ public final class NodeMonitor implements Monitor {
     @Override
     public void answered() {}
 
+@Override public void asked(Question question, int obligations) { pools.asked(question, obligations); }
+
+@Override public void noted(int peer, byte[] note) { pools.read(peer, note); }
+
     @Override
     public void noticed(int peer, Notices notices) {
       if (peer == hub) {
@@ -249,7 +259,7 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
-    public void restarted(Conversation conversation, int peer) {
+    public void restarted(Conversation conversation, int peer) { pools.restarted(peer);
       if (peer == hub) {
         reporter.resendNow();
         if (ownFloor != Notices.NO_FLOOR) {

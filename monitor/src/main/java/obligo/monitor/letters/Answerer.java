@@ -1,4 +1,5 @@
 package obligo.monitor.letters;
+import java.util.function.Predicate;
 
 import static obligo.model.Epochs.FOREVER;
 
@@ -21,7 +22,7 @@ import obligo.monitor.time.Pace.Leg;
 import org.jspecify.annotations.Nullable;
 
 /** The settler's half of a conversation with one incarnation of an owner. */
-final class Answerer {
+public final class Answerer {
   /**
    * Beyond this, the owner is taken to be away: its obligations are dropped, and it must ask again.
    */
@@ -89,6 +90,16 @@ final class Answerer {
     return askCodec.read(plans, in);
   }
 
+  /** Reads a letter and admits its obligations, if all are acceptable. Returns how many, or -1. */
+  public int admitIf(Predicate<Watch.Asked> acceptable, Plans plans, BitReader in) {
+    Asks asks = read(plans, in);
+    if (!asks.groups().stream().map(Asks.Group::asked).allMatch(acceptable)) {
+      return -1;
+    }
+    admit(asks);
+    return asks.groups().stream().mapToInt(group -> group.items().size()).sum();
+  }
+
   /** Hands a letter's obligations to the settler. Returns the work that it took. */
   long admit(Asks asks) {
     List<RemoteWatch> watches = new ArrayList<>();
@@ -126,7 +137,7 @@ final class Answerer {
   }
 
   /** The settler has moved on, so a progress mark may be owed. */
-  void review() {
+  public void review() {
     long wanted = Math.max(wishFrom, marked + 1);
     if (wanted <= Math.min(wishThrough, settler.through()) && marked < FOREVER) {
       owe(wanted);
@@ -135,12 +146,12 @@ final class Answerer {
     }
   }
 
-  boolean hasLetter() {
+  public boolean hasLetter() {
     return owedFor != Long.MAX_VALUE;
   }
 
   /** Drops every obligation. The short ones run out unheard. */
-  void forget() {
+  public void forget() {
     withdrawable.values().forEach(settler::withdraw);
     withdrawable.clear();
     unsent = new ArrayList<>();
@@ -148,7 +159,7 @@ final class Answerer {
     forgotten = true;
   }
 
-  void write(BitWriter out) {
+  public void write(BitWriter out) {
     unsent.sort(IN_RUNS);
     BitWriter keys = new BitWriter();
     boolean fingerprints = false;
@@ -259,7 +270,7 @@ final class Answerer {
   }
 
   /** Bounds what waits for an owner that has stopped acknowledging. */
-  void limitBacklog() {
+  public void limitBacklog() {
     if (unsent.size() > MOST_UNSENT_SIGHTINGS) {
       forget();
     }

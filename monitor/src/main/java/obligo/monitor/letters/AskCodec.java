@@ -126,7 +126,7 @@ final class AskCodec {
     List<Received> items = new ArrayList<>();
     long fingerprint = 0;
     while (items.size() < count) {
-      Event trigger = bare ? Event.UNDECLARED : blank(question.strand().trigger());
+      Event trigger = bare ? Event.UNDECLARED : Values.blank(question.strand().trigger());
       long keyHash;
       if (whole) {
         Values.read(trigger, question.strand().key(), in);
@@ -201,15 +201,5 @@ final class AskCodec {
       high++;
     }
     return high << bits | in.read(bits);
-  }
-
-  private static Event blank(@Nullable EventType type) {
-    if (type == null) {
-      return Event.UNDECLARED;
-    }
-    return new Event(
-        type.id(),
-        new long[type.wordCount()],
-        type.textCount() == 0 ? Event.NO_TEXTS : new String[type.textCount()]);
   }
 }

@@ -57,6 +57,7 @@ public final class Asker extends Source {
   }
 
   private final Line line;
+private final boolean standIn;
   private final UnsentSlips unsent;
   private Session session = new Session();
   private EpochSet gaps = EpochSet.NONE;
@@ -67,14 +68,14 @@ public final class Asker extends Source {
   /** How many open obligations need a progress mark in every epoch. */
   private int markHungry;
 
-  Asker(Line line, int fingerprintSetting) {
-    super(line.peer());
+  Asker(Line line, int fingerprintSetting, boolean standIn) { super(line.peer()); this.standIn = standIn;
     this.line = line;
     this.unsent = new UnsentSlips(fingerprintSetting);
   }
 
-  @Override
-  public long mark() {
+  @Override public boolean isStandIn() { return standIn; }
+
+@Override public long mark() {
     return session.mark;
   }
 
@@ -125,7 +126,7 @@ public final class Asker extends Source {
   }
 
   /** Looks whether a progress mark must be wished for by now. */
-  void review() {
+  public void review() {
     Asks.Wish wish = wish(false);
     if (wish != null) {
       hurry(Math.max(wish.from(), unsent.size() > 0 ? line.pace().epoch() : 0));
@@ -134,8 +135,8 @@ public final class Asker extends Source {
     }
   }
 
-  boolean hasLetter() {
-    return unsent.size() > 0 || !session.withdrawn.isEmpty() || wish(false) != null;
+  public boolean hasLetter() {
+    return !isDissolved() && (unsent.size() > 0 || !session.withdrawn.isEmpty() || wish(false) != null);
   }
 
   /** The settler is a new monitor, so all that is open must be asked again. */
@@ -150,7 +151,7 @@ public final class Asker extends Source {
   }
 
   /** Returns how many obligations it wrote. */
-  int write(BitWriter out) {
+  public int write(BitWriter out) {
     List<Asks.Group> groups = unsent.take(session.rateBits);
     List<Slip> slips = new ArrayList<>();
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
@@ -176,7 +177,7 @@ public final class Asker extends Source {
     return slips.size();
   }
 
-  void read(BitReader in) {
+  public void read(BitReader in) {
     Answers answers = session.answerCodec.read(in);
     in.require(answers.heard() <= session.written());
     long serials = session.serialsHeard;

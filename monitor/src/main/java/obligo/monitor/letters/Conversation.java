@@ -1,4 +1,5 @@
 package obligo.monitor.letters;
+import java.util.List;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,16 +15,21 @@ import org.jspecify.annotations.Nullable;
  * All that one monitor says to one peer, as an owner, as a settler, or in passing.
  *
  * <pre>
- * letter = asks? [newest edition] answers? notices? | answers | notices | asks
+ * letter = asks? [newest edition] answers? notices? notes? | answers | notices | notes | asks
  * </pre>
  */
 public final class Conversation implements Correspondent {
-  private final Conversations all;
+  /** A side conversation, such as one with a pool. Its notes ride in the same letters. */
+public interface Topic { boolean hasNote(); byte[] writeNote(); }
+
+private final Conversations all;
   private final Line line;
   private @Nullable Asker asker;
   private @Nullable Answerer answerer;
   private final Map<Integer, Notices.Lease> leases = new LinkedHashMap<>();
-  private long floor = Notices.NO_FLOOR;
+  private final List<Topic> topics = new ArrayList<>(0);
+private final List<byte[]> notes = new ArrayList<>(0);
+private long floor = Notices.NO_FLOOR;
 
   /** Obligations about epochs that must be read back from the journal wait their turn here. */
   private @Nullable Asks held;
@@ -38,7 +44,7 @@ public final class Conversation implements Correspondent {
 
   public Asker asker() {
     if (asker == null) {
-      asker = new Asker(line, all.fingerprintSetting());
+      asker = new Asker(line, all.fingerprintSetting(), false);
       all.activate(this);
     }
     return asker;
@@ -54,9 +60,21 @@ public final class Conversation implements Correspondent {
     line.hurry().accept(line.pace().nowMs() + line.pace().patientMs(500));
   }
 
-  @Override
-  public boolean hasLetter() {
-    return hasAsks() || hasAnswers() || hasNotices();
+  public Asker askerOfPool() { return new Asker(line, all.fingerprintSetting(), true); }
+
+public Answerer answererFor(Settler settler) { return new Answerer(line, settler); }
+
+public void raise(Topic topic) { topics.add(topic); }
+
+/** Ends a topic, after what it still has to say. */
+public void drop(Topic topic) { if (topics.remove(topic) && topic.hasNote()) { tell(topic.writeNote()); } }
+
+/** Sends a note at once. */
+public void tell(byte[] note) { notes.add(note); line.hurry().accept(line.pace().soonMs()); }
+
+public int unsentNotes() { return notes.size(); }
+
+@Override public boolean hasLetter() { return hasAsks() || hasAnswers() || hasNotices() || !notes.isEmpty() || topics.stream().anyMatch(Topic::hasNote);
   }
 
   @Override
@@ -71,6 +89,8 @@ public final class Conversation implements Correspondent {
     }
     out.write(answers);
     out.write(notices);
+topics.stream().filter(Topic::hasNote).forEach(topic -> notes.add(topic.writeNote()));
+out.write(!notes.isEmpty());
     if (answerer != null && answers) {
       answerer.write(out);
     }
@@ -79,8 +99,10 @@ public final class Conversation implements Correspondent {
       leases.clear();
       floor = Notices.NO_FLOOR;
     }
-    if (asks) {
-      all.countObligations(0, asker().write(out));
+    if (!notes.isEmpty()) { out.writeSmall(notes.size() - 1);
+for (byte[] note : notes) { out.writeNear(note.length, 5); out.writeBytes(note); }
+notes.clear(); }
+if (asks) { all.countObligations(0, asker().write(out));
     }
     return out.finish();
   }
@@ -100,6 +122,7 @@ public final class Conversation implements Correspondent {
     }
     boolean answers = in.readBit();
     boolean notices = in.readBit();
+boolean noted = in.readBit();
     if (answers) {
       asker().read(in);
       all.listener().answered();
@@ -107,7 +130,9 @@ public final class Conversation implements Correspondent {
     if (notices) {
       all.listener().noticed(line.peer(), Notices.read(all.participants(), in));
     }
-    return !asks || take(answerer(in).read(all.plans(), in), in);
+    for (int left = noted ? in.readCount() + 1 : 0; left > 0; left--) {
+all.listener().noted(line.peer(), in.readBytes((int) Math.min(in.readNear(5), Integer.MAX_VALUE))); }
+return !asks || take(answerer(in).read(all.plans(), in), in);
   }
 
   @Override
@@ -118,8 +143,7 @@ public final class Conversation implements Correspondent {
     if (answerer != null) {
       answerer.forget();
     }
-    answerer = null;
-    held = null;
+    answerer = null; held = null; topics.clear(); notes.clear();
     all.listener().restarted(this, line.peer());
   }
 
@@ -162,7 +186,7 @@ public final class Conversation implements Correspondent {
 
   private boolean take(Asks asks, BitReader in) {
     Settler settler = all.settler();
-    asks.groups().forEach(group -> all.countObligations(group.items().size(), 0));
+    for (Asks.Group group : asks.groups()) { all.countObligations(group.items().size(), 0); all.listener().asked(group.asked().question(), group.items().size()); }
     if (settler == null
         || asks.groups().isEmpty()
         || settler.isAtHand(asks.groups().getFirst().asked())) {

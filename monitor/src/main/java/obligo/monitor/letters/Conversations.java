@@ -1,4 +1,5 @@
 package obligo.monitor.letters;
+import obligo.monitor.plan.Question;
 
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class Conversations {
   /** What a monitor hears of its conversations. */
   public interface Listener {
-    void answered();
+    void asked(Question question, int obligations);
+
+void answered();
+
+/** A note of some {@link Conversation.Topic} has come. */
+void noted(int peer, byte[] note);
 
     void noticed(int peer, Notices notices);
 
@@ -72,7 +78,10 @@ public final class Conversations {
     }
   }
 
-  /** Whether a settler that is there cannot keep up with what we ask. */
+  /** Whether a letter to this peer has gone unacknowledged by more than one route. */
+public boolean isOverdue(int peer) { return post.isOverdue(peer); }
+
+/** Whether a settler that is there cannot keep up with what we ask. */
   public boolean outpaceASettler() {
     for (Conversation each : active) {
       if (each.isCongested() && post.isResponsive(each.peer())) {

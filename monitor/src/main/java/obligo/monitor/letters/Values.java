@@ -1,4 +1,6 @@
 package obligo.monitor.letters;
+import obligo.model.EventType;
+import org.jspecify.annotations.Nullable;
 
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -11,12 +13,12 @@ import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 
 /** The values of an event's fields, in full. */
-final class Values {
+public final class Values {
   static final int DIGEST_BYTES = 16;
 
   private Values() {}
 
-  static void write(Event event, List<Field> fields, BitWriter out) {
+  public static void write(Event event, List<Field> fields, BitWriter out) {
     for (int i = 0; i < fields.size(); i++) {
       int slot = fields.get(i).slot();
       switch (fields.get(i).type()) {
@@ -35,8 +37,14 @@ final class Values {
     }
   }
 
-  /** Fills in these fields of a blank event. */
-  static void read(Event blank, List<Field> fields, BitReader in) {
+  public static Event blank(@Nullable EventType type) {
+if (type == null) { return Event.UNDECLARED; }
+String[] texts = type.textCount() == 0 ? Event.NO_TEXTS : new String[type.textCount()];
+return new Event(type.id(), new long[type.wordCount()], texts);
+}
+
+/** Fills in these fields of a blank event. */
+public static void read(Event blank, List<Field> fields, BitReader in) {
     for (int i = 0; i < fields.size(); i++) {
       int slot = fields.get(i).slot();
       switch (fields.get(i).type()) {

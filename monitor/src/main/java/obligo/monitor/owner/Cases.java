@@ -1,4 +1,5 @@
 package obligo.monitor.owner;
+import java.util.stream.Stream;
 
 import static obligo.model.Epochs.FOREVER;
 
@@ -31,12 +32,13 @@ import org.jspecify.annotations.Nullable;
 final class Cases {
   /** Events of one epoch that ask a node the very same thing share the obligation. */
   private record Alike(
-      int node, Question question, long anchor, long resume, List<Literal> values) {}
+      Source source, Question question, long anchor, long resume, List<Literal> values) {}
 
   private final int self;
   private final Plans plans;
   private final Docket docket;
   private final IntFunction<Source> sources;
+private final Shortcuts shortcuts;
   private final Progression progression;
   private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
   private final List<Case> woken = new ArrayList<>();
@@ -45,7 +47,7 @@ final class Cases {
   private long earliestNews = Long.MAX_VALUE;
   private int size;
 
-  Cases(int self, Plans plans, Docket docket, IntFunction<Source> sources, long stride) {
+  Cases(int self, Plans plans, Docket docket, IntFunction<Source> sources, Shortcuts shortcuts, long stride) { this.shortcuts = shortcuts;
     this.progression = new Progression(stride);
     this.self = self;
     this.plans = plans;
@@ -103,7 +105,14 @@ final class Cases {
     return opened;
   }
 
-  /** Progresses every case that has been woken. Returns how many there were. */
+  /** Asks the members of groups whatever was left with stand-ins that are gone. */
+void replaceDissolved() {
+  if (shortcuts.takeDissolved()) {
+    visitBefore(FOREVER, each -> { replaceDissolved(each); return true; });
+  }
+}
+
+/** Progresses every case that has been woken. Returns how many there were. */
   int progressWoken() {
     justAsked.clear();
     int count = woken.size();
@@ -151,7 +160,18 @@ final class Cases {
     }
   }
 
-  private void progress(Case open, long newsEpoch) {
+  private void replaceDissolved(Case open) {
+  for (int i = 0; i < open.obligations.length; i++) {
+    Obligation orphan = open.obligations[i][0];
+    if (orphan.source().isDissolved() && !orphan.isReleased()) {
+      orphan.release();
+      open.obligations[i] = ask(orphan.question(), open, open.firstRead());
+      open.wake(orphan.source().mark() + 1);
+    }
+  }
+}
+
+private void progress(Case open, long newsEpoch) {
     Plan plan = open.sheet.plan;
     boolean undecided = false;
     progression.begin(open, open.anchor());
@@ -215,33 +235,35 @@ final class Cases {
 
   private Obligation[] ask(Question question, Case asking, long resume) {
     return switch (question.strand().place()) {
-      case Place.Here() -> new Obligation[] {ask(self, question, asking, resume)};
+      case Place.Here() -> new Obligation[] {ask(sources.apply(self), question, asking, resume)};
       case Place.Addressed(Field field) ->
           new Obligation[] {
-            ask((int) asking.trigger.words()[field.slot()], question, asking, resume)
+            ask(sources.apply((int) asking.trigger.words()[field.slot()]), question, asking, resume)
           };
-      case Place.Named named ->
-          named.members().stream()
-              .map(node -> ask(node, question, asking, resume))
-              .toArray(Obligation[]::new);
+      case Place.Named named -> {
+long first = Math.max(resume, asking.anchor() + question.first());
+Source standIn = shortcuts.standIn(question, asking.trigger, first);
+Stream<Source> asked = standIn == null ? named.members().stream().map(sources::apply) : Stream.of(standIn);
+yield asked.map(source -> ask(source, question, asking, resume)).toArray(Obligation[]::new);
+}
     };
   }
 
-  private Obligation ask(int node, Question question, Case asking, long resume) {
+  private Obligation ask(Source source, Question question, Case asking, long resume) {
     Alike alike = null;
-    boolean worthSharing = node != self || question.strand().key().isEmpty();
+    boolean worthSharing = source.node() != self || question.strand().key().isEmpty();
     if (worthSharing && question.strand().keysRepeat()) {
       List<Literal> values = new ArrayList<>();
       question.strand().key().forEach(field -> values.add(Keys.valueOf(asking.trigger, field)));
       question.parameters().forEach(field -> values.add(Keys.valueOf(asking.trigger, field)));
-      alike = new Alike(node, question, asking.anchor(), resume, values);
+      alike = new Alike(source, question, asking.anchor(), resume, values);
       Obligation asked = justAsked.get(alike);
       if (asked != null) {
         asked.share(asking);
         return asked;
       }
     }
-    Source source = sources.apply(node);
+    
     Obligation obligation =
         new Obligation(source, question, asking.anchor(), resume, asking.trigger, asking);
     source.ask(obligation);

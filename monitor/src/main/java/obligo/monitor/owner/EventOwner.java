@@ -54,7 +54,7 @@ public final class EventOwner {
 
   public EventOwner(
       LocalSource local,
-      IntFunction<Source> remote,
+      IntFunction<Source> remote, Shortcuts shortcuts,
       SavedEpochs journal,
       Plans plans,
       Docket docket,
@@ -69,7 +69,7 @@ public final class EventOwner {
             local.node(),
             plans,
             docket,
-            node -> node == local.node() ? local : remote.apply(node),
+            node -> node == local.node() ? local : remote.apply(node), shortcuts,
             limits.overdueEpochs);
     docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
     int nodes = plans.rulebook().editions().getFirst().ruleSet().topology().nodes().size();
@@ -125,7 +125,8 @@ public final class EventOwner {
       versionSeen = plans.latestVersion();
       wakeAll(epoch);
     }
-    long work = local.settle() + cases.progressWoken();
+    cases.replaceDissolved();
+long work = local.settle() + cases.progressWoken();
     if (cases.size() > limits.liveCases && epoch > lastShelving + limits.overdueEpochs / 8) {
       lastShelving = epoch;
       shelveOverdue(epoch - limits.overdueEpochs);

@@ -67,8 +67,9 @@ public final class LocalSource extends Source {
     }
   }
 
-  @Override
-  public boolean congested() {
+  @Override public boolean isStandIn() { return false; }
+
+@Override public boolean congested() {
     return false;
   }
 

@@ -45,7 +45,8 @@ final class Reasons {
       Witness[] witnesses = knowledge.witnesses(id);
       List<String> found = new ArrayList<>();
       for (Witness witness : witnesses) {
-        String node = nodes.get(((Obligation) witness).source().node());
+        Source source = ((Obligation) witness).source();
+String node = source.isStandIn() ? "a member" : nodes.get(source.node());
         if (witness.gaps().meets(Math.max(0, first), last)) {
           parts.add(node + " has a gap or is closed");
         }

@@ -67,7 +67,7 @@ public final class Waits {
             rows.forEach(
                 (plan, row) -> {
                   for (int rule = 0; rule < row.length; rule++) {
-                    if (row[rule] > 0) {
+                    if (row[rule] > 0 && !source.isStandIn()) {
                       visitor.accept(source, plan, rule, row[rule]);
                     }
                   }

@@ -55,7 +55,9 @@ final class Peer {
     return pace.nowMs() < responsiveUntilMs;
   }
 
-  Route route() {
+  boolean isOverdue() { return timeouts > 1; }
+
+Route route() {
     return pace.nowMs() < reroutedUntilMs ? rerouted : Route.USUAL;
   }
 
@@ -145,7 +147,7 @@ final class Peer {
       return;
     }
     // A peer that seems to be gone gets one piece for each timeout, until it acknowledges.
-    boolean probing = timeouts > 1;
+    boolean probing = isOverdue();
     while (!probing && stream.hasRoom() && correspondent.hasLetter()) {
       stream.write(correspondent.write());
     }
@@ -193,7 +195,7 @@ final class Peer {
   }
 
   private void acknowledged(long count) {
-    boolean wasHeldBack = !stream.hasRoom() || timeouts > 1;
+    boolean wasHeldBack = !stream.hasRoom() || isOverdue();
     if (stream.acknowledge(count)) {
       timeouts = 0;
       resendAtMs = stream.awaitsAcknowledgement() ? pace.nowMs() + RESEND_MS : NEVER;

@@ -138,7 +138,9 @@ public final class Post {
     return peer(participant).isResponsive();
   }
 
-  /** This peer's correspondent has a letter, which must leave by the deadline. */
+  public boolean isOverdue(int participant) { return peer(participant).isOverdue(); }
+
+/** This peer's correspondent has a letter, which must leave by the deadline. */
   public void hurry(int participant, long deadlineMs) {
     Peer peer = peer(participant);
     if (peer.hurry(deadlineMs)) {

@@ -1,4 +1,5 @@
 package obligo.monitor.settler;
+import obligo.language.State;
 
 import static obligo.model.Epochs.FOREVER;
 
@@ -44,15 +45,26 @@ public final class Settler {
   private int plansInHistory;
   private EpochSet gaps = EpochSet.NONE;
   private long next;
-  private long ended = -1;
+  private long ended;
   private boolean closed;
   private double eventsAnEpoch;
+private int epochsInMean;
 
   public Settler(SavedEpochs journal, Plans plans, int segmentEpochs) {
+this(journal, plans, segmentEpochs, plans.rulebook().editions().getFirst().ruleSet().states(), 0);
+}
+
+/** One that knows no states, for a journal that begins at this epoch. */
+public static Settler ofEventsFrom(long start, SavedEpochs journal, Plans plans, int segmentEpochs) {
+return new Settler(journal, plans, segmentEpochs, List.of(), start);
+}
+
+private Settler(SavedEpochs journal, Plans plans, int segmentEpochs, List<State> declared, long start) {
+this.next = start; this.ended = start - 1;
     this.journal = journal;
     this.plans = plans;
     this.segmentEpochs = segmentEpochs;
-    this.states = new States(plans.rulebook().editions().getFirst().ruleSet().states());
+    this.states = new States(declared);
     this.stateWatches = new StateWatches(states);
     plans.rulebook().schema().types().forEach(_ -> watchedIndexes.add(new ArrayList<>()));
     this.history = newHistory();
@@ -184,7 +196,8 @@ public final class Settler {
     }
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
-    eventsAnEpoch += (epoch.events().size() - eventsAnEpoch) / Math.min(next, 8);
+    epochsInMean = Math.min(epochsInMean + 1, 8);
+eventsAnEpoch += (epoch.events().size() - eventsAnEpoch) / epochsInMean;
     expiries.forEachDueBy(next - 1, this::finish);
   }
 

@@ -56,8 +56,7 @@ final class RunOptions {
                 usual.epochMs(),
                 patience,
                 relay,
-                fingerprintBits(),
-                usual.liveCases(),
+                fingerprintBits(), usual.pooling(), usual.liveCases(),
                 usual.segmentEpochs(),
                 usual.checkpointEpochs()));
   }

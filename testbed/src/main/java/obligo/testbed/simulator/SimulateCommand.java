@@ -77,6 +77,9 @@ public final class SimulateCommand implements Subcommand {
       description = "With --workload: 0 sends whole keys. Default: adaptive.")
   int fingerprintBits = Tuning.DEFAULT.fingerprintBits();
 
+@Option(names = "--pooling", description = "With --workload: when keyed atoms at groups meet at hubs: ${COMPLETION-CANDIDATES}.")
+Tuning.Pooling pooling = Tuning.DEFAULT.pooling();
+
   @Override
   public Integer call() throws IOException {
     if (WORKLOAD_OPTIONS.stream().anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
@@ -103,8 +106,7 @@ public final class SimulateCommand implements Subcommand {
             usual.epochMs(),
             patience,
             !noRelay,
-            fingerprintBits,
-            usual.liveCases(),
+            fingerprintBits, pooling, usual.liveCases(),
             usual.segmentEpochs(),
             usual.checkpointEpochs());
     return new TrafficStudy(sizes.sizing(), tuning, System.out).run(System.err) == 0 ? 0 : 1;

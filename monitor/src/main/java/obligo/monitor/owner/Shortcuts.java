@@ -1,0 +1,14 @@
+package obligo.monitor.owner;
+
+import obligo.model.Event;
+import obligo.monitor.plan.Question;
+import org.jspecify.annotations.Nullable;
+
+/** Sources that stand in for all the members of a group, for as long as they last. */
+public interface Shortcuts {
+  /** One that can answer this question from the epoch {@code first} on, if there is one. */
+  @Nullable Source standIn(Question question, Event trigger, long first);
+
+  /** Whether any has been {@linkplain Source#dissolve dissolved} since the last call. */
+  boolean takeDissolved();
+}

@@ -1,0 +1,96 @@
+package obligo.monitor.pool;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import obligo.language.Place;
+import obligo.monitor.bits.BitReader;
+import obligo.monitor.logic.Term;
+import obligo.monitor.logic.Terms;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.Question;
+import obligo.monitor.plan.Strand;
+import org.jspecify.annotations.Nullable;
+
+/** Which strands of each edition can be pooled. */
+public final class Subjects {
+  private static final int LEAST_MEMBERS = 3;
+
+  /** A pool keeps its past in memory only. */
+  private static final int LONGEST_LOOK_BACK = 128;
+
+  private final Plans plans;
+  private final Map<Integer, Map<Strand, Subject>> byVersion = new HashMap<>();
+
+  public Subjects(Plans plans) {
+    this.plans = plans;
+  }
+
+  public boolean canBePooled(int version, Strand strand) {
+    return of(version).containsKey(strand);
+  }
+
+  @Nullable Subject of(Question question) {
+    return of(question.version()).get(question.strand());
+  }
+
+  /** Null if the name is of an edition that has not reached us. */
+  @Nullable Subject readName(BitReader in) {
+    long version = in.readSmall() + 1;
+    long probe = in.readSmall();
+    if (version > plans.latestVersion()) {
+      return null;
+    }
+    return of((int) version).values().stream().filter(subject -> subject.probe == probe).findAny().orElse(null);
+  }
+
+  private Map<Strand, Subject> of(int version) {
+    return byVersion.computeIfAbsent(version, _ -> find(plans.version(version)));
+  }
+
+  private static Map<Strand, Subject> find(Plan plan) {
+    BitSet byNode = new BitSet();
+    plan.rules().forEach(rule -> markCountedByNode(rule.term(), byNode));
+    Map<Strand, Subject> subjects = new IdentityHashMap<>();
+    plan.probes().stream()
+        .filter(probe -> !probe.strand().key().isEmpty())
+        .collect(groupingBy(Probe::strand))
+        .forEach(
+            (strand, probes) -> {
+              if (strand.place() instanceof Place.Named group
+                  && group.members().size() >= LEAST_MEMBERS
+                  && probes.stream().noneMatch(probe -> byNode.get(probe.id()) || probe.need().first() < -LONGEST_LOOK_BACK)
+                  && hasOneKeyForEachType(probes)) {
+                subjects.put(strand, new Subject(plan, probes, group.members()));
+              }
+            });
+    return subjects;
+  }
+
+  /** A pool does not say which member an event came from, so it cannot count nodes. */
+  private static void markCountedByNode(Term term, BitSet probes) {
+    Terms.mapClaims(
+        term,
+        claim -> {
+          switch (claim) {
+            case Term.Count _ -> {}
+            case Term.Nodes nodes -> probes.set(nodes.probe());
+            case Term.Until(var sides, _, _, _) -> List.of(sides.hold(), sides.goal()).forEach(side -> markCountedByNode(side, probes));
+            case Term.Since(var sides, _, _, _) -> List.of(sides.hold(), sides.goal()).forEach(side -> markCountedByNode(side, probes));
+          }
+          return claim;
+        });
+  }
+
+  private static boolean hasOneKeyForEachType(List<Probe> probes) {
+    var indexes = probes.stream().map(probe -> ((Probe.Events) probe.target()).index()).collect(Collectors.toSet());
+    return indexes.stream().map(index -> index.eventType()).distinct().count() == indexes.size();
+  }
+}
