@@ -1,6 +1,4 @@
 package obligo.monitor;
-import obligo.monitor.pool.HubPools;
-import obligo.monitor.plan.Question;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -10,6 +8,8 @@ import obligo.monitor.letters.Conversations;
 import obligo.monitor.letters.Notices;
 import obligo.monitor.owner.GlobalOwner;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Question;
+import obligo.monitor.pool.HubPools;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.post.Post;
 import obligo.monitor.time.Pace;
@@ -43,7 +43,7 @@ public final class HubMonitor implements Monitor {
   private final Post post;
   private final Conversations conversations;
   private final Roster roster;
-private final HubPools pools;
+  private final HubPools pools;
   private final Checkpoints checkpoints;
 
   /** The registrar speaks when the log replies, between steps, when the time is not known. */
@@ -72,7 +72,7 @@ private final HubPools pools;
     conversations = new Conversations(seating, plans, null, post, pace, desk);
     roster = new Roster(seating.layout(), self, conversations, this::ownsNothing);
     pools = new HubPools(seating, plans, conversations, pace);
-checkpoints = new Checkpoints(tuning, pace, reporter);
+    checkpoints = new Checkpoints(tuning, pace, reporter);
   }
 
   /** See {@link Registrar#amend}. Call {@link #step} afterwards. */
@@ -97,7 +97,9 @@ checkpoints = new Checkpoints(tuning, pace, reporter);
     }
     post.deliver();
     long poolsAtMs = pools.step();
-if (owner != null) { work(owner); }
+    if (owner != null) {
+      work(owner);
+    }
     if (reporter.hasNews() || reporter.retryAtMs() <= nowMs) {
       reporter.drain(
           nowMs, message -> registrar.receive(self, seating.self().seat(), message, nowMs));
@@ -106,7 +108,9 @@ if (owner != null) { work(owner); }
     if (!fromRegistrar.isEmpty()) {
       return nowMs;
     }
-    return Math.min(Math.min(nextMs, poolsAtMs), Math.min(progressAtMs, nowMs + 10L * seating.tuning().epochMs()));
+    return Math.min(
+        Math.min(nextMs, poolsAtMs),
+        Math.min(progressAtMs, nowMs + 10L * seating.tuning().epochMs()));
   }
 
   @Override
@@ -137,7 +141,9 @@ if (owner != null) { work(owner); }
         && (pace.nowMs() >= progressAtMs || owner.hasHeardFromAll())) {
       boolean workIsLeft = reporter.congested() || owner.progress();
       progressAtMs = workIsLeft ? pace.soonMs() : Long.MAX_VALUE;
-      if (!pools.isServing()) { pace.follow(reporter.docket().next() - 1); }
+      if (!pools.isServing()) {
+        pace.follow(reporter.docket().next() - 1);
+      }
     }
     checkpoints.step(owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
     if (saving instanceof Saving(long newsStamp, Runnable whenSaved)
@@ -182,11 +188,16 @@ if (owner != null) { work(owner); }
     @Override
     public void enclose(int participant, Consumer<byte[]> logMessages) {}
 
-    @Override public void asked(Question question, int obligations) {}
+    @Override
+    public void asked(Question question, int obligations) {}
 
-@Override public void noted(int peer, byte[] note) { pools.read(peer, note); }
+    @Override
+    public void noted(int peer, byte[] note) {
+      pools.read(peer, note);
+    }
 
-@Override public void answered() {
+    @Override
+    public void answered() {
       progressAtMs = Math.min(progressAtMs, pace.nowMs() + pace.patientMs(WAIT_FOR_MARKS));
     }
 
@@ -202,7 +213,8 @@ if (owner != null) { work(owner); }
 
     @Override
     public void restarted(Conversation conversation, int peer) {
-      pools.restarted(peer); roster.brief(conversation, peer);
+      pools.restarted(peer);
+      roster.brief(conversation, peer);
     }
 
     @Override

@@ -1,6 +1,4 @@
 package obligo.monitor;
-import obligo.monitor.pool.NodePools;
-import obligo.monitor.plan.Question;
 
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -13,6 +11,8 @@ import obligo.monitor.letters.Notices;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.LocalSource;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Question;
+import obligo.monitor.pool.NodePools;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.post.Post;
 import obligo.monitor.settler.Settler;
@@ -41,7 +41,7 @@ public final class NodeMonitor implements Monitor {
   private final Post post;
   private final Conversations conversations;
   private final NodePools pools;
-private final Checkpoints checkpoints;
+  private final Checkpoints checkpoints;
   private final @Nullable ByteReader checkpoint;
   private final @Nullable LoggedCases loggedCases;
   private @Nullable EventOwner owner;
@@ -64,7 +64,7 @@ private final Checkpoints checkpoints;
         new Post(seating.layout(), seating.self().participant(), tuning.relay(), wire, pace, desk);
     conversations = new Conversations(seating, plans, settler, post, pace, desk);
     pools = new NodePools(seating, plans, journal, conversations, pace);
-checkpoints = new Checkpoints(tuning, pace, reporter);
+    checkpoints = new Checkpoints(tuning, pace, reporter);
     loggedCases = seating.alone() ? new LoggedCases(reporter) : null;
     checkpoint = journal.checkpoint().map(ByteReader::new).orElse(null);
     if (checkpoint != null) {
@@ -115,7 +115,8 @@ checkpoints = new Checkpoints(tuning, pace, reporter);
     EventOwner recovered =
         new EventOwner(
             new LocalSource(seating.self().participant(), settler),
-            node -> conversations.with(node).asker(), pools,
+            node -> conversations.with(node).asker(),
+            pools,
             journal,
             plans,
             reporter.docket(),
@@ -140,8 +141,8 @@ checkpoints = new Checkpoints(tuning, pace, reporter);
     if (settler.through() != settledBefore || pace.nowMs() >= reviewAtMs) {
       reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
       conversations.review();
-pools.review(settler.next(), settler.closed());
-owner.progress();
+      pools.review(settler.next(), settler.closed());
+      owner.progress();
     }
     checkpoints.step(
         out -> takeCheckpoint(owner, out), journal::saveCheckpoint, this::announceFloor);
@@ -241,9 +242,15 @@ owner.progress();
     @Override
     public void answered() {}
 
-@Override public void asked(Question question, int obligations) { pools.asked(question, obligations); }
+    @Override
+    public void asked(Question question, int obligations) {
+      pools.asked(question, obligations);
+    }
 
-@Override public void noted(int peer, byte[] note) { pools.read(peer, note); }
+    @Override
+    public void noted(int peer, byte[] note) {
+      pools.read(peer, note);
+    }
 
     @Override
     public void noticed(int peer, Notices notices) {
@@ -259,7 +266,8 @@ owner.progress();
     }
 
     @Override
-    public void restarted(Conversation conversation, int peer) { pools.restarted(peer);
+    public void restarted(Conversation conversation, int peer) {
+      pools.restarted(peer);
       if (peer == hub) {
         reporter.resendNow();
         if (ownFloor != Notices.NO_FLOOR) {

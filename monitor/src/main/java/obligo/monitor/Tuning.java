@@ -18,14 +18,20 @@ public record Tuning(
     int epochMs,
     int patiencePercent,
     boolean relay,
-    int fingerprintBits, Pooling pooling,
+    int fingerprintBits,
+    Pooling pooling,
     int liveCases,
     int segmentEpochs,
     int checkpointEpochs) {
   /** When a keyed atom at a group is settled at a hub, and not by asking every member. */
-public enum Pooling { NEVER, WHEN_CHEAPER, ALWAYS }
+  public enum Pooling {
+    NEVER,
+    WHEN_CHEAPER,
+    ALWAYS
+  }
 
-public static final int ADAPTIVE = -1;
+  public static final int ADAPTIVE = -1;
   public static final int WHOLE_KEYS = 0;
-  public static final Tuning DEFAULT = new Tuning(100, 100, true, ADAPTIVE, Pooling.WHEN_CHEAPER, 200_000, 32, 300);
+  public static final Tuning DEFAULT =
+      new Tuning(100, 100, true, ADAPTIVE, Pooling.WHEN_CHEAPER, 200_000, 32, 300);
 }

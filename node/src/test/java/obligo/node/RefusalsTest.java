@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class RefusalsTest {
   private static final Tuning ONE_LIVE_CASE =
-      new Tuning(100, 100, true, Tuning.ADAPTIVE, 1, 2, 300);
+      new Tuning(100, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1, 2, 300);
   private static final int BODY_BYTES = 16 << 20;
 
   private LocalServers cluster;

@@ -1,5 +1,4 @@
 package obligo.monitor.letters;
-import java.util.function.Predicate;
 
 import static obligo.model.Epochs.FOREVER;
 
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.monitor.bits.BitReader;

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.model.Epochs;
 import obligo.model.Event;
-import obligo.model.EventType;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.bits.Gaps;
@@ -15,7 +14,6 @@ import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Probe;
 import obligo.monitor.plan.Question;
 import obligo.monitor.settler.Watch;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Packs obligations. Each end has one for a stream, and both remember the same of earlier letters.

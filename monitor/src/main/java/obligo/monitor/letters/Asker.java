@@ -57,7 +57,7 @@ public final class Asker extends Source {
   }
 
   private final Line line;
-private final boolean standIn;
+  private final boolean standIn;
   private final UnsentSlips unsent;
   private Session session = new Session();
   private EpochSet gaps = EpochSet.NONE;
@@ -68,14 +68,20 @@ private final boolean standIn;
   /** How many open obligations need a progress mark in every epoch. */
   private int markHungry;
 
-  Asker(Line line, int fingerprintSetting, boolean standIn) { super(line.peer()); this.standIn = standIn;
+  Asker(Line line, int fingerprintSetting, boolean standIn) {
+    super(line.peer());
+    this.standIn = standIn;
     this.line = line;
     this.unsent = new UnsentSlips(fingerprintSetting);
   }
 
-  @Override public boolean isStandIn() { return standIn; }
+  @Override
+  public boolean isStandIn() {
+    return standIn;
+  }
 
-@Override public long mark() {
+  @Override
+  public long mark() {
     return session.mark;
   }
 
@@ -136,7 +142,8 @@ private final boolean standIn;
   }
 
   public boolean hasLetter() {
-    return !isDissolved() && (unsent.size() > 0 || !session.withdrawn.isEmpty() || wish(false) != null);
+    return !isDissolved()
+        && (unsent.size() > 0 || !session.withdrawn.isEmpty() || wish(false) != null);
   }
 
   /** The settler is a new monitor, so all that is open must be asked again. */

@@ -1,8 +1,8 @@
 package obligo.monitor.letters;
-import java.util.List;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import obligo.monitor.bits.BitReader;
@@ -20,16 +20,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Conversation implements Correspondent {
   /** A side conversation, such as one with a pool. Its notes ride in the same letters. */
-public interface Topic { boolean hasNote(); byte[] writeNote(); }
+  public interface Topic {
+    boolean hasNote();
 
-private final Conversations all;
+    byte[] writeNote();
+  }
+
+  private final Conversations all;
   private final Line line;
   private @Nullable Asker asker;
   private @Nullable Answerer answerer;
   private final Map<Integer, Notices.Lease> leases = new LinkedHashMap<>();
   private final List<Topic> topics = new ArrayList<>(0);
-private final List<byte[]> notes = new ArrayList<>(0);
-private long floor = Notices.NO_FLOOR;
+  private final List<byte[]> notes = new ArrayList<>(0);
+  private long floor = Notices.NO_FLOOR;
 
   /** Obligations about epochs that must be read back from the journal wait their turn here. */
   private @Nullable Asks held;
@@ -60,21 +64,42 @@ private long floor = Notices.NO_FLOOR;
     line.hurry().accept(line.pace().nowMs() + line.pace().patientMs(500));
   }
 
-  public Asker askerOfPool() { return new Asker(line, all.fingerprintSetting(), true); }
+  public Asker askerOfPool() {
+    return new Asker(line, all.fingerprintSetting(), true);
+  }
 
-public Answerer answererFor(Settler settler) { return new Answerer(line, settler); }
+  public Answerer answererFor(Settler settler) {
+    return new Answerer(line, settler);
+  }
 
-public void raise(Topic topic) { topics.add(topic); }
+  public void raise(Topic topic) {
+    topics.add(topic);
+  }
 
-/** Ends a topic, after what it still has to say. */
-public void drop(Topic topic) { if (topics.remove(topic) && topic.hasNote()) { tell(topic.writeNote()); } }
+  /** Ends a topic, after what it still has to say. */
+  public void drop(Topic topic) {
+    if (topics.remove(topic) && topic.hasNote()) {
+      tell(topic.writeNote());
+    }
+  }
 
-/** Sends a note at once. */
-public void tell(byte[] note) { notes.add(note); line.hurry().accept(line.pace().soonMs()); }
+  /** Sends a note at once. */
+  public void tell(byte[] note) {
+    notes.add(note);
+    line.hurry().accept(line.pace().soonMs());
+  }
 
-public int unsentNotes() { return notes.size(); }
+  public int unsentNotes() {
+    return notes.size();
+  }
 
-@Override public boolean hasLetter() { return hasAsks() || hasAnswers() || hasNotices() || !notes.isEmpty() || topics.stream().anyMatch(Topic::hasNote);
+  @Override
+  public boolean hasLetter() {
+    return hasAsks()
+        || hasAnswers()
+        || hasNotices()
+        || !notes.isEmpty()
+        || topics.stream().anyMatch(Topic::hasNote);
   }
 
   @Override
@@ -89,8 +114,8 @@ public int unsentNotes() { return notes.size(); }
     }
     out.write(answers);
     out.write(notices);
-topics.stream().filter(Topic::hasNote).forEach(topic -> notes.add(topic.writeNote()));
-out.write(!notes.isEmpty());
+    topics.stream().filter(Topic::hasNote).forEach(topic -> notes.add(topic.writeNote()));
+    out.write(!notes.isEmpty());
     if (answerer != null && answers) {
       answerer.write(out);
     }
@@ -99,10 +124,16 @@ out.write(!notes.isEmpty());
       leases.clear();
       floor = Notices.NO_FLOOR;
     }
-    if (!notes.isEmpty()) { out.writeSmall(notes.size() - 1);
-for (byte[] note : notes) { out.writeNear(note.length, 5); out.writeBytes(note); }
-notes.clear(); }
-if (asks) { all.countObligations(0, asker().write(out));
+    if (!notes.isEmpty()) {
+      out.writeSmall(notes.size() - 1);
+      for (byte[] note : notes) {
+        out.writeNear(note.length, 5);
+        out.writeBytes(note);
+      }
+      notes.clear();
+    }
+    if (asks) {
+      all.countObligations(0, asker().write(out));
     }
     return out.finish();
   }
@@ -122,7 +153,7 @@ if (asks) { all.countObligations(0, asker().write(out));
     }
     boolean answers = in.readBit();
     boolean notices = in.readBit();
-boolean noted = in.readBit();
+    boolean noted = in.readBit();
     if (answers) {
       asker().read(in);
       all.listener().answered();
@@ -131,8 +162,10 @@ boolean noted = in.readBit();
       all.listener().noticed(line.peer(), Notices.read(all.participants(), in));
     }
     for (int left = noted ? in.readCount() + 1 : 0; left > 0; left--) {
-all.listener().noted(line.peer(), in.readBytes((int) Math.min(in.readNear(5), Integer.MAX_VALUE))); }
-return !asks || take(answerer(in).read(all.plans(), in), in);
+      all.listener()
+          .noted(line.peer(), in.readBytes((int) Math.min(in.readNear(5), Integer.MAX_VALUE)));
+    }
+    return !asks || take(answerer(in).read(all.plans(), in), in);
   }
 
   @Override
@@ -143,7 +176,10 @@ return !asks || take(answerer(in).read(all.plans(), in), in);
     if (answerer != null) {
       answerer.forget();
     }
-    answerer = null; held = null; topics.clear(); notes.clear();
+    answerer = null;
+    held = null;
+    topics.clear();
+    notes.clear();
     all.listener().restarted(this, line.peer());
   }
 
@@ -186,7 +222,10 @@ return !asks || take(answerer(in).read(all.plans(), in), in);
 
   private boolean take(Asks asks, BitReader in) {
     Settler settler = all.settler();
-    for (Asks.Group group : asks.groups()) { all.countObligations(group.items().size(), 0); all.listener().asked(group.asked().question(), group.items().size()); }
+    for (Asks.Group group : asks.groups()) {
+      all.countObligations(group.items().size(), 0);
+      all.listener().asked(group.asked().question(), group.items().size());
+    }
     if (settler == null
         || asks.groups().isEmpty()
         || settler.isAtHand(asks.groups().getFirst().asked())) {

@@ -1,5 +1,4 @@
 package obligo.monitor.letters;
-import obligo.monitor.plan.Question;
 
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -7,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import obligo.monitor.Seating;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Question;
 import obligo.monitor.post.Post;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.time.Pace;
@@ -18,10 +18,10 @@ public final class Conversations {
   public interface Listener {
     void asked(Question question, int obligations);
 
-void answered();
+    void answered();
 
-/** A note of some {@link Conversation.Topic} has come. */
-void noted(int peer, byte[] note);
+    /** A note of some {@link Conversation.Topic} has come. */
+    void noted(int peer, byte[] note);
 
     void noticed(int peer, Notices notices);
 
@@ -79,9 +79,11 @@ void noted(int peer, byte[] note);
   }
 
   /** Whether a letter to this peer has gone unacknowledged by more than one route. */
-public boolean isOverdue(int peer) { return post.isOverdue(peer); }
+  public boolean isOverdue(int peer) {
+    return post.isOverdue(peer);
+  }
 
-/** Whether a settler that is there cannot keep up with what we ask. */
+  /** Whether a settler that is there cannot keep up with what we ask. */
   public boolean outpaceASettler() {
     for (Conversation each : active) {
       if (each.isCongested() && post.isResponsive(each.peer())) {

@@ -1,6 +1,4 @@
 package obligo.monitor.letters;
-import obligo.model.EventType;
-import org.jspecify.annotations.Nullable;
 
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -8,9 +6,11 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 import obligo.model.Event;
+import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The values of an event's fields, in full. */
 public final class Values {
@@ -38,13 +38,15 @@ public final class Values {
   }
 
   public static Event blank(@Nullable EventType type) {
-if (type == null) { return Event.UNDECLARED; }
-String[] texts = type.textCount() == 0 ? Event.NO_TEXTS : new String[type.textCount()];
-return new Event(type.id(), new long[type.wordCount()], texts);
-}
+    if (type == null) {
+      return Event.UNDECLARED;
+    }
+    String[] texts = type.textCount() == 0 ? Event.NO_TEXTS : new String[type.textCount()];
+    return new Event(type.id(), new long[type.wordCount()], texts);
+  }
 
-/** Fills in these fields of a blank event. */
-public static void read(Event blank, List<Field> fields, BitReader in) {
+  /** Fills in these fields of a blank event. */
+  public static void read(Event blank, List<Field> fields, BitReader in) {
     for (int i = 0; i < fields.size(); i++) {
       int slot = fields.get(i).slot();
       switch (fields.get(i).type()) {

@@ -1,5 +1,4 @@
 package obligo.monitor.owner;
-import java.util.stream.Stream;
 
 import static obligo.model.Epochs.FOREVER;
 
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import obligo.language.Literal;
 import obligo.language.Place;
 import obligo.model.Event;
@@ -38,7 +38,7 @@ final class Cases {
   private final Plans plans;
   private final Docket docket;
   private final IntFunction<Source> sources;
-private final Shortcuts shortcuts;
+  private final Shortcuts shortcuts;
   private final Progression progression;
   private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
   private final List<Case> woken = new ArrayList<>();
@@ -47,7 +47,14 @@ private final Shortcuts shortcuts;
   private long earliestNews = Long.MAX_VALUE;
   private int size;
 
-  Cases(int self, Plans plans, Docket docket, IntFunction<Source> sources, Shortcuts shortcuts, long stride) { this.shortcuts = shortcuts;
+  Cases(
+      int self,
+      Plans plans,
+      Docket docket,
+      IntFunction<Source> sources,
+      Shortcuts shortcuts,
+      long stride) {
+    this.shortcuts = shortcuts;
     this.progression = new Progression(stride);
     this.self = self;
     this.plans = plans;
@@ -106,13 +113,18 @@ private final Shortcuts shortcuts;
   }
 
   /** Asks the members of groups whatever was left with stand-ins that are gone. */
-void replaceDissolved() {
-  if (shortcuts.takeDissolved()) {
-    visitBefore(FOREVER, each -> { replaceDissolved(each); return true; });
+  void replaceDissolved() {
+    if (shortcuts.takeDissolved()) {
+      visitBefore(
+          FOREVER,
+          each -> {
+            replaceDissolved(each);
+            return true;
+          });
+    }
   }
-}
 
-/** Progresses every case that has been woken. Returns how many there were. */
+  /** Progresses every case that has been woken. Returns how many there were. */
   int progressWoken() {
     justAsked.clear();
     int count = woken.size();
@@ -161,17 +173,17 @@ void replaceDissolved() {
   }
 
   private void replaceDissolved(Case open) {
-  for (int i = 0; i < open.obligations.length; i++) {
-    Obligation orphan = open.obligations[i][0];
-    if (orphan.source().isDissolved() && !orphan.isReleased()) {
-      orphan.release();
-      open.obligations[i] = ask(orphan.question(), open, open.firstRead());
-      open.wake(orphan.source().mark() + 1);
+    for (int i = 0; i < open.obligations.length; i++) {
+      Obligation orphan = open.obligations[i][0];
+      if (orphan.source().isDissolved() && !orphan.isReleased()) {
+        orphan.release();
+        open.obligations[i] = ask(orphan.question(), open, open.firstRead());
+        open.wake(orphan.source().mark() + 1);
+      }
     }
   }
-}
 
-private void progress(Case open, long newsEpoch) {
+  private void progress(Case open, long newsEpoch) {
     Plan plan = open.sheet.plan;
     boolean undecided = false;
     progression.begin(open, open.anchor());
@@ -241,11 +253,12 @@ private void progress(Case open, long newsEpoch) {
             ask(sources.apply((int) asking.trigger.words()[field.slot()]), question, asking, resume)
           };
       case Place.Named named -> {
-long first = Math.max(resume, asking.anchor() + question.first());
-Source standIn = shortcuts.standIn(question, asking.trigger, first);
-Stream<Source> asked = standIn == null ? named.members().stream().map(sources::apply) : Stream.of(standIn);
-yield asked.map(source -> ask(source, question, asking, resume)).toArray(Obligation[]::new);
-}
+        long first = Math.max(resume, asking.anchor() + question.first());
+        Source standIn = shortcuts.standIn(question, asking.trigger, first);
+        Stream<Source> asked =
+            standIn == null ? named.members().stream().map(sources::apply) : Stream.of(standIn);
+        yield asked.map(source -> ask(source, question, asking, resume)).toArray(Obligation[]::new);
+      }
     };
   }
 
@@ -263,7 +276,7 @@ yield asked.map(source -> ask(source, question, asking, resume)).toArray(Obligat
         return asked;
       }
     }
-    
+
     Obligation obligation =
         new Obligation(source, question, asking.anchor(), resume, asking.trigger, asking);
     source.ask(obligation);

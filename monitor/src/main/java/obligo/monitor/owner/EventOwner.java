@@ -54,7 +54,8 @@ public final class EventOwner {
 
   public EventOwner(
       LocalSource local,
-      IntFunction<Source> remote, Shortcuts shortcuts,
+      IntFunction<Source> remote,
+      Shortcuts shortcuts,
       SavedEpochs journal,
       Plans plans,
       Docket docket,
@@ -69,7 +70,8 @@ public final class EventOwner {
             local.node(),
             plans,
             docket,
-            node -> node == local.node() ? local : remote.apply(node), shortcuts,
+            node -> node == local.node() ? local : remote.apply(node),
+            shortcuts,
             limits.overdueEpochs);
     docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
     int nodes = plans.rulebook().editions().getFirst().ruleSet().topology().nodes().size();
@@ -126,7 +128,7 @@ public final class EventOwner {
       wakeAll(epoch);
     }
     cases.replaceDissolved();
-long work = local.settle() + cases.progressWoken();
+    long work = local.settle() + cases.progressWoken();
     if (cases.size() > limits.liveCases && epoch > lastShelving + limits.overdueEpochs / 8) {
       lastShelving = epoch;
       shelveOverdue(epoch - limits.overdueEpochs);

@@ -67,9 +67,13 @@ public final class LocalSource extends Source {
     }
   }
 
-  @Override public boolean isStandIn() { return false; }
+  @Override
+  public boolean isStandIn() {
+    return false;
+  }
 
-@Override public boolean congested() {
+  @Override
+  public boolean congested() {
     return false;
   }
 

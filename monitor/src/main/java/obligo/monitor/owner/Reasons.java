@@ -46,7 +46,7 @@ final class Reasons {
       List<String> found = new ArrayList<>();
       for (Witness witness : witnesses) {
         Source source = ((Obligation) witness).source();
-String node = source.isStandIn() ? "a member" : nodes.get(source.node());
+        String node = source.isStandIn() ? "a member" : nodes.get(source.node());
         if (witness.gaps().meets(Math.max(0, first), last)) {
           parts.add(node + " has a gap or is closed");
         }

@@ -62,7 +62,8 @@ final class Shelf {
       var entry = sources.next();
       Source source = entry.getKey();
       var bundles = entry.getValue();
-      if (source.isDissolved() || (!source.congested() && source.mark() >= bundles.firstEntry().getValue().due)) {
+      if (source.isDissolved()
+          || (!source.congested() && source.mark() >= bundles.firstEntry().getValue().due)) {
         Bundle ready = bundles.pollFirstEntry().getValue();
         size -= ready.entries.size();
         ready.entries.forEach(each -> waits.addEntry(source, ready.plan, ready.page, each, -1));

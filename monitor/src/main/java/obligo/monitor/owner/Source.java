@@ -8,7 +8,7 @@ import obligo.monitor.time.Agenda;
 /** One node as an owner sees it: where obligations go, and how far they have been answered. */
 public abstract class Source {
   private final int node;
-private boolean dissolved;
+  private boolean dissolved;
   private final Agenda<Obligation> agenda = new Agenda<>();
 
   /** An epoch that is awaited for cases that have left memory. */
@@ -18,15 +18,21 @@ private boolean dissolved;
     this.node = node;
   }
 
-  public final int node() { return node; }
+  public final int node() {
+    return node;
+  }
 
-/** Whether it stands in for a group. Its {@link #node} is then a hub. */
-public abstract boolean isStandIn();
+  /** Whether it stands in for a group. Its {@link #node} is then a hub. */
+  public abstract boolean isStandIn();
 
-/** A stand-in will answer no more, so what it was asked must be put to the group's members. */
-public final void dissolve() { dissolved = true; }
+  /** A stand-in will answer no more, so what it was asked must be put to the group's members. */
+  public final void dissolve() {
+    dissolved = true;
+  }
 
-public final boolean isDissolved() { return dissolved; }
+  public final boolean isDissolved() {
+    return dissolved;
+  }
 
   /** The node's progress mark, for the obligations that it has admitted. */
   public abstract long mark();

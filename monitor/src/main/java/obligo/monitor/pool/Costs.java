@@ -15,6 +15,8 @@ final class Costs {
 
   /** What a pool saves, over what it costs, if it takes this many asks and bytes an epoch. */
   static double gain(int members, double asks, double fedBytes) {
-    return asks * (ASK_BYTES * members - POOLED_ASK_BYTES) / (fedBytes + (double) PACKET_BYTES * members);
+    return asks
+        * (ASK_BYTES * members - POOLED_ASK_BYTES)
+        / (fedBytes + (double) PACKET_BYTES * members);
   }
 }

@@ -81,7 +81,9 @@ final class Feeds {
   private boolean send(Feed feed, long next, boolean closed) {
     Conversation conversation = conversations.with(feed.hub);
     int partition = layout.partitionOf(feed.hub);
-    while (feed.next < next && feed.next >= journal.first() && conversation.unsentNotes() < MOST_UNSENT) {
+    while (feed.next < next
+        && feed.next >= journal.first()
+        && conversation.unsentNotes() < MOST_UNSENT) {
       Batch epoch = journal.read(feed.next);
       if (epoch.end() == Batch.End.MORE) {
         break;
@@ -108,27 +110,34 @@ final class Feeds {
     BitWriter sample = new BitWriter();
     subject.write(shareOf(journal.read(Math.max(journal.first(), next - 1)), subject, 0), sample);
     int members = subject.members.size();
-    double gain = Costs.gain(members, asksAnEpoch / layout.partitions(), (double) members * sample.finish().length);
+    double gain =
+        Costs.gain(
+            members, asksAnEpoch / layout.partitions(), (double) members * sample.finish().length);
     if (pooling == Pooling.WHEN_CHEAPER && gain < 1.2) {
       return;
     }
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int hub = layout.hub(partition);
-      boolean fed = feeds.stream().anyMatch(feed -> feed.hub == hub && feed.subject.equals(subject));
+      boolean fed =
+          feeds.stream().anyMatch(feed -> feed.hub == hub && feed.subject.equals(subject));
       if (!fed && conversations.with(hub).unsentNotes() == 0) {
-        conversations.with(hub).tell(
-            Note.WANT.write(
-                0,
-                out -> {
-                  subject.writeName(out);
-                  out.writeSmall(next);
-                  out.writeSmall((long) Math.ceil(asksAnEpoch));
-                }));
+        conversations
+            .with(hub)
+            .tell(
+                Note.WANT.write(
+                    0,
+                    out -> {
+                      subject.writeName(out);
+                      out.writeSmall(next);
+                      out.writeSmall((long) Math.ceil(asksAnEpoch));
+                    }));
       }
     }
   }
 
   private List<Event> shareOf(Batch epoch, Subject subject, int partition) {
-    return epoch.events().stream().filter(event -> subject.partitionOf(event, layout.partitions()) == partition).toList();
+    return epoch.events().stream()
+        .filter(event -> subject.partitionOf(event, layout.partitions()) == partition)
+        .toList();
   }
 }

@@ -10,7 +10,9 @@ import obligo.monitor.letters.Conversations;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.time.Pace;
 
-/** A hub's pools. It opens one when a member finds that it is asked more than it would have to feed. */
+/**
+ * A hub's pools. It opens one when a member finds that it is asked more than it would have to feed.
+ */
 public final class HubPools {
   /** How long a subject rests after its pool has closed. */
   private static final int REST_EPOCHS = 50;
@@ -58,7 +60,9 @@ public final class HubPools {
       long dueMs = entry.getValue().step();
       if (entry.getValue().isOver()) {
         entry.getValue().close();
-        restsUntilMs.put(entry.getKey(), setting.pace().nowMs() + (long) REST_EPOCHS * setting.seating().tuning().epochMs());
+        restsUntilMs.put(
+            entry.getKey(),
+            setting.pace().nowMs() + (long) REST_EPOCHS * setting.seating().tuning().epochMs());
         open.remove();
       } else {
         nextMs = Math.min(nextMs, dueMs);

@@ -48,7 +48,8 @@ public final class NodePools implements Shortcuts {
   private final Map<Place, Account> accounts = new LinkedHashMap<>();
   private boolean anyDissolved;
 
-  public NodePools(Seating seating, Plans plans, SavedEpochs journal, Conversations conversations, Pace pace) {
+  public NodePools(
+      Seating seating, Plans plans, SavedEpochs journal, Conversations conversations, Pace pace) {
     this.layout = seating.layout();
     this.pooling = seating.tuning().pooling();
     this.subjects = new Subjects(plans);
@@ -63,13 +64,16 @@ public final class NodePools implements Shortcuts {
     if (subject == null) {
       return null;
     }
-    int hub = layout.hub(Subject.partitionOf(question.strand().keyHash(trigger), layout.partitions()));
+    int hub =
+        layout.hub(Subject.partitionOf(question.strand().keyHash(trigger), layout.partitions()));
     Account account = accounts.get(new Place(subject, hub));
     if (account == null) {
       return null;
     }
     long now = Math.max(pace.epoch(), account.asker.ended());
-    return first >= Math.max(account.from, now - subject.lookBack - RECENT_EPOCHS) ? account.asker : null;
+    return first >= Math.max(account.from, now - subject.lookBack - RECENT_EPOCHS)
+        ? account.asker
+        : null;
   }
 
   @Override
@@ -117,7 +121,9 @@ public final class NodePools implements Shortcuts {
   /** Time has passed, and the epochs before {@code next} have ended here. */
   public void review(long next, boolean closed) {
     feeds.step(next, closed);
-    if (!accounts.isEmpty()) { dissolve(account -> conversations.isOverdue(account.asker.node())); }
+    if (!accounts.isEmpty()) {
+      dissolve(account -> conversations.isOverdue(account.asker.node()));
+    }
     accounts.values().forEach(account -> account.asker.review());
   }
 

@@ -29,9 +29,11 @@ final class Pool {
   private static final int MOST_BACKLOG = 256;
 
   /** What all the pools of a hub share. */
-  record Setting(Seating seating, Plans plans, Conversations conversations, Pace pace, LongSupplier tickets) {}
+  record Setting(
+      Seating seating, Plans plans, Conversations conversations, Pace pace, LongSupplier tickets) {}
 
-  private record Customer(long ticket, Answerer answerer, Conversation conversation) implements Conversation.Topic {
+  private record Customer(long ticket, Answerer answerer, Conversation conversation)
+      implements Conversation.Topic {
     @Override
     public boolean hasNote() {
       return answerer.hasLetter();
@@ -68,7 +70,9 @@ final class Pool {
     this.subject = subject;
     this.start = start;
     journal = new PoolJournal(subject.members.size(), start);
-    settler = Settler.ofEventsFrom(start, journal, setting.plans, setting.seating.tuning().segmentEpochs());
+    settler =
+        Settler.ofEventsFrom(
+            start, journal, setting.plans, setting.seating.tuning().segmentEpochs());
     reviewedAt = start;
     asks = asksAnEpoch * TRIAL_EPOCHS;
     for (int member : subject.members) {
@@ -90,7 +94,11 @@ final class Pool {
   boolean read(int peer, Note note, long ticket, BitReader in) {
     Customer customer = customers.get(peer);
     if (customer != null && customer.ticket == ticket) {
-      int taken = note == Note.ASKS ? customer.answerer.admitIf(asked -> asked.first() >= journal.first(), setting.plans, in) : -1;
+      int taken =
+          note == Note.ASKS
+              ? customer.answerer.admitIf(
+                  asked -> asked.first() >= journal.first(), setting.plans, in)
+              : -1;
       asks += Math.max(0, taken);
       if (taken < 0) {
         customers.remove(peer).dismiss();
@@ -147,7 +155,9 @@ final class Pool {
 
   void close() {
     List.copyOf(customers.values()).forEach(Customer::dismiss);
-    memberTickets.forEach((member, ticket) -> setting.conversations.with(member).tell(Note.END.write(ticket, _ -> {})));
+    memberTickets.forEach(
+        (member, ticket) ->
+            setting.conversations.with(member).tell(Note.END.write(ticket, _ -> {})));
   }
 
   /** It must gain clearly to open, and lose clearly to close, so that it does not flap. */
@@ -166,19 +176,23 @@ final class Pool {
 
   private Customer offer(int node) {
     Conversation conversation = setting.conversations.with(node);
-    Customer customer = new Customer(setting.tickets.getAsLong(), conversation.answererFor(settler), conversation);
+    Customer customer =
+        new Customer(setting.tickets.getAsLong(), conversation.answererFor(settler), conversation);
     conversation.raise(customer);
     announce(node, Note.OFFER, customer.ticket, start);
     return customer;
   }
 
   private void announce(int node, Note note, long ticket, long epoch) {
-    setting.conversations.with(node).tell(
-        note.write(
-            ticket,
-            out -> {
-              subject.writeName(out);
-              out.writeSmall(epoch);
-            }));
+    setting
+        .conversations
+        .with(node)
+        .tell(
+            note.write(
+                ticket,
+                out -> {
+                  subject.writeName(out);
+                  out.writeSmall(epoch);
+                }));
   }
 }

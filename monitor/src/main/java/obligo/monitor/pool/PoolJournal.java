@@ -66,7 +66,9 @@ final class PoolJournal implements SavedEpochs {
   @Override
   public Batch read(long epoch) {
     Batch batch = Objects.requireNonNull(whole.floorEntry(epoch)).getValue();
-    return batch.epoch() == epoch ? batch : batch(epoch, List.of(), batch.end() == Batch.End.GAP, batch.through());
+    return batch.epoch() == epoch
+        ? batch
+        : batch(epoch, List.of(), batch.end() == Batch.End.GAP, batch.through());
   }
 
   @Override

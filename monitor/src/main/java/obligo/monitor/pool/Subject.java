@@ -25,7 +25,8 @@ final class Subject {
    * @param fields those that some probe tests; no others leave the member
    * @param filters the probes, with only their tests against constants
    */
-  private record Kind(EventType type, List<Field> key, List<Field> fields, List<Probe.Events> filters) {}
+  private record Kind(
+      EventType type, List<Field> key, List<Field> fields, List<Probe.Events> filters) {}
 
   final int version;
 
@@ -41,12 +42,16 @@ final class Subject {
     this.version = plan.version();
     this.probe = probes.getFirst().id();
     this.members = members;
-    this.lookBack = probes.stream().mapToLong(each -> Math.max(0, -each.need().first())).max().orElse(0);
+    this.lookBack =
+        probes.stream().mapToLong(each -> Math.max(0, -each.need().first())).max().orElse(0);
     List<Probe.Events> targets = probes.stream().map(each -> (Probe.Events) each.target()).toList();
-    for (int type : targets.stream().map(target -> target.index().eventType()).distinct().toList()) {
-      List<Probe.Events> ofType = targets.stream().filter(target -> target.index().eventType() == type).toList();
+    for (int type :
+        targets.stream().map(target -> target.index().eventType()).distinct().toList()) {
+      List<Probe.Events> ofType =
+          targets.stream().filter(target -> target.index().eventType() == type).toList();
       List<Field> key = ofType.getFirst().index().fields();
-      Stream<Field> tested = ofType.stream().flatMap(target -> target.otherTests().stream()).map(FieldTest::field);
+      Stream<Field> tested =
+          ofType.stream().flatMap(target -> target.otherTests().stream()).map(FieldTest::field);
       kinds.add(
           new Kind(
               plan.edition().ruleSet().schema().type(type),
@@ -100,7 +105,8 @@ final class Subject {
   }
 
   private static Probe.Events withoutTrigger(Probe.Events target) {
-    List<FieldTest> constant = target.otherTests().stream().filter(test -> !(test instanceof FieldTest.Bound)).toList();
+    List<FieldTest> constant =
+        target.otherTests().stream().filter(test -> !(test instanceof FieldTest.Bound)).toList();
     return new Probe.Events(target.index(), List.of(), constant);
   }
 }

@@ -48,7 +48,10 @@ public final class Subjects {
     if (version > plans.latestVersion()) {
       return null;
     }
-    return of((int) version).values().stream().filter(subject -> subject.probe == probe).findAny().orElse(null);
+    return of((int) version).values().stream()
+        .filter(subject -> subject.probe == probe)
+        .findAny()
+        .orElse(null);
   }
 
   private Map<Strand, Subject> of(int version) {
@@ -66,7 +69,10 @@ public final class Subjects {
             (strand, probes) -> {
               if (strand.place() instanceof Place.Named group
                   && group.members().size() >= LEAST_MEMBERS
-                  && probes.stream().noneMatch(probe -> byNode.get(probe.id()) || probe.need().first() < -LONGEST_LOOK_BACK)
+                  && probes.stream()
+                      .noneMatch(
+                          probe ->
+                              byNode.get(probe.id()) || probe.need().first() < -LONGEST_LOOK_BACK)
                   && hasOneKeyForEachType(probes)) {
                 subjects.put(strand, new Subject(plan, probes, group.members()));
               }
@@ -82,15 +88,22 @@ public final class Subjects {
           switch (claim) {
             case Term.Count _ -> {}
             case Term.Nodes nodes -> probes.set(nodes.probe());
-            case Term.Until(var sides, _, _, _) -> List.of(sides.hold(), sides.goal()).forEach(side -> markCountedByNode(side, probes));
-            case Term.Since(var sides, _, _, _) -> List.of(sides.hold(), sides.goal()).forEach(side -> markCountedByNode(side, probes));
+            case Term.Until(var sides, _, _, _) ->
+                List.of(sides.hold(), sides.goal())
+                    .forEach(side -> markCountedByNode(side, probes));
+            case Term.Since(var sides, _, _, _) ->
+                List.of(sides.hold(), sides.goal())
+                    .forEach(side -> markCountedByNode(side, probes));
           }
           return claim;
         });
   }
 
   private static boolean hasOneKeyForEachType(List<Probe> probes) {
-    var indexes = probes.stream().map(probe -> ((Probe.Events) probe.target()).index()).collect(Collectors.toSet());
+    var indexes =
+        probes.stream()
+            .map(probe -> ((Probe.Events) probe.target()).index())
+            .collect(Collectors.toSet());
     return indexes.stream().map(index -> index.eventType()).distinct().count() == indexes.size();
   }
 }

@@ -55,9 +55,11 @@ final class Peer {
     return pace.nowMs() < responsiveUntilMs;
   }
 
-  boolean isOverdue() { return timeouts > 1; }
+  boolean isOverdue() {
+    return timeouts > 1;
+  }
 
-Route route() {
+  Route route() {
     return pace.nowMs() < reroutedUntilMs ? rerouted : Route.USUAL;
   }
 

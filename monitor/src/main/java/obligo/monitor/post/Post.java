@@ -138,9 +138,11 @@ public final class Post {
     return peer(participant).isResponsive();
   }
 
-  public boolean isOverdue(int participant) { return peer(participant).isOverdue(); }
+  public boolean isOverdue(int participant) {
+    return peer(participant).isOverdue();
+  }
 
-/** This peer's correspondent has a letter, which must leave by the deadline. */
+  /** This peer's correspondent has a letter, which must leave by the deadline. */
   public void hurry(int participant, long deadlineMs) {
     Peer peer = peer(participant);
     if (peer.hurry(deadlineMs)) {

@@ -1,5 +1,4 @@
 package obligo.monitor.settler;
-import obligo.language.State;
 
 import static obligo.model.Epochs.FOREVER;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
@@ -48,19 +48,27 @@ public final class Settler {
   private long ended;
   private boolean closed;
   private double eventsAnEpoch;
-private int epochsInMean;
+  private int epochsInMean;
 
   public Settler(SavedEpochs journal, Plans plans, int segmentEpochs) {
-this(journal, plans, segmentEpochs, plans.rulebook().editions().getFirst().ruleSet().states(), 0);
-}
+    this(
+        journal,
+        plans,
+        segmentEpochs,
+        plans.rulebook().editions().getFirst().ruleSet().states(),
+        0);
+  }
 
-/** One that knows no states, for a journal that begins at this epoch. */
-public static Settler ofEventsFrom(long start, SavedEpochs journal, Plans plans, int segmentEpochs) {
-return new Settler(journal, plans, segmentEpochs, List.of(), start);
-}
+  /** One that knows no states, for a journal that begins at this epoch. */
+  public static Settler ofEventsFrom(
+      long start, SavedEpochs journal, Plans plans, int segmentEpochs) {
+    return new Settler(journal, plans, segmentEpochs, List.of(), start);
+  }
 
-private Settler(SavedEpochs journal, Plans plans, int segmentEpochs, List<State> declared, long start) {
-this.next = start; this.ended = start - 1;
+  private Settler(
+      SavedEpochs journal, Plans plans, int segmentEpochs, List<State> declared, long start) {
+    this.next = start;
+    this.ended = start - 1;
     this.journal = journal;
     this.plans = plans;
     this.segmentEpochs = segmentEpochs;
@@ -197,7 +205,7 @@ this.next = start; this.ended = start - 1;
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
     epochsInMean = Math.min(epochsInMean + 1, 8);
-eventsAnEpoch += (epoch.events().size() - eventsAnEpoch) / epochsInMean;
+    eventsAnEpoch += (epoch.events().size() - eventsAnEpoch) / epochsInMean;
     expiries.forEachDueBy(next - 1, this::finish);
   }
 

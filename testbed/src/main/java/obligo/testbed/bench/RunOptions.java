@@ -56,7 +56,9 @@ final class RunOptions {
                 usual.epochMs(),
                 patience,
                 relay,
-                fingerprintBits(), usual.pooling(), usual.liveCases(),
+                fingerprintBits(),
+                usual.pooling(),
+                usual.liveCases(),
                 usual.segmentEpochs(),
                 usual.checkpointEpochs()));
   }

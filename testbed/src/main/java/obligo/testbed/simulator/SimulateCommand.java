@@ -77,8 +77,11 @@ public final class SimulateCommand implements Subcommand {
       description = "With --workload: 0 sends whole keys. Default: adaptive.")
   int fingerprintBits = Tuning.DEFAULT.fingerprintBits();
 
-@Option(names = "--pooling", description = "With --workload: when keyed atoms at groups meet at hubs: ${COMPLETION-CANDIDATES}.")
-Tuning.Pooling pooling = Tuning.DEFAULT.pooling();
+  @Option(
+      names = "--pooling",
+      description =
+          "With --workload: when keyed atoms at groups meet at hubs: ${COMPLETION-CANDIDATES}.")
+  Tuning.Pooling pooling = Tuning.DEFAULT.pooling();
 
   @Override
   public Integer call() throws IOException {
@@ -106,7 +109,9 @@ Tuning.Pooling pooling = Tuning.DEFAULT.pooling();
             usual.epochMs(),
             patience,
             !noRelay,
-            fingerprintBits, pooling, usual.liveCases(),
+            fingerprintBits,
+            pooling,
+            usual.liveCases(),
             usual.segmentEpochs(),
             usual.checkpointEpochs());
     return new TrafficStudy(sizes.sizing(), tuning, System.out).run(System.err) == 0 ? 0 : 1;

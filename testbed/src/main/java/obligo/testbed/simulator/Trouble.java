@@ -62,9 +62,10 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         mode.isTimed()
             ? dice.oneOf(Tuning.ADAPTIVE, Tuning.ADAPTIVE, Tuning.WHOLE_KEYS)
             : dice.oneOf(Tuning.ADAPTIVE, Tuning.WHOLE_KEYS, fewBits, fewBits, fewBits + 4),
-        // A pool that must fall back costs time too. No dice are thrown for it, so seeds stay as they were.
-mode.isTimed() ? Tuning.Pooling.WHEN_CHEAPER : Tuning.Pooling.ALWAYS,
-mode.isTimed() ? usualCases : dice.oneOf(fewCases, 10 * fewCases, usualCases),
+        // A pool that must fall back costs time too. No dice are thrown for it, so seeds stay as
+        // they were.
+        mode.isTimed() ? Tuning.Pooling.WHEN_CHEAPER : Tuning.Pooling.ALWAYS,
+        mode.isTimed() ? usualCases : dice.oneOf(fewCases, 10 * fewCases, usualCases),
         dice.oneOf(1, 2, 5, Tuning.DEFAULT.segmentEpochs()),
         dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs()));
   }
