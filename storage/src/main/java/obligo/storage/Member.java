@@ -1,6 +1,7 @@
 package obligo.storage;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -17,7 +18,9 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.AwaitToRun;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a replica: a Ratis server and its machine, from their start until a failure. */
@@ -283,7 +286,22 @@ final class Member implements AutoCloseable {
     reviewLeadership();
     try (machine;
         server) {
+      stopCacheEviction();
       division.close();
+    }
+  }
+
+  /**
+   * Ratis 3.3.0 waits for this thread while it holds the log's write lock, which the thread may be
+   * waiting for. Stopping it first, with no lock held, is the only way round that we have found.
+   */
+  private void stopCacheEviction() {
+    try {
+      Field field = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+      field.setAccessible(true);
+      ((AwaitToRun) field.get(division.getRaftLog())).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis evicts its cache in another way", e);
     }
   }
 }
