@@ -58,7 +58,9 @@ class SimulatorTest {
             any.topology(), List.of(old, "rule r1 on epoch expect not open at all"), any.batches());
     var layout = new Layout(Collections.nCopies(any.batches().size(), 0), 2);
     var sites = new Sites(Collections.nCopies(layout.participants(), 0));
-    var forgetful = new Tuning(Ledger.EPOCH_MS, 100, true, Tuning.ADAPTIVE, 1_000, 1, 1);
+    var forgetful =
+        new Tuning(
+            Ledger.EPOCH_MS, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1_000, 1, 1);
     var stall = new Fault(3_500, 30_000, new Fault.Pause(layout.ownerOfGlobalRule("r1"), false));
     var trouble =
         new Trouble(
