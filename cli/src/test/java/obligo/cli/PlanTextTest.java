@@ -45,7 +45,7 @@ class PlanTextTest {
       delimiter = '|',
       textBlock =
           """
-          q: ask at a | eventually[0,5] reply(id == q.id) at all                       | asks all 3 nodes
+          q: ask at a | eventually[0,5] reply(id == q.id) at all                       | all 3 nodes.*a hub
           q: ask at a | eventually[0,5] reply(size > q.size) at here                   | there is no key
           q: ask at a | eventually[0,5] reply(id == q.id, tag != q.tag) at b           | q.tag must travel
           q: ask at a | not ask(id == q.id) at b until[0,9] reply(id == q.id) at c     | mark in every epoch

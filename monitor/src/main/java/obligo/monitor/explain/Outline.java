@@ -24,6 +24,7 @@ import obligo.monitor.plan.Probe;
 import obligo.monitor.plan.Question;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Strand;
+import obligo.monitor.pool.Subjects;
 
 /**
  * How a rule will be monitored.
@@ -45,7 +46,9 @@ public record Outline(
 
   /** The outline of each rule, in their order. */
   public static List<Outline> of(RuleSet rules, Layout layout) {
-    Plan plan = new Plans(Rulebook.of(rules)).version(1);
+    Plans plans = new Plans(Rulebook.of(rules));
+    Plan plan = plans.version(1);
+    Subjects pools = new Subjects(plans);
     Map<Strand, Integer> sharers = new HashMap<>();
     for (RulePlan rule : plan.rules()) {
       questions(plan, rule).forEach(each -> sharers.merge(each.strand(), 1, Integer::sum));
@@ -69,7 +72,7 @@ public record Outline(
               judged(rule.rule(), layout),
               rule.reach(),
               asks,
-              Warning.about(alone, questions)));
+              Warning.about(alone, questions, pools)));
     }
     return outlines;
   }

@@ -11,6 +11,7 @@ import obligo.model.FieldType;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.plan.Question;
 import obligo.monitor.plan.Strand;
+import obligo.monitor.pool.Subjects;
 
 /**
  * A cost that comes with the way in which a rule is written.
@@ -21,11 +22,14 @@ public record Warning(boolean costly, String reason, String remedy) {
   /** Five minutes of the usual epochs. */
   private static final long LONG_LOOK_BACK_EPOCHS = 3000;
 
-  static List<Warning> about(LoneRule rule, List<Question> questions) {
+  static List<Warning> about(LoneRule rule, List<Question> questions, Subjects pools) {
     List<Warning> warnings = new ArrayList<>();
     if (rule.rule().trigger() instanceof Trigger.OnEvent) {
       for (Question question : questions) {
-        addForPlace(question.strand().place(), warnings);
+        addForPlace(
+            question.strand().place(),
+            pools.canBePooled(question.version(), question.strand()),
+            warnings);
         addForValues(question, rule.wording, warnings);
       }
       if (rule.probes().stream().anyMatch(probe -> probe.need().everyMark())) {
@@ -42,12 +46,18 @@ public record Warning(boolean costly, String reason, String remedy) {
     return warnings.stream().distinct().toList();
   }
 
-  private static void addForPlace(Place place, List<Warning> warnings) {
+  private static void addForPlace(Place place, boolean pooled, List<Warning> warnings) {
     if (place instanceof Place.Named(var name, var members) && members.size() > 1) {
       warnings.add(
           new Warning(
               true,
-              "every trigger asks all " + members.size() + " nodes of " + name,
+              "every trigger asks all "
+                  + members.size()
+                  + " nodes of "
+                  + name
+                  + (pooled
+                      ? "; where that is cheaper a hub is asked instead, but then they all send it the key of each such event"
+                      : ""),
               "give the triggering event a field that names the one node to ask, and look there"));
     }
   }
