@@ -120,6 +120,9 @@ def check(deployment, record, owed):
     complete = any(entry["phase"] == "settled" for entry in record.read("phases"))
     for stream in record.streams("subscriber-"):
         check_subscriber(stream, record.read(stream), owed, complete, first_heard, violations)
+    for change in record.read("changes"):
+        if change["status"] not in (200, *TRY_AGAIN) or (change["status"] == 200 and json.loads(change["reply"])["version"] != change["version"]):
+            violations.add("rules-change-once", str(change))
     for entry in record.read("stuck"):
         violations.add("recovers", entry["why"])
     if not complete and not record.read("stuck"):

@@ -4,6 +4,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from .amender import Amender
 from .ledger import Ledger
 from .prober import Prober
 from .subscriber import Subscriber
@@ -19,10 +20,11 @@ class Stuck(Exception):
 
 
 class Driver:
-    def __init__(self, deployment, recorder, seed, rate):
+    def __init__(self, deployment, recorder, seed, rate, change_rules):
         self.deployment, self.recorder, self._seed, self._rate = deployment, recorder, seed, rate
         self._caller, self._random = Caller(deployment), random.Random(seed)
         self.ledgers, self._subscribers = {}, []
+        self._amenders = [Amender(deployment, recorder, seed)] if change_rules else []
 
     def say(self, text):
         print(f"{self.recorder.now():7.1f}  {text}", file=sys.stderr, flush=True)
@@ -69,7 +71,7 @@ class Driver:
             self._subscriber("stalling", stay_s=5, stall_s=20),
             self._subscriber("filtered", stay_s=1, query={"only": "broken,undecided"})]
         probers = [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
-        for client in [*self.ledgers.values(), *probers, *self._subscribers]:
+        for client in [*self.ledgers.values(), *probers, *self._subscribers, *self._amenders]:
             client.start()
 
     def _subscriber(self, name, **habits):
@@ -78,6 +80,9 @@ class Driver:
     def finish(self):
         """Closes every node, so that each instance is owed its verdict, and lets the subscribers read to the end."""
         self.await_health()
+        for amender in self._amenders:
+            amender.stop()
+            self.wait_for("the change of rules is answered", lambda: not amender.is_alive())
         self.recorder.write("phases", phase="closing")
         for ledger in self.ledgers.values():
             ledger.closing = True

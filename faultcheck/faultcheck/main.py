@@ -35,6 +35,7 @@ def parse_options():
     option("--nodes", type=int, default=8)
     option("--rate", type=int, default=2000, help="events a second")
     option("--retention", type=int, default=0, metavar="EPOCHS", help="shorten the journal's, so that a short run purges too")
+    option("--change-rules", action="store_true", help="apply a new version of the rules every few seconds")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
     option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
     option("--obligo", type=Path, default=Path(__file__).resolve().parents[2] / "obligo", help="the program to check")
@@ -65,7 +66,7 @@ def report(folder):
 def drive(options):
     """Loads a cluster that runs elsewhere, and into which someone else injects the faults."""
     deployment = Deployment(options.folder)
-    driver = Driver(deployment, Recorder(options.folder / "record"), options.seed, options.rate)
+    driver = Driver(deployment, Recorder(options.folder / "record"), options.seed, options.rate, options.change_rules)
     try:
         driver.start()
         driver.say("the load has begun; to end it early, create the file 'stop' in the folder")
@@ -84,12 +85,14 @@ def drive(options):
 def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
     print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
-          f" --nodes {options.nodes} --rate {options.rate} --retention {options.retention}", flush=True)
+          f" --nodes {options.nodes} --rate {options.rate} --retention {options.retention}{' --change-rules' * options.change_rules}",
+          flush=True)
     hosts = network.Network()
     machines = [f"m{n},main,{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES)]
     prepare(options.obligo, folder, options.nodes, journal, machines, options.retention)
     deployment, recorder = Deployment(folder), Recorder(folder / "record")
-    cluster, driver = Cluster(options.obligo, deployment, hosts, recorder), Driver(deployment, recorder, options.seed, options.rate)
+    cluster = Cluster(options.obligo, deployment, hosts, recorder)
+    driver = Driver(deployment, recorder, options.seed, options.rate, options.change_rules)
     try:
         cluster.start(*deployment.processes)
         driver.start()

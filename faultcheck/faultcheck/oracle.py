@@ -1,8 +1,10 @@
 """What the record's batches say that each instance is owed."""
+import json
 import multiprocessing
 from collections import namedtuple
+from math import inf
 
-from .rules import RULES
+from .rules import changing_rules, rules_of
 from .trace import Trace, View, last_epoch_of
 
 # `allowed` has one verdict, unless a local disk was lost and a gap declared: then None, for no verdict at all, may be among them.
@@ -12,7 +14,14 @@ _oracle = None  # for forked workers
 
 
 def _judge_rule(number):
-    return _oracle.judge_rule(RULES[number])
+    return _oracle.judge_rule(*_oracle.reigns[number])
+
+
+def reigns(record):
+    """Each rule, with the epochs from which and up to which it starts instances."""
+    starts = {change["version"]: json.loads(change["reply"])["start"] for change in record.read("changes") if change["status"] == 200}
+    return [*((rule, 0, inf) for rule in rules_of(1)),
+            *((rule, start, starts.get(version + 1, inf)) for version, start in starts.items() for rule in changing_rules(version))]
 
 
 def without_lost(batches, gap):
@@ -28,7 +37,7 @@ class Oracle:
         self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
         self._faults = [(fault, self._lacking(sent, fault)) for fault in record.read("faults")]
-        self._after_losses = None
+        self.reigns, self._after_losses = reigns(record), None
         if gaps := record.read("gaps"):
             batches = dict(batches)
             for gap in (entry["gap"] for entry in gaps):
@@ -45,11 +54,12 @@ class Oracle:
         global _oracle
         _oracle = self
         with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
-            return {instance: owed for part in pool.imap(_judge_rule, range(len(RULES))) for instance, owed in part}
+            return {instance: owed for part in pool.imap(_judge_rule, range(len(self.reigns))) for instance, owed in part}
 
-    def judge_rule(self, rule):
+    def judge_rule(self, rule, start, end):
         surviving = dict(self._after_losses.trace.instances(rule)) if self._after_losses else None
-        return [(instance, self._owed(rule, instance, trigger, surviving)) for instance, trigger in self._trace.instances(rule)]
+        return [(instance, self._owed(rule, instance, trigger, surviving)) for instance, trigger in self._trace.instances(rule)
+                if start <= instance.epoch < end]
 
     def _owed(self, rule, instance, trigger, surviving):
         verdict, provable_at = self._as_sent.judge(rule, instance, trigger)

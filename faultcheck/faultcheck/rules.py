@@ -64,8 +64,17 @@ def global_rules():
     yield Rule("quiet_start", "start", Over("always", (0, 150), Not(Atom("demoted", "regions", ("shard", "==", 99)))))
 
 
-RULES = [*payment_rules(), *global_rules()]
+def changing_rules(version):
+    """The first version has none of these. Each later one differs from the last, in a deadline and in which rules exist."""
+    if version > 1:
+        captured = Atom("capture", Field("settle"), same("id"))
+        yield Rule("changing_deadline", holds(0, 200), Over("eventually", (0, 4 + 9 * (version % 4)), captured))
+        yield Rule(f"coming_and_going_{version % 3}", "epoch", Over("eventually", (0, 3 + version % 5), primary(version % SHARDS)))
 
 
-def rules_text():
-    return "\n".join([DECLARATIONS, *map(str, RULES)])
+def rules_of(version):
+    return [*payment_rules(), *global_rules(), *changing_rules(version)]
+
+
+def rules_text(version=1):
+    return "\n".join([DECLARATIONS, *map(str, rules_of(version))])
