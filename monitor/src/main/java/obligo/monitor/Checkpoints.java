@@ -1,6 +1,7 @@
 package obligo.monitor;
 
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import obligo.formats.ByteWriter;
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * saved.
  */
 final class Checkpoints {
+  private static final int FREE_BYTES = 100_000;
+  private static final int BYTES_AN_EVENT = 20;
+
+  /** All that follows the last checkpoint is worked through again after a restart. */
+  private static final int MOST_STRETCH = 4;
+
   private record Taken(byte[] bytes, long floor, long newsStamp) {}
 
   private final Tuning tuning;
@@ -24,6 +31,8 @@ final class Checkpoints {
   private long lastMs;
   private long lastFloor = -1;
   private boolean begun;
+  private boolean preparing;
+  private long stretch = 1;
 
   Checkpoints(Tuning tuning, Pace pace, Reporter reporter) {
     this.tuning = tuning;
@@ -34,10 +43,13 @@ final class Checkpoints {
   /**
    * Does what is due.
    *
+   * @param prepare does a slice of the work, and says whether that was the last
    * @param take writes a checkpoint and returns its floor
    * @param save saves one, and then runs what it is given
+   * @return whether it has work left
    */
-  void step(
+  boolean step(
+      BooleanSupplier prepare,
       ToLongFunction<ByteWriter> take,
       BiConsumer<byte[], Runnable> save,
       LongConsumer announceFloor) {
@@ -46,7 +58,11 @@ final class Checkpoints {
       lastEpoch = pace.epoch();
       lastMs = pace.nowMs();
     }
-    if (taken == null && isDue()) {
+    if (taken == null && (preparing || isDue())) {
+      preparing = !prepare.getAsBoolean();
+      if (preparing) {
+        return true;
+      }
       ByteWriter out = new ByteWriter();
       long floor = take.applyAsLong(out);
       if (floor != lastFloor || pace.epoch() != lastEpoch) {
@@ -61,10 +77,17 @@ final class Checkpoints {
       taken = null;
       save.accept(bytes, () -> announceFloor.accept(floor));
     }
+    return false;
+  }
+
+  /** A checkpoint that outweighs the events since the last is not worth taking so often. */
+  void weigh(long bytes, double events) {
+    stretch = Math.clamp((long) (bytes / (FREE_BYTES + BYTES_AN_EVENT * events)), 1, MOST_STRETCH);
   }
 
   private boolean isDue() {
-    return pace.epoch() - lastEpoch >= tuning.checkpointEpochs()
-        || pace.nowMs() - lastMs >= 2L * tuning.checkpointEpochs() * tuning.epochMs();
+    long epochs = stretch * tuning.checkpointEpochs();
+    return pace.epoch() - lastEpoch >= epochs
+        || pace.nowMs() - lastMs >= 2 * epochs * tuning.epochMs();
   }
 }

@@ -145,7 +145,8 @@ public final class HubMonitor implements Monitor {
         pace.follow(reporter.docket().next() - 1);
       }
     }
-    checkpoints.step(owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
+    checkpoints.step(
+        () -> true, owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
     if (saving instanceof Saving(long newsStamp, Runnable whenSaved)
         && reporter.logged(newsStamp)) {
       saving = null;

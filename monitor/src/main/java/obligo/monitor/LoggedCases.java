@@ -29,18 +29,23 @@ final class LoggedCases {
     reporter.checkpoint().map(ByteReader::new).ifPresent(owner::load);
   }
 
+  /** Whether the next checkpoint goes without them. */
+  boolean skips() {
+    return toSkip > 0;
+  }
+
   /**
    * Returns the floor that holds once the reporter's news is logged.
    *
    * @param events how many there are between two checkpoints
    */
-  long save(EventOwner owner, long oldBefore, double events) {
+  long save(EventOwner owner, double events) {
     if (toSkip > 0) {
       toSkip--;
       return floor;
     }
     var cases = new ByteWriter();
-    floor = owner.save(oldBefore, cases);
+    floor = owner.save(cases);
     // A case stays in every checkpoint until it is decided, so an empty one would say nothing new.
     if (cases.size() > 1) {
       reporter.saveCheckpoint(cases.toByteArray());

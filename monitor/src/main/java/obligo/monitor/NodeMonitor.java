@@ -49,6 +49,7 @@ public final class NodeMonitor implements Monitor {
   private long ownFloor = Notices.NO_FLOOR;
   private long sharedFloor;
   private volatile boolean overloaded;
+  private volatile long lagEpochs;
 
   public NodeMonitor(Seating seating, SavedEpochs journal, Wire wire) {
     Tuning tuning = seating.tuning();
@@ -75,6 +76,11 @@ public final class NodeMonitor implements Monitor {
   /** Whether ingest should be refused, because too many instances are open. Any thread may ask. */
   public boolean overloaded() {
     return overloaded;
+  }
+
+  /** How many saved epochs it has yet to start on. Any thread may ask. */
+  public long lagEpochs() {
+    return lagEpochs;
   }
 
   @Override
@@ -144,14 +150,19 @@ public final class NodeMonitor implements Monitor {
       pools.review(settler.next(), settler.closed());
       owner.progress();
     }
-    checkpoints.step(
-        out -> takeCheckpoint(owner, out), journal::saveCheckpoint, this::announceFloor);
+    isLeft |=
+        checkpoints.step(
+            () -> prepareCheckpoint(owner),
+            out -> takeCheckpoint(owner, out),
+            journal::saveCheckpoint,
+            this::announceFloor);
     long news = owner.takeEarliestNews();
     if (reporter.hasNews()) {
       post.hurryEnclosure(
           hub, pace.deadlineMs(Pace.Leg.RECORD, Math.min(news, declaredBefore)), false);
     }
     overloaded = owner.shelved() > MOST_SHELVED_FOR_A_LIVE_CASE * seating.tuning().liveCases();
+    lagEpochs = journal.next() - reporter.docket().next();
     return isLeft;
   }
 
@@ -194,13 +205,16 @@ public final class NodeMonitor implements Monitor {
     return true;
   }
 
+  private boolean prepareCheckpoint(EventOwner owner) {
+    return (loggedCases != null && loggedCases.skips())
+        || owner.prepareToSave(pace.epoch() - seating.tuning().checkpointEpochs());
+  }
+
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.save(out);
-    int epochs = seating.tuning().checkpointEpochs();
-    long floor =
-        loggedCases == null
-            ? owner.save(pace.epoch() - epochs, out)
-            : loggedCases.save(owner, pace.epoch() - epochs, epochs * settler.eventsAnEpoch());
+    double events = seating.tuning().checkpointEpochs() * settler.eventsAnEpoch();
+    long floor = loggedCases == null ? owner.save(out) : loggedCases.save(owner, events);
+    checkpoints.weigh(out.size(), events);
     // The states are replayed from here, unless there is nothing more to come.
     return settler.closed() ? floor : Math.min(floor, settler.next());
   }

@@ -13,8 +13,13 @@ import obligo.monitor.settler.Watch;
 
 /** The slips that wait for a letter, and how each letter's keys are to travel. */
 final class UnsentSlips {
-  /** A settler reads a letter's epochs back from its journal in one go, so they must lie close. */
+  /**
+   * A settler reads a letter's epochs back from its journal in one go, so they must lie close:
+   * within this many, or a part of the window that it has to read in any case.
+   */
   private static final int EPOCHS_A_LETTER = 16;
+
+  private static final int MOST_EPOCHS_A_LETTER = 512;
 
   /** About one letter of answers in two to this power has a fingerprint that met another key. */
   private static final int MARGIN_BITS = 8;
@@ -52,8 +57,9 @@ final class UnsentSlips {
     purge();
     slips.sort(Comparator.comparingLong(UnsentSlips::epochOf));
     int count = 0;
+    long span = slips.isEmpty() ? 0 : spanFrom(slips.getFirst());
     while (count < Math.min(slips.size(), Asks.MOST_OBLIGATIONS)
-        && epochOf(slips.get(count)) < epochOf(slips.getFirst()) + EPOCHS_A_LETTER) {
+        && epochOf(slips.get(count)) - epochOf(slips.getFirst()) < span) {
       count++;
     }
     Map<Kind, List<Slip>> kinds = new LinkedHashMap<>();
@@ -118,6 +124,11 @@ final class UnsentSlips {
   /** The logarithm, rounded down. */
   static int bitsOf(long number) {
     return Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(number));
+  }
+
+  private static long spanFrom(Slip first) {
+    long window = Objects.requireNonNull(first.obligation).last() - epochOf(first);
+    return Math.clamp(window / 4, EPOCHS_A_LETTER, MOST_EPOCHS_A_LETTER);
   }
 
   private static long epochOf(Slip slip) {

@@ -163,7 +163,9 @@ final class Cases {
   }
 
   void visit(long from, long before, Predicate<Case> visitor) {
-    for (Case.Sheet sheet : new ArrayList<>(sheets.subMap(from, before).values())) {
+    for (long epoch = from; !sheets.subMap(epoch, before).isEmpty(); ) {
+      Case.Sheet sheet = sheets.get(sheets.subMap(epoch, before).firstLongKey());
+      epoch = sheet.page.epoch() + 1;
       for (Case each : sheet.cases) {
         if (each != null && !visitor.test(each)) {
           return;

@@ -18,7 +18,6 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
-import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Plans;
 import obligo.verdicts.Docket;
 import obligo.verdicts.Page;
@@ -38,6 +37,7 @@ public final class EventOwner {
   public record Limits(int liveCases, int overdueEpochs) {}
 
   private static final int MOST_PASSED_OVER = 60_000;
+  private static final long SAVED_FOR_A_LIVE_CASE = 10;
 
   private final LocalSource local;
   private final SavedEpochs journal;
@@ -48,6 +48,7 @@ public final class EventOwner {
   private final Shelf shelf = new Shelf();
   private final NavigableMap<Long, Page> unrecovered = new TreeMap<>();
   private final BatchBytes events;
+  private @Nullable SavedCases saving;
   private long lastShelving;
   private long shelvingFrom = Long.MIN_VALUE;
   private int versionSeen = 1;
@@ -142,31 +143,45 @@ public final class EventOwner {
   }
 
   /**
-   * Saves the residuals of the oldest cases, so that a deadline of days does not hold on to days of
-   * journal. All others are cheaper to recompute.
+   * Does a slice of the work of saving the cases before an epoch. True once {@link #save} may come.
+   */
+  public boolean prepareToSave(long oldBefore) {
+    if (saving == null) {
+      saving =
+          new SavedCases(
+              cases, events, oldBefore, docket.next(), SAVED_FOR_A_LIVE_CASE * limits.liveCases);
+    }
+    // Those that wait for an absent node belong on the shelf, and so in the journal.
+    List<Case> slice =
+        saving.nextSlice(each -> each.overdue(docket.next() - limits.overdueEpochs) == null);
+    // Progress moves their windows on, so that they read as little of the past as they can.
+    slice.forEach(each -> each.wake(docket.next() - 1));
+    progress();
+    slice.stream().filter(each -> !each.isClosed()).forEach(saving::write);
+    return saving.isWhole();
+  }
+
+  /**
+   * Writes the old cases. The others are cheaper to recompute.
    *
    * @return the first epoch that an owner recovering from this could ask any node about
    */
-  public long save(long oldBefore, ByteWriter out) {
-    chooseForCheckpoint(oldBefore);
-    progress();
+  public long save(ByteWriter out) {
     long[] floor = {
       local.mark() == FOREVER && docket.next() >= journal.next()
           ? FOREVER
           : plans.firstReadFrom(docket.next())
     };
+    floor[0] = Math.min(floor[0], Objects.requireNonNull(saving).finish(out));
+    saving = null;
     cases.visitBefore(
         FOREVER,
         each -> {
-          if (each.checkpointed) {
-            save(each, out);
-            floor[0] = Math.min(floor[0], each.firstRead());
-          } else if (each.anchor() < floor[0] + plans.lookBack()) {
+          if (!each.checkpointed && each.anchor() < floor[0] + plans.lookBack()) {
             floor[0] = Math.min(floor[0], plans.firstReadFrom(each.anchor()));
           }
           return true;
         });
-    out.writeBool(false);
     for (var bundles : shelf.bySource().values()) {
       floor[0] = Math.min(floor[0], plans.firstReadFrom(bundles.firstKey()));
     }
@@ -177,23 +192,7 @@ public final class EventOwner {
 
   /** Takes up the cases of a checkpoint that the docket still has open. */
   public void load(ByteReader in) {
-    while (in.readBool()) {
-      long epoch = in.readVarint();
-      int index = in.readInt();
-      Event trigger = events.readEvent(in);
-      Page page = docket.page(epoch);
-      int entry = page == null ? -1 : entryOf(page, index);
-      @Nullable Term[] residuals = new Term[in.readCount()];
-      for (int slot = 0; slot < residuals.length; slot++) {
-        Term residual = in.readBool() ? Residuals.load(plans.inForceAt(epoch), in) : null;
-        residuals[slot] = page != null && entry >= 0 && page.isOpen(entry, slot) ? residual : null;
-      }
-      if (page != null && entry >= 0 && page.isOpen(entry)) {
-        cases.open(cases.sheetOf(page), entry, trigger, residuals, Case.firstRead(residuals, epoch))
-                .checkpointed =
-            true;
-      }
-    }
+    SavedCases.load(in, cases, docket, plans, events);
     progress();
   }
 
@@ -217,22 +216,6 @@ public final class EventOwner {
           return true;
         });
     return waits;
-  }
-
-  /** Wakes them too, so that their residuals read as little of the past as they can. */
-  private void chooseForCheckpoint(long oldBefore) {
-    int[] room = {limits.liveCases / 4 + 1};
-    cases.visitBefore(
-        oldBefore,
-        each -> {
-          each.checkpointed |=
-              room[0] > 0 && each.overdue(docket.next() - limits.overdueEpochs) == null;
-          if (each.checkpointed) {
-            room[0]--;
-            each.wake(docket.next() - 1);
-          }
-          return true;
-        });
   }
 
   private void wakeAll(long newsEpoch) {
@@ -288,33 +271,5 @@ public final class EventOwner {
         docket.decide(page, entry, slot, Verdict.UNDECIDED, new Evidence(null, Reasons.LOST));
       }
     }
-  }
-
-  private void save(Case old, ByteWriter out) {
-    out.writeBool(true);
-    out.writeVarint(old.anchor());
-    out.writeVarint(old.sheet.page.index(old.entry));
-    events.writeEvent(old.trigger, out);
-    out.writeVarint(old.residuals.length);
-    for (Term residual : old.residuals) {
-      out.writeBool(residual != null);
-      if (residual != null) {
-        Residuals.save(residual, old.sheet.plan, out);
-      }
-    }
-  }
-
-  private static int entryOf(Page page, int index) {
-    int low = 0;
-    int high = page.size() - 1;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (page.index(middle) < index) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return page.index(low) == index ? low : -1;
   }
 }

@@ -1,6 +1,5 @@
 package obligo.node.host;
 
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -42,7 +41,6 @@ public final class JournalReplica extends Replica {
   private final LeanEstimate lean;
   private volatile @Nullable Long originMs;
   private volatile @Nullable SavedEpochs epochs;
-  private volatile boolean lagging;
   private Position counted = Position.START;
   private long events;
   private long batches;
@@ -66,7 +64,9 @@ public final class JournalReplica extends Replica {
       if (monitor.overloaded()) {
         return busy("too many of its instances are open");
       }
-      if (lagging && monitors.workingFor().isPositive()) {
+      // One that waits for other nodes must not hold up ingest: their ledgers may be waiting for
+      // ours.
+      if (monitor.lagEpochs() > MAX_LAG_EPOCHS && monitors.workingFor().toSeconds() >= 1) {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
       }
     }
@@ -128,26 +128,6 @@ public final class JournalReplica extends Replica {
   @Override
   ReplicaStatus status() {
     return journal.status();
-  }
-
-  /**
-   * Only a monitor that has no break counts as lagging. One that waits for other nodes must not
-   * hold up ingest, since their ledgers may be waiting for ours.
-   */
-  @Override
-  void tend() {
-    if (monitors.workingFor().compareTo(Duration.ofSeconds(1)) < 0) {
-      lagging = false;
-    } else {
-      var _ =
-          monitors
-              .ask(this::progress, PATIENCE)
-              .thenAccept(answer -> answer.ifPresent(this::noteLag));
-    }
-  }
-
-  private void noteLag(Progress progress) {
-    lagging = progress.savedThrough() - progress.monitor().progressedThrough() > MAX_LAG_EPOCHS;
   }
 
   @Override

@@ -43,7 +43,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   abstract CompletableFuture<Optional<Lead>> lead();
 
   /** Chores that are done about once a second. */
-  abstract void tend();
+  void tend() {}
 
   /** Whether it is a hub that has had rules of its own, and so keeps up with the newest epoch. */
   boolean judgesEpochs() {
