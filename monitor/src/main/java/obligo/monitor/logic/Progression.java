@@ -1,4 +1,6 @@
 package obligo.monitor.logic;
+import java.util.Map;
+import java.util.HashMap;
 
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
@@ -21,12 +23,21 @@ import org.jspecify.annotations.Nullable;
  * at it again before then.
  */
 public final class Progression {
+/** For a residual with more untils than this, a look in every epoch is cheaper than forecasts. */
+private static final int MOST_FORECASTS = 4;
+
   private final long stride;
   private final Forecasts forecasts = new Forecasts();
   private final IntArrayList awaitedProbes = new IntArrayList();
   private final LongArrayList awaitedEpochs = new LongArrayList();
   private Knowledge knowledge = _ -> new Witness[0];
   private long anchor;
+
+/** Knowledge stands still between two calls of {@link #begin}, and so does what follows from it. */
+private @Nullable Timeline timeline;
+
+/** Without this, each epoch of an outer until would unfold an inner one all over again. */
+private final Map<Term, Term> unfolded = new HashMap<>();
 
   /** Leaves no epoch in a residual that is over. */
   public Progression() {
@@ -46,6 +57,7 @@ public final class Progression {
     this.knowledge = knowledge;
     this.anchor = anchor;
     forgetAwaitedFrom(0);
+if (timeline != null) { timeline = null; unfolded.clear(); }
   }
 
   /** What is left to prove. A {@link Truth} is final. */
@@ -93,7 +105,8 @@ public final class Progression {
     for (int i = 0; i < terms.size(); i++) {
       Term left = progress(terms.get(i));
       if (left == decisive) {
-        forgetAwaitedFrom(awaitedBefore);
+        // What has been unfolded may be used again, and then still waits for what it did.
+forgetAwaitedFrom(unfolded.isEmpty() ? awaitedBefore : awaited());
         return decisive;
       }
       if (changed == null && left != terms.get(i)) {
@@ -135,7 +148,7 @@ public final class Progression {
   }
 
   private Term progressNodes(Term.Nodes nodes) {
-    Truth truth = new Timeline(knowledge).truthAt(nodes, anchor);
+    Truth truth = timeline().truthAt(nodes, anchor);
     if (truth != UNKNOWN || through(knowledge.witnesses(nodes.probe())) >= anchor + nodes.at()) {
       return truth;
     }
@@ -166,34 +179,44 @@ public final class Progression {
   }
 
   private Term rewrite(Term.Claim claim, Operands operands, long through) {
-    Timeline timeline = new Timeline(knowledge);
-    Truth truth = timeline.truthAt(claim, anchor);
+    Truth truth = timeline().truthAt(claim, anchor);
     if (truth != UNKNOWN || through >= plus(anchor, Reach.of(claim).last())) {
       return truth;
     }
     return claim instanceof Until until
-        ? unfold(new Unfolding(until, timeline, anchor, through), operands, through)
+        ? unfold(new Unfolding(until, timeline(), anchor, through), operands, through)
         : awaiting(claim, operands, through);
   }
 
   /** {@code f until g} is {@code g or (f and next (f until g))}, for each epoch that is over. */
   private Term unfold(Unfolding unfolding, Operands operands, long through) {
-    List<Term> goals = new ArrayList<>();
-    List<Term> holds = new ArrayList<>();
-    for (; unfolding.hasSettledEpochs(); unfolding.advance()) {
-      goals.add(progress(unfolding.goalNow()));
-      holds.add(progress(unfolding.holdNow()));
+    record Step(Term until, Term goal, Term hold) {}
+    List<Step> steps = new ArrayList<>();
+    for (; unfolding.hasSettledEpochs() && !unfolded.containsKey(unfolding.rest()); unfolding.advance()) {
+      steps.add(new Step(unfolding.rest(), progress(unfolding.goalNow()), progress(unfolding.holdNow())));
     }
-    Term left = awaiting(unfolding.rest(), operands, through);
-    for (int i = goals.size() - 1; i >= 0; i--) {
-      left = Terms.or(goals.get(i), Terms.and(holds.get(i), left));
+    Term left = unfolded.get(unfolding.rest());
+    if (left == null) {
+      left = awaiting(unfolding.rest(), operands, through);
+      unfolded.put(unfolding.rest(), left);
+    }
+    for (Step step : steps.reversed()) {
+      left = Terms.or(step.goal, Terms.and(step.hold, left));
+      unfolded.put(step.until, left);
     }
     return left;
   }
 
+  private Timeline timeline() {
+    if (timeline == null) {
+      timeline = new Timeline(knowledge);
+    }
+    return timeline;
+  }
+
   private Term awaiting(Term rest, Operands operands, long through) {
-    if (!(rest instanceof Truth)) {
-      Forecast forecast = Forecast.from(through + 1, rest, operands, knowledge, anchor);
+    if (rest instanceof Truth) { return rest; }
+if (unfolded.size() > MOST_FORECASTS) { awaitAll(operands, through + 1); } else { Forecast forecast = Forecast.from(through + 1, rest, operands, knowledge, anchor);
       awaitAll(operands, plus(anchor, forecast.due()));
     }
     return rest;
