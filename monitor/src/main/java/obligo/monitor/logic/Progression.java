@@ -1,6 +1,4 @@
 package obligo.monitor.logic;
-import java.util.Map;
-import java.util.HashMap;
 
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
@@ -11,7 +9,9 @@ import static obligo.monitor.logic.Term.Truth.UNKNOWN;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import obligo.monitor.logic.Term.Count;
 import obligo.monitor.logic.Term.Truth;
 import obligo.monitor.logic.Term.Until;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * at it again before then.
  */
 public final class Progression {
-/** For a residual with more untils than this, a look in every epoch is cheaper than forecasts. */
-private static final int MOST_FORECASTS = 4;
+  /** For a residual with more untils than this, a look in every epoch is cheaper than forecasts. */
+  private static final int MOST_FORECASTS = 4;
 
   private final long stride;
   private final Forecasts forecasts = new Forecasts();
@@ -33,11 +33,13 @@ private static final int MOST_FORECASTS = 4;
   private Knowledge knowledge = _ -> new Witness[0];
   private long anchor;
 
-/** Knowledge stands still between two calls of {@link #begin}, and so does what follows from it. */
-private @Nullable Timeline timeline;
+  /**
+   * Knowledge stands still between two calls of {@link #begin}, and so does what follows from it.
+   */
+  private @Nullable Timeline timeline;
 
-/** Without this, each epoch of an outer until would unfold an inner one all over again. */
-private final Map<Term, Term> unfolded = new HashMap<>();
+  /** Without this, each epoch of an outer until would unfold an inner one all over again. */
+  private final Map<Term, Term> unfolded = new HashMap<>();
 
   /** Leaves no epoch in a residual that is over. */
   public Progression() {
@@ -57,7 +59,10 @@ private final Map<Term, Term> unfolded = new HashMap<>();
     this.knowledge = knowledge;
     this.anchor = anchor;
     forgetAwaitedFrom(0);
-if (timeline != null) { timeline = null; unfolded.clear(); }
+    if (timeline != null) {
+      timeline = null;
+      unfolded.clear();
+    }
   }
 
   /** What is left to prove. A {@link Truth} is final. */
@@ -106,7 +111,7 @@ if (timeline != null) { timeline = null; unfolded.clear(); }
       Term left = progress(terms.get(i));
       if (left == decisive) {
         // What has been unfolded may be used again, and then still waits for what it did.
-forgetAwaitedFrom(unfolded.isEmpty() ? awaitedBefore : awaited());
+        forgetAwaitedFrom(unfolded.isEmpty() ? awaitedBefore : awaited());
         return decisive;
       }
       if (changed == null && left != terms.get(i)) {
@@ -192,8 +197,11 @@ forgetAwaitedFrom(unfolded.isEmpty() ? awaitedBefore : awaited());
   private Term unfold(Unfolding unfolding, Operands operands, long through) {
     record Step(Term until, Term goal, Term hold) {}
     List<Step> steps = new ArrayList<>();
-    for (; unfolding.hasSettledEpochs() && !unfolded.containsKey(unfolding.rest()); unfolding.advance()) {
-      steps.add(new Step(unfolding.rest(), progress(unfolding.goalNow()), progress(unfolding.holdNow())));
+    for (;
+        unfolding.hasSettledEpochs() && !unfolded.containsKey(unfolding.rest());
+        unfolding.advance()) {
+      steps.add(
+          new Step(unfolding.rest(), progress(unfolding.goalNow()), progress(unfolding.holdNow())));
     }
     Term left = unfolded.get(unfolding.rest());
     if (left == null) {
@@ -215,8 +223,13 @@ forgetAwaitedFrom(unfolded.isEmpty() ? awaitedBefore : awaited());
   }
 
   private Term awaiting(Term rest, Operands operands, long through) {
-    if (rest instanceof Truth) { return rest; }
-if (unfolded.size() > MOST_FORECASTS) { awaitAll(operands, through + 1); } else { Forecast forecast = Forecast.from(through + 1, rest, operands, knowledge, anchor);
+    if (rest instanceof Truth) {
+      return rest;
+    }
+    if (unfolded.size() > MOST_FORECASTS) {
+      awaitAll(operands, through + 1);
+    } else {
+      Forecast forecast = Forecast.from(through + 1, rest, operands, knowledge, anchor);
       awaitAll(operands, plus(anchor, forecast.due()));
     }
     return rest;

@@ -1,10 +1,10 @@
 package obligo.monitor.logic;
-import java.util.Map;
-import java.util.HashMap;
 
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
+import java.util.HashMap;
+import java.util.Map;
 import obligo.monitor.logic.Term.Truth;
 
 /**
@@ -24,8 +24,8 @@ public final class Timeline {
 
   private record Asked(Term term, Mode mode) {}
 
-private final Map<Asked, EpochSet> known = new HashMap<>(4);
-private final Knowledge knowledge;
+  private final Map<Asked, EpochSet> known = new HashMap<>(4);
+  private final Knowledge knowledge;
   private final long quietThrough;
 
   public Timeline(Knowledge knowledge) {
@@ -54,24 +54,29 @@ private final Knowledge knowledge;
   }
 
   public EpochSet where(Term term, Mode mode) {
-  return switch (term) {
-    case Term.Nodes(int probe, boolean ofState, long at, long least) ->
-        remembered(new Term.Nodes(probe, ofState, 0, least), mode).seenWithin(at, at);
-    case Term.Until(var operands, long at, long from, long to) ->
-        remembered(new Term.Until(operands, 0, from - at, plus(to, -at)), mode).seenWithin(at, at);
-    default -> workOut(term, mode);
-  };
-}
+    return switch (term) {
+      case Term.Nodes(int probe, boolean ofState, long at, long least) ->
+          remembered(new Term.Nodes(probe, ofState, 0, least), mode).seenWithin(at, at);
+      case Term.Until(var operands, long at, long from, long to) ->
+          remembered(new Term.Until(operands, 0, from - at, plus(to, -at)), mode)
+              .seenWithin(at, at);
+      default -> workOut(term, mode);
+    };
+  }
 
-/** A residual repeats the same claim at many epochs. */
-private EpochSet remembered(Term.Claim claim, Mode mode) {
-  Asked asked = new Asked(claim, mode);
-  EpochSet epochs = known.get(asked);
-  if (epochs == null) { epochs = workOut(claim, mode); known.put(asked, epochs); }
-  return epochs;
-}
+  /** A residual repeats the same claim at many epochs. */
+  private EpochSet remembered(Term.Claim claim, Mode mode) {
+    Asked asked = new Asked(claim, mode);
+    EpochSet epochs = known.get(asked);
+    if (epochs == null) {
+      epochs = workOut(claim, mode);
+      known.put(asked, epochs);
+    }
+    return epochs;
+  }
 
-private EpochSet workOut(Term term, Mode mode) { return switch (term) {
+  private EpochSet workOut(Term term, Mode mode) {
+    return switch (term) {
       case Truth.TRUE -> EpochSet.ALL;
       case Truth.FALSE -> EpochSet.NONE;
       case Truth.UNKNOWN -> mode == Mode.SURELY ? EpochSet.NONE : EpochSet.ALL;

@@ -112,7 +112,8 @@ public final class EventOwner {
    * @return its work, or 0
    */
   public long reopenSome() {
-    if (unrecovered.floorKey(local.mark()) instanceof Long epoch) {
+    Long epoch = unrecovered.floorKey(local.mark());
+    if (epoch != null) {
       Page lost = Objects.requireNonNull(unrecovered.remove(epoch));
       return reopen(
           lost, IntStream.range(0, lost.size()).filter(entry -> !cases.holds(lost, entry)));

@@ -1,6 +1,7 @@
 package obligo.monitor.owner;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -14,7 +15,7 @@ public final class Waits {
   static final int LATE_EPOCHS = 5;
 
   /** By the number of the rule: a monitor stands still while millions are counted. */
-  private final Map<Source, Map<Plan, long[]>> counts = new IdentityHashMap<>();
+  private final Map<Source, IdentityHashMap<Plan, long[]>> counts = new HashMap<>();
 
   /** For each node, the number of instances by the name of their rule. */
   public SortedMap<Source, Map<String, Long>> bySource() {

@@ -101,7 +101,8 @@ final class Pool {
               : -1;
       asks += Math.max(0, taken);
       if (taken < 0) {
-        customers.remove(peer).dismiss();
+        customers.remove(peer);
+        customer.dismiss();
       }
       return true;
     }

@@ -1,13 +1,13 @@
 package obligo.monitor.pool;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import obligo.language.Place;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.logic.Term;
@@ -27,7 +27,7 @@ public final class Subjects {
   private static final int LONGEST_LOOK_BACK = 128;
 
   private final Plans plans;
-  private final Map<Integer, Map<Strand, Subject>> byVersion = new HashMap<>();
+  private final Map<Integer, IdentityHashMap<Strand, Subject>> byVersion = new HashMap<>();
 
   public Subjects(Plans plans) {
     this.plans = plans;
@@ -54,14 +54,14 @@ public final class Subjects {
         .orElse(null);
   }
 
-  private Map<Strand, Subject> of(int version) {
+  private IdentityHashMap<Strand, Subject> of(int version) {
     return byVersion.computeIfAbsent(version, _ -> find(plans.version(version)));
   }
 
-  private static Map<Strand, Subject> find(Plan plan) {
+  private static IdentityHashMap<Strand, Subject> find(Plan plan) {
     BitSet byNode = new BitSet();
     plan.rules().forEach(rule -> markCountedByNode(rule.term(), byNode));
-    Map<Strand, Subject> subjects = new IdentityHashMap<>();
+    IdentityHashMap<Strand, Subject> subjects = new IdentityHashMap<>();
     plan.probes().stream()
         .filter(probe -> !probe.strand().key().isEmpty())
         .collect(groupingBy(Probe::strand))
@@ -101,9 +101,7 @@ public final class Subjects {
 
   private static boolean hasOneKeyForEachType(List<Probe> probes) {
     var indexes =
-        probes.stream()
-            .map(probe -> ((Probe.Events) probe.target()).index())
-            .collect(Collectors.toSet());
+        probes.stream().map(probe -> ((Probe.Events) probe.target()).index()).collect(toSet());
     return indexes.stream().map(index -> index.eventType()).distinct().count() == indexes.size();
   }
 }
