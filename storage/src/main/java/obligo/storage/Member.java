@@ -251,6 +251,20 @@ final class Member implements AutoCloseable {
     if (!division.getInfo().isAlive() || !log().isOpened()) {
       throw new IOException("Ratis has stopped");
     }
+    if (termIsUnsaved()) {
+      throw new IOException("term " + term() + " could not be written to the disk");
+    }
+  }
+
+  /** If Ratis cannot save a new term, its election dies and leaves it a candidate for ever. */
+  private boolean termIsUnsaved() throws IOException {
+    if (log().loadMetadata().getTerm() >= term()) {
+      return false;
+    }
+    // Ratis raises the term and saves it under this lock.
+    synchronized (division) {
+      return log().loadMetadata().getTerm() < term();
+    }
   }
 
   private byte[] readCommand(Pieces.Span span) throws IOException {

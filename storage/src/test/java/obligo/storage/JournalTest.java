@@ -26,6 +26,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -185,6 +186,34 @@ class JournalTest {
       Files.move(root.resolve("back"), journal.resolve("raft"), StandardCopyOption.ATOMIC_MOVE);
       feed(cluster, 2, 4);
       assertHolds(cluster, 0, 0, 4);
+    }
+  }
+
+  @Test
+  void candidatesThatCouldNotSaveTheirTermElectALeaderOnceTheDisksAreBack() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 2);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 2));
+      // Ratis writes a term to a draft first, and cannot if a directory is in its place.
+      List<Path> drafts =
+          cluster.seats().stream()
+              .map(seat -> cluster.files(seat, "raft-meta").getFirst())
+              .map(file -> file.resolveSibling("raft-meta.tmp"))
+              .toList();
+      for (Path draft : drafts) {
+        Files.createDirectories(draft.resolve("obstacle"));
+      }
+      cluster.cutOff(cluster.leader());
+      await(
+          "a candidate stops",
+          () ->
+              cluster.seats().stream()
+                  .anyMatch(seat -> cluster.at(seat).status().phase() == ReplicaStatus.Phase.DOWN));
+      for (Path draft : drafts) {
+        FileUtils.deleteFully(draft);
+      }
+      feed(cluster.startAll(), 2, 4);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 4));
     }
   }
 
