@@ -107,8 +107,11 @@ final class Feeds {
 
   /** Supposes that the other members have as much to feed as this one. The hub will know better. */
   private void wantIfCheaper(Subject subject, double asksAnEpoch, long next) {
+    if (journal.first() >= next) {
+      return; // No epoch is left to take a sample of.
+    }
     BitWriter sample = new BitWriter();
-    subject.write(shareOf(journal.read(Math.max(journal.first(), next - 1)), subject, 0), sample);
+    subject.write(shareOf(journal.read(next - 1), subject, 0), sample);
     int members = subject.members.size();
     double gain =
         Costs.gain(
