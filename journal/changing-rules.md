@@ -53,7 +53,10 @@ On real processes (8 nodes, 20,000 events a second, 5,000 rules, on a machine wi
 mid-run left all 2.7 million verdicts right, and cost no monitor its lease. The worst delay in a second went from about 400 ms to 843 and
 1,457 ms, and back. The rules are 1 MB of text and 59 KB as sent.
 
-That pause is compiling, on the monitors' threads and the register's: in a new JVM, 308 ms of CPU for the rules, 211 for their plan and 232
+In another run (6 nodes, 500 rules) four changes were made: one while a partition's leader was paused, and one while partition 0's was
+killed. That one got 503 three times and then its version, and the same answer when it was sent again. All 775,792 verdicts were right.
+
+The pause at a change is compiling, on the monitors' threads and the register's: in a new JVM, 308 ms of CPU for the rules, 211 for their plan and 232
 for the index of triggers. Doing it on another thread would remove the pause, and has not been built.
 
 ## Resending
