@@ -54,3 +54,20 @@ Each epoch of an outer until unfolded an inner one afresh, so nested operators w
 as a power of their depth. Simulator seed 2536 (`--mode changing`) did not end in 280 s. With unfoldings shared within
 a step it takes 14 s. Seed 605 (`--mode healthy`), with nested `unless` at a group, went only from 99 s to 51 s on a
 busy machine: such residuals are still slow, though no longer explosive.
+
+## Rules of many shapes
+
+Meridian's rules share a handful of probes, so naming an obligation's question costs a few bits. I took that for
+granted until I ran rules with a hundred variants of each atom (`--strain SHAPES`). Then nearly every hold asks its own
+mix, which must be spelled out, and one capture is reported once for each probe that it matches.
+
+| 40 nodes, 200,000 events a second, seed 11 | byte | message | total | lean |
+| --- | --- | --- | --- | --- |
+| as written | 7.1% | 0.79% | 9.9% | 15.2% |
+| 100 times the shapes, every probe named (`9810afc`) | 11.8% | 0.85% | 14.6% | 25.3% |
+| the same, with one broad probe and a cell for each sighting | 7.4% | 0.83% | 10.2% | 15.8% |
+| deadlines 1,000 times longer (verdicts not checked) | 8.3% | 0.85% | 11.0% | 17.8% |
+
+The strain's extra tests pass for every event, so its cells are as cheap as cells can be; constants that do tell events
+apart cost their logarithm. A broad probe cannot stop at "enough", so it is not used for a long past with keys that
+repeat. Long deadlines cost more because a fingerprint is sized for its whole window, though most are withdrawn early.

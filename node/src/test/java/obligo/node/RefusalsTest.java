@@ -154,8 +154,9 @@ class RefusalsTest {
     int port = cluster.deployment().process("a").ports().http();
     var socket = new Socket(InetAddress.getLoopbackAddress(), port);
     String head =
-        "POST /v1/batches HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n";
-    socket.getOutputStream().write(head.formatted(cluster.token, BODY_BYTES).getBytes(US_ASCII));
+        "POST /v1/batches HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(cluster.token, BODY_BYTES);
+    socket.getOutputStream().write(head.getBytes(US_ASCII));
     socket.getOutputStream().write(new byte[BODY_BYTES - 1]);
     return socket;
   }

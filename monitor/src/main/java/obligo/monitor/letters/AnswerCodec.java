@@ -3,6 +3,7 @@ package obligo.monitor.letters;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import obligo.model.Epochs;
 import obligo.monitor.bits.BitReader;
@@ -15,7 +16,7 @@ import obligo.monitor.logic.EpochSet;
  *
  * <pre>
  * answers = heard, ended, unusual? [closed? forgotten? rate gaps], runs, run*, [digest? [digest]]
- * run     = epoch, slot, amount, sightings, gap between ages*
+ * run     = epoch, slot, amount, sightings, cell bits, (gap between ages, cell)*
  * </pre>
  */
 final class AnswerCodec {
@@ -47,11 +48,13 @@ final class AnswerCodec {
       out.writeSmall(run.slot());
       out.writeSigned(run.amount() - 1);
       out.writeSmall(run.ages().length - 1);
+      int cellBits =
+          Integer.SIZE - Integer.numberOfLeadingZeros(Arrays.stream(run.cells()).max().orElse(0));
+      out.writeSmall(cellBits);
       Gaps gaps = new Gaps(8);
-      long previous = 0;
-      for (long age : run.ages()) {
-        gaps.write(age - previous, out);
-        previous = age;
+      for (int i = 0; i < run.ages().length; i++) {
+        gaps.write(run.ages()[i] - (i == 0 ? 0 : run.ages()[i - 1]), out);
+        out.write(run.cells()[i], cellBits);
       }
     }
     if (!answers.runs().isEmpty()) {
@@ -88,11 +91,14 @@ final class AnswerCodec {
     long amount = in.readSigned() + 1;
     in.require(amount >= 0 && amount <= Integer.MAX_VALUE);
     long[] ages = new long[in.readCount() + 1];
+    int[] cells = new int[ages.length];
+    int cellBits = in.readAtMost(Integer.SIZE - 1);
     Gaps gaps = new Gaps(8);
     for (int i = 0; i < ages.length; i++) {
       ages[i] = (i == 0 ? 0 : ages[i - 1]) + gaps.read(in);
+      cells[i] = (int) in.read(cellBits);
     }
-    return new Answers.Run(epoch, slot, (int) amount, ages);
+    return new Answers.Run(epoch, slot, (int) amount, ages, cells);
   }
 
   private void remember(Answers answers) {

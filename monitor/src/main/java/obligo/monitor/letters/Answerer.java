@@ -34,10 +34,12 @@ public final class Answerer {
     final long epoch;
     final int slot;
     final Event event;
+    final int cell;
     int amount;
 
-    Sighting(RemoteWatch watch, long epoch, int slot, Event event) {
+    Sighting(RemoteWatch watch, long epoch, int slot, Event event, int cell) {
       this.watch = watch;
+      this.cell = cell;
       this.serial = watch.serial;
       this.epoch = epoch;
       this.slot = slot;
@@ -170,16 +172,18 @@ public final class Answerer {
         to++;
       }
       long[] ages = new long[to - from];
+      int[] cells = new int[to - from];
       for (int i = from; i < to; i++) {
         Sighting sighting = unsent.get(i);
         sighting.watch.latest = null;
         ages[i - from] = serials - 1 - sighting.serial;
+        cells[i - from] = sighting.cell;
         if (!sighting.watch.hasWholeKey()) {
           Values.write(sighting.event, sighting.key(), keys);
           fingerprints = true;
         }
       }
-      runs.add(new Answers.Run(first.epoch, first.slot, first.amount, ages));
+      runs.add(new Answers.Run(first.epoch, first.slot, first.amount, ages, cells));
     }
     byte[] digest = fingerprints ? Values.digest(keys) : new byte[0];
     answerCodec.write(
@@ -234,15 +238,20 @@ public final class Answerer {
     @Override
     protected void sighted(long epoch, int slot, Event event) {
       Sighting last = latest;
+      int cell = (int) asked().question().probes().get(slot).cells().of(event);
       boolean again =
-          last != null && last.epoch == epoch && last.slot == slot && hasSameKey(last, event);
-      (last != null && again ? last : start(epoch, slot, event)).amount++;
+          last != null
+              && last.epoch == epoch
+              && last.slot == slot
+              && last.cell == cell
+              && hasSameKey(last, event);
+      (last != null && again ? last : start(epoch, slot, event, cell)).amount++;
     }
 
     @Override
     protected void changed(long epoch, int value) {
       Sighting last = latest;
-      (last != null && last.epoch == epoch ? last : start(epoch, 0, Event.UNDECLARED)).amount =
+      (last != null && last.epoch == epoch ? last : start(epoch, 0, Event.UNDECLARED, 0)).amount =
           value;
     }
 
@@ -258,8 +267,8 @@ public final class Answerer {
           .allMatch(field -> Keys.equal(event, field, sighting.event, field));
     }
 
-    private Sighting start(long epoch, int slot, Event event) {
-      Sighting sighting = new Sighting(this, epoch, slot, event);
+    private Sighting start(long epoch, int slot, Event event, int cell) {
+      Sighting sighting = new Sighting(this, epoch, slot, event, cell);
       if (serial >= forgottenBelow) {
         latest = sighting;
         unsent.add(sighting);

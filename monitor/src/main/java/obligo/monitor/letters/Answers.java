@@ -29,6 +29,7 @@ record Answers(
    * Sightings that differ only in their obligation.
    *
    * @param ages for each, how many obligations were asked after it in the letters heard; ascending
+   * @param cells for each, the cell of its events
    */
-  record Run(long epoch, int slot, int amount, long[] ages) {}
+  record Run(long epoch, int slot, int amount, long[] ages, int[] cells) {}
 }

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.logic.EpochSet;
@@ -202,14 +201,7 @@ public final class Asker extends Source {
     }
     session.heard = answers.heard();
     session.serialsHeard = serials;
-    forEachSighting(
-        answers,
-        serials,
-        (slip, run) -> {
-          if (slip.obligation != null) {
-            slip.obligation.sight(run.epoch(), run.slot(), run.amount());
-          }
-        });
+    forEachSighting(answers, serials, Slip::sight);
     gaps = gaps.union(answers.gaps());
     ended = Math.max(ended, answers.ended());
     session.mark = answers.closed() ? FOREVER : answers.ended();
@@ -232,7 +224,7 @@ public final class Asker extends Source {
     forEachSighting(
         answers,
         serials,
-        (slip, run) -> {
+        (slip, run, _) -> {
           var question = Objects.requireNonNull(slip.asked).question();
           in.require(run.slot() < question.probes().size());
           if (slip.isFingerprint()) {
@@ -247,13 +239,16 @@ public final class Asker extends Source {
     return fingerprints.stream().filter(slip -> slip.obligation != null).distinct().toList();
   }
 
-  private void forEachSighting(
-      Answers answers, long serials, BiConsumer<Slip, Answers.Run> visitor) {
+  private interface SightingVisitor {
+    void accept(Slip slip, Answers.Run run, int cell);
+  }
+
+  private void forEachSighting(Answers answers, long serials, SightingVisitor visitor) {
     for (Answers.Run run : answers.runs()) {
-      for (long age : run.ages()) {
-        Slip slip = session.sent.get(serials - 1 - age);
+      for (int i = 0; i < run.ages().length; i++) {
+        Slip slip = session.sent.get(serials - 1 - run.ages()[i]);
         if (slip != null) {
-          visitor.accept(slip, run);
+          visitor.accept(slip, run, run.cells()[i]);
         }
       }
     }

@@ -1,9 +1,11 @@
 package obligo.monitor.letters;
 
+import java.util.List;
 import java.util.Objects;
 import obligo.model.Event;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.owner.Obligation;
+import obligo.monitor.plan.Probe;
 import obligo.monitor.settler.Watch;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,20 @@ final class Slip implements Obligation.Ticket, Asks.Item {
   @Override
   public Event trigger() {
     return trigger;
+  }
+
+  /** Passes a sighting on, for each of the obligation's probes that it is one of. */
+  void sight(Answers.Run run, int cell) {
+    if (obligation == null) {
+      return;
+    }
+    Probe sighted = Objects.requireNonNull(asked).question().probes().get(run.slot());
+    List<Probe> probes = obligation.question().probes();
+    for (int slot = 0; slot < probes.size(); slot++) {
+      if (probes.get(slot).isSightedBy(sighted, cell)) {
+        obligation.sight(run.epoch(), slot, run.amount());
+      }
+    }
   }
 
   void writeKey(BitWriter out) {

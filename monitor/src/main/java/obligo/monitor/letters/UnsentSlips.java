@@ -67,9 +67,9 @@ final class UnsentSlips {
       Obligation obligation = Objects.requireNonNull(slip.obligation);
       Kind kind =
           new Kind(
-              obligation.question(),
+              obligation.question().travelling(),
               obligation.anchor(),
-              Math.max(0, obligation.resume()),
+              resumeOf(obligation),
               slip.needsWholeKey);
       kinds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(slip);
     }
@@ -124,6 +124,13 @@ final class UnsentSlips {
   /** The logarithm, rounded down. */
   static int bitsOf(long number) {
     return Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(number));
+  }
+
+  /** The same for all that have had no answer yet, so that they share a group. */
+  private static long resumeOf(Obligation obligation) {
+    return obligation.resume() > Math.max(0, obligation.anchor() + obligation.question().first())
+        ? obligation.resume()
+        : 0;
   }
 
   private static long spanFrom(Slip first) {

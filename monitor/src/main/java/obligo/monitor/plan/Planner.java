@@ -67,6 +67,7 @@ final class Planner {
 
   Plan plan(Edition edition) {
     List<RulePlan> rules = edition.ruleSet().rules().stream().map(this::compile).toList();
+    Broadening.addTo(probes);
     Strand[] byProbe = probes.stream().map(Probe::strand).toArray(Strand[]::new);
     return new Plan(edition, rules, probes, byProbe, operands, operandIds);
   }

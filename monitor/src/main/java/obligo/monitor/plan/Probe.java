@@ -1,12 +1,14 @@
 package obligo.monitor.plan;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 import obligo.language.Comparison;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.language.State;
 import obligo.model.Event;
 import obligo.model.Field;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An atom and the epochs in which some rules need its truth: the smallest thing that an owner can
@@ -14,11 +16,41 @@ import obligo.model.Field;
  *
  * @param name the event's or the state's, for people
  * @param parameters the trigger's fields, beside its key, that the settler must be told
+ * @param cells what its sightings say of their events
+ * @param proxy what travels in its place, if anything does
  */
 public record Probe(
-    int id, String name, Strand strand, Target target, Need need, List<Field> parameters) {
+    int id,
+    String name,
+    Strand strand,
+    Target target,
+    Need need,
+    List<Field> parameters,
+    Cells cells,
+    @Nullable Proxy proxy) {
+  /** A broad probe, and which of its cells count as sightings of this one. */
+  public record Proxy(Probe broad, LongPredicate accepts) {}
+
   Probe(int id, String name, Strand strand, Target target, Need need) {
-    this(id, name, strand, target, need, parametersOf(target));
+    this(id, name, strand, target, need, parametersOf(target), Cells.NONE, null);
+  }
+
+  Probe sightingIn(Cells told) {
+    return new Probe(id, name, strand, target, need, parameters, told, proxy);
+  }
+
+  Probe travellingAs(Proxy standIn) {
+    return new Probe(id, name, strand, target, need, parameters, cells, standIn);
+  }
+
+  /** The probe that another node is asked. */
+  Probe travelling() {
+    return proxy == null ? this : proxy.broad;
+  }
+
+  /** Whether a sighting of a travelling probe, in this cell, is one of this probe. */
+  public boolean isSightedBy(Probe sighted, long cell) {
+    return travelling().id == sighted.id && (proxy == null || proxy.accepts.test(cell));
   }
 
   /** What a probe looks at. */

@@ -1,8 +1,11 @@
 package obligo.monitor.plan;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import obligo.model.Field;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Probes of one strand that are asked together. An obligation is a question, an epoch and a key.
@@ -17,6 +20,7 @@ public final class Question {
   private final boolean everyMark;
   private final boolean ofState;
   private final int hash;
+  private @Nullable Question travelling;
 
   /** Takes probes of one strand in the edition {@code version}, in ascending order. */
   public Question(int version, List<Probe> probes) {
@@ -58,6 +62,16 @@ public final class Question {
 
   public List<Probe> probes() {
     return probes;
+  }
+
+  /** The question as it is put to another node: see {@link Broadening}. */
+  public Question travelling() {
+    if (travelling == null) {
+      TreeSet<Probe> asked = new TreeSet<>(Comparator.comparingInt(Probe::id));
+      probes.forEach(probe -> asked.add(probe.travelling()));
+      travelling = new Question(version, List.copyOf(asked));
+    }
+    return travelling;
   }
 
   /** A question about a state has just that one probe. */

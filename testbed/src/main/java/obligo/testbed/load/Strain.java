@@ -18,7 +18,7 @@ import obligo.model.Field;
 import obligo.model.FieldType;
 
 /** A way to make a rule set harder for the engine, while the instances per event stay the same. */
-enum Strain {
+public enum Strain {
   NONE("as written"),
   RULES("10 times the rules"),
   SHAPES("100 times the shapes"),

@@ -25,9 +25,9 @@ public final class TrafficStudy {
   private final PrintStream out;
 
   /** The seconds of the sizing come after a warm-up. */
-  public TrafficStudy(Sizing steady, Tuning tuning, PrintStream out) {
+  public TrafficStudy(Sizing steady, Strain strain, Tuning tuning, PrintStream out) {
     this.workload = LoadRun.withWarmup(steady);
-    this.run = new LoadRun(workload, Strain.NONE, tuning, /* parallel= */ true);
+    this.run = new LoadRun(workload, strain, tuning, /* parallel= */ true);
     this.seconds = steady.seconds();
     this.out = out;
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import obligo.cli.Subcommand;
 import obligo.model.BadInput;
 import obligo.monitor.Tuning;
+import obligo.testbed.load.Strain;
 import obligo.testbed.load.TrafficStudy;
 import obligo.testbed.workload.SizingOptions;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,12 @@ public final class SimulateCommand implements Subcommand {
           "With --workload: when keyed atoms at groups meet at hubs: ${COMPLETION-CANDIDATES}.")
   Tuning.Pooling pooling = Tuning.DEFAULT.pooling();
 
+  @Option(
+      names = "--strain",
+      description =
+          "With --workload: harder rules: ${COMPLETION-CANDIDATES}. Longer deadlines change verdicts, which then count as wrong.")
+  Strain strain = Strain.NONE;
+
   @Override
   public Integer call() throws IOException {
     if (WORKLOAD_OPTIONS.stream().anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
@@ -114,7 +121,9 @@ public final class SimulateCommand implements Subcommand {
             usual.liveCases(),
             usual.segmentEpochs(),
             usual.checkpointEpochs());
-    return new TrafficStudy(sizes.sizing(), tuning, System.out).run(System.err) == 0 ? 0 : 1;
+    return new TrafficStudy(sizes.sizing(), strain, tuning, System.out).run(System.err) == 0
+        ? 0
+        : 1;
   }
 
   private int runCampaign(long seed, Optional<Mode> chosen) {
