@@ -19,6 +19,7 @@ final class UnsentSlips {
    */
   private static final int EPOCHS_A_LETTER = 16;
 
+  private static final int TEXT_A_LETTER = 1 << 20;
   private static final int MOST_EPOCHS_A_LETTER = 512;
 
   /** About one letter of answers in two to this power has a fingerprint that met another key. */
@@ -58,9 +59,11 @@ final class UnsentSlips {
     slips.sort(Comparator.comparingLong(UnsentSlips::epochOf));
     int count = 0;
     long span = slips.isEmpty() ? 0 : spanFrom(slips.getFirst());
+    long text = 0;
     while (count < Math.min(slips.size(), Asks.MOST_OBLIGATIONS)
+        && text < TEXT_A_LETTER
         && epochOf(slips.get(count)) - epochOf(slips.getFirst()) < span) {
-      count++;
+      text += Values.textLength(slips.get(count++).trigger());
     }
     Map<Kind, List<Slip>> kinds = new LinkedHashMap<>();
     for (Slip slip : slips.subList(0, count)) {

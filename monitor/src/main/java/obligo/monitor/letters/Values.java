@@ -1,6 +1,5 @@
 package obligo.monitor.letters;
 
-import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The values of an event's fields, in full. */
 public final class Values {
   static final int DIGEST_BYTES = 16;
+  private static final int ASCII_BITS = 7;
 
   private Values() {}
 
@@ -29,9 +29,7 @@ public final class Values {
           out.write(event.words()[slot + 1], Long.SIZE);
         }
         case TEXT -> {
-          byte[] text = event.texts()[slot].getBytes(StandardCharsets.UTF_8);
-          out.writeSmall(text.length);
-          out.writeBytes(text);
+          write(event.texts()[slot], out);
         }
       }
     }
@@ -56,10 +54,34 @@ public final class Values {
           blank.words()[slot] = in.read(Long.SIZE);
           blank.words()[slot + 1] = in.read(Long.SIZE);
         }
-        case TEXT ->
-            blank.texts()[slot] = new String(in.readBytes(in.readCount()), StandardCharsets.UTF_8);
+        case TEXT -> blank.texts()[slot] = readText(in);
       }
     }
+  }
+
+  /** By UTF-16 units, as UTF-8 would make all lone surrogates equal. ASCII takes a byte each. */
+  private static void write(String text, BitWriter out) {
+    out.writeSmall(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      out.writeNear(text.charAt(i), ASCII_BITS);
+    }
+  }
+
+  private static String readText(BitReader in) {
+    StringBuilder text = new StringBuilder();
+    for (int left = in.readCount(); left > 0; left--) {
+      text.append((char) in.readNear(ASCII_BITS));
+    }
+    return text.toString();
+  }
+
+  /** How many characters all of an event's texts have. */
+  static long textLength(Event event) {
+    long length = 0;
+    for (String text : event.texts()) {
+      length += text.length();
+    }
+    return length;
   }
 
   static int bits(Event event, List<Field> fields) {

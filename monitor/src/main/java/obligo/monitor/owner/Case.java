@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** The open instances of one triggering event, and the obligations that they share. */
 final class Case implements Knowledge, Obligation.Reader {
   private static final long NOT_AWAITED = Long.MAX_VALUE;
-  private static final int SIGHTINGS_WORTH_PRUNING = 32;
 
   /** The cases of one epoch that are in memory, each at the place of its entry in the page. */
   static final class Sheet {
@@ -157,9 +156,9 @@ final class Case implements Knowledge, Obligation.Reader {
     }
   }
 
-  /** The first epoch that its residuals can still read. */
-  long firstRead() {
-    return firstRead(residuals, anchor());
+  @Override
+  public long firstRead() {
+    return closed ? FOREVER : firstRead(residuals, anchor());
   }
 
   static long firstRead(@Nullable Term[] residuals, long anchor) {
@@ -227,9 +226,8 @@ final class Case implements Knowledge, Obligation.Reader {
     long due = Math.clamp(obligation.awaited, through + 1, obligation.last());
     if (obligation.isShared()) {
       due = Math.min(due, obligation.due());
-    } else if (obligation.sightings().size() >= SIGHTINGS_WORTH_PRUNING) {
-      obligation.forgetBefore(firstRead());
     }
+    obligation.prune();
     obligation.source().await(obligation, due);
   }
 }

@@ -199,7 +199,8 @@ final class Cases {
         String reason =
             truth == Term.Truth.TRUE
                 ? null
-                : Reasons.of(plan, open.rule(slot), open, open.anchor());
+                : Reasons.of(
+                    plan, open.rule(slot), open, open.anchor(), truth == Term.Truth.UNKNOWN);
         decide(open, slot, Reasons.verdictOf(truth), reason, newsEpoch);
       } else {
         open.leave(slot, left);

@@ -59,7 +59,10 @@ abstract sealed class GlobalRule {
     if (verdict != Verdict.MET) {
       evidence =
           new Evidence(
-              null, retired ? Reasons.RETIRED : Reasons.of(plan, rule, knowledge, page.epoch()));
+              null,
+              retired
+                  ? Reasons.RETIRED
+                  : Reasons.of(plan, rule, knowledge, page.epoch(), verdict == Verdict.UNDECIDED));
     }
     docket.decide(page, 0, Arrays.binarySearch(page.rules(0), number), verdict, evidence);
   }

@@ -19,6 +19,11 @@ public final class Obligation extends Agenda.Entry implements Witness {
   interface Reader {
     /** There may be progress to make, because of news about this epoch. */
     void wake(long newsEpoch);
+
+    /** The first epoch that it can still read. */
+    default long firstRead() {
+      return 0;
+    }
   }
 
   /** How its source keeps track of it. */
@@ -26,6 +31,8 @@ public final class Obligation extends Agenda.Entry implements Witness {
     /** Whether the settler has it, so that the settler's progress mark speaks for it. */
     boolean admitted();
   }
+
+  private static final int SIGHTINGS_WORTH_PRUNING = 32;
 
   private final Source source;
   private final Question question;
@@ -35,6 +42,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
   private final Reader firstReader;
   private @Nullable List<Reader> moreReaders;
   private int readers = 1;
+  private int pruneAt = SIGHTINGS_WORTH_PRUNING;
   private Sightings sightings = Sightings.NONE;
   private @Nullable Ticket ticket;
 
@@ -171,6 +179,18 @@ public final class Obligation extends Agenda.Entry implements Witness {
       answeredThrough = through();
       source.release(this);
       ticket = null;
+    }
+  }
+
+  /** Forgets what none of its readers can read, each time that its sightings have doubled. */
+  void prune() {
+    if (sightings.size() >= pruneAt) {
+      long first = firstReader.firstRead();
+      for (Reader reader : moreReaders == null ? List.<Reader>of() : moreReaders) {
+        first = Math.min(first, reader.firstRead());
+      }
+      forgetBefore(first);
+      pruneAt = Math.max(SIGHTINGS_WORTH_PRUNING, 2 * sightings.size());
     }
   }
 

@@ -35,7 +35,7 @@ final class Reasons {
     };
   }
 
-  static String of(Plan plan, RulePlan rule, Knowledge knowledge, long anchor) {
+  static String of(Plan plan, RulePlan rule, Knowledge knowledge, long anchor, boolean undecided) {
     long first = anchor + rule.reach().first();
     long last = Epochs.plus(anchor, rule.reach().last());
     List<String> nodes = plan.edition().ruleSet().topology().nodes();
@@ -47,7 +47,9 @@ final class Reasons {
       for (Witness witness : witnesses) {
         Source source = ((Obligation) witness).source();
         String node = source.isStandIn() ? "a member" : nodes.get(source.node());
-        if (witness.gaps().meets(Math.max(0, first), last)) {
+        // What a settler has trimmed looks like a gap too, so gaps are named only where they
+        // matter.
+        if (undecided && witness.gaps().meets(Math.max(0, first), last)) {
           parts.add(node + " has a gap or is closed");
         }
         for (long epoch : epochs(witness.sightings(), probe, first, last)) {

@@ -97,7 +97,9 @@ final class Pool {
       int taken =
           note == Note.ASKS
               ? customer.answerer.admitIf(
-                  asked -> asked.first() >= journal.first(), setting.plans, in)
+                  asked -> subject.covers(asked.question()) && asked.first() >= journal.first(),
+                  setting.plans,
+                  in)
               : -1;
       asks += Math.max(0, taken);
       if (taken < 0) {

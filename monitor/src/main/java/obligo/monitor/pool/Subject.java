@@ -16,6 +16,8 @@ import obligo.monitor.letters.Values;
 import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.Question;
+import obligo.monitor.plan.Strand;
 
 /** What one pool is about: the events that the probes of one strand could match. */
 final class Subject {
@@ -34,6 +36,7 @@ final class Subject {
   final int probe;
 
   final List<Integer> members;
+  private final Strand strand;
   final long lookBack;
   private final List<Kind> kinds = new ArrayList<>();
   private final Map<Integer, Kind> byType = new HashMap<>();
@@ -42,6 +45,7 @@ final class Subject {
     this.version = plan.version();
     this.probe = probes.getFirst().id();
     this.members = members;
+    this.strand = probes.getFirst().strand();
     this.lookBack =
         probes.stream().mapToLong(each -> Math.max(0, -each.need().first())).max().orElse(0);
     List<Probe.Events> targets = probes.stream().map(each -> (Probe.Events) each.target()).toList();
@@ -97,6 +101,10 @@ final class Subject {
       }
     }
     return events;
+  }
+
+  boolean covers(Question question) {
+    return question.version() == version && question.strand().equals(strand);
   }
 
   void writeName(BitWriter out) {

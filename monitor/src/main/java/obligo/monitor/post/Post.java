@@ -103,11 +103,7 @@ public final class Post {
   /** Offers again the letter that a correspondent declined. */
   public void redeliver(int participant) {
     Peer peer = peer(participant);
-    try {
-      peer.deliver();
-    } catch (BadInput _) {
-      // As in deliver().
-    }
+    peer.deliver();
     watch(peer);
   }
 
@@ -240,7 +236,9 @@ public final class Post {
   }
 
   private void open(int origin, int seat, Parcel parcel) {
-    meet(self, parcel.receiver(), seat);
+    if (layout.isHub(origin)) {
+      meet(self, parcel.receiver(), seat);
+    }
     meet(origin, parcel.sender(), seat);
     Peer peer = peer(origin);
     if (parcel.sender() == peer.incarnation()) {

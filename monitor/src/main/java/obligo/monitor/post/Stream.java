@@ -28,6 +28,7 @@ final class Stream {
   private final Map<Long, Piece> unread = new HashMap<>(2);
   private final ByteArrayOutputStream letter = new ByteArrayOutputStream(0);
   private long read;
+  private boolean spoiled;
 
   boolean hasRoom() {
     return unacknowledged.size() < WINDOW_PIECES;
@@ -93,6 +94,19 @@ final class Stream {
 
   /** Offers whole letters in order, until the reader declines one. */
   void deliver(Predicate<byte[]> reader) {
+    if (!spoiled) {
+      try {
+        deliverInOrder(reader);
+      } catch (BadInput _) {
+        // Half of it may have been taken, so to read it again could prove what is not so. It is
+        // never
+        // acknowledged, and its sender shows as behind until it restarts.
+        spoiled = true;
+      }
+    }
+  }
+
+  private void deliverInOrder(Predicate<byte[]> reader) {
     for (Piece piece = unread.get(read); piece != null; piece = unread.get(read)) {
       if (!piece.endsLetter) {
         if (letter.size() > MAX_LETTER_BYTES) {

@@ -4,6 +4,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
@@ -38,25 +41,44 @@ final class History {
   private long next;
   private long eventsReadBack;
 
-  /** Starts at {@code next}, for the probes of these plans. */
-  History(SavedEpochs journal, List<Plan> plans, int segmentEpochs, long next) {
-    this.journal = journal;
-    this.next = next;
-    keptEpochs = new long[plans.getFirst().edition().ruleSet().schema().types().size()];
-    expectedRows = new int[keptEpochs.length];
-    Arrays.fill(keptEpochs, NOT_PROBED);
-    long lookBack = 0;
+  /**
+   * The histories, from {@code next} on, that the probes of these plans need. Types that are asked
+   * about far back have long segments, and are kept apart so that the others need not.
+   */
+  static List<History> allFor(SavedEpochs journal, List<Plan> plans, int segmentEpochs, long next) {
+    int types = plans.getFirst().edition().ruleSet().schema().types().size();
+    long[] lookBack = new long[types];
+    Arrays.fill(lookBack, NOT_PROBED);
     for (Plan plan : plans) {
       for (Probe probe : plan.probes()) {
         if (probe.target() instanceof Probe.Events events) {
-          long back = Math.max(0, -probe.need().first());
           int type = events.index().eventType();
-          keptEpochs[type] = Math.max(keptEpochs[type], back + segmentEpochs);
-          lookBack = Math.max(lookBack, back);
+          lookBack[type] = Math.max(lookBack[type], Math.max(0, -probe.need().first()));
         }
       }
     }
-    span = Math.max(segmentEpochs, lookBack / SEGMENTS_IN_LOOK_BACK);
+    Map<Long, long[]> keptBySpan = new TreeMap<>();
+    for (int type = 0; type < types; type++) {
+      if (lookBack[type] != NOT_PROBED) {
+        long span =
+            Math.max(segmentEpochs, Long.highestOneBit(2 * lookBack[type] / SEGMENTS_IN_LOOK_BACK));
+        long[] kept =
+            keptBySpan.computeIfAbsent(
+                span, _ -> LongStream.generate(() -> NOT_PROBED).limit(types).toArray());
+        kept[type] = lookBack[type] + segmentEpochs;
+      }
+    }
+    return keptBySpan.entrySet().stream()
+        .map(kept -> new History(journal, kept.getKey(), kept.getValue(), next))
+        .toList();
+  }
+
+  private History(SavedEpochs journal, long span, long[] keptEpochs, long next) {
+    this.journal = journal;
+    this.span = span;
+    this.keptEpochs = keptEpochs;
+    this.next = next;
+    expectedRows = new int[keptEpochs.length];
     firstWarmSegment = segmentOf(next);
     for (Column column : readBack(firstWarmSegment)) {
       warm.add(new Long2ObjectLinkedOpenHashMap<>());
@@ -90,6 +112,11 @@ final class History {
     if (segment != segmentOf(next) && !cold.isEmpty()) {
       cold.removeFirst(); // So that memory comes back once everybody has caught up.
     }
+  }
+
+  boolean holds(Probe probe) {
+    return probe.target() instanceof Probe.Events events
+        && keptEpochs[events.index().eventType()] != NOT_PROBED;
   }
 
   long segmentOf(long epoch) {

@@ -24,8 +24,13 @@ final class Recall {
     long first = Long.MAX_VALUE;
     long last = -1;
     for (List<Watch> group : groups) {
-      first = Math.min(first, Math.max(firstKept, group.getFirst().asked.first()));
-      last = Math.max(last, Math.min(through, group.getFirst().asked.last()));
+      Watch any = group.getFirst();
+      for (Probe probe : any.asked.question().probes()) {
+        if (history.holds(probe)) {
+          first = Math.min(first, Math.max(firstKept, any.first(probe)));
+          last = Math.max(last, Math.min(through, any.last(probe)));
+        }
+      }
     }
     if (first > last) {
       return;
@@ -65,6 +70,7 @@ final class Recall {
     for (int slot = 0; slot < probes.size(); slot++) {
       Probe probe = probes.get(slot);
       if ((probe.need().order() == Order.LATEST) != latest
+          || !history.holds(probe)
           || !(probe.target() instanceof Probe.Events target)) {
         continue;
       }

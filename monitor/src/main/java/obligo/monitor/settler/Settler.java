@@ -41,7 +41,7 @@ public final class Settler {
   /** For each event type, the indexes that some watch has used. */
   private final List<List<KeyIndex>> watchedIndexes = new ArrayList<>();
 
-  private History history;
+  private List<History> histories;
   private int plansInHistory;
   private EpochSet gaps = EpochSet.NONE;
   private long next;
@@ -75,7 +75,7 @@ public final class Settler {
     this.states = new States(declared);
     this.stateWatches = new StateWatches(states);
     plans.rulebook().schema().types().forEach(_ -> watchedIndexes.add(new ArrayList<>()));
-    this.history = newHistory();
+    this.histories = newHistories();
   }
 
   /** The last epoch that a batch has ended, or -1. */
@@ -133,9 +133,13 @@ public final class Settler {
   /** Answers these watches for the past, and keeps them for what is to come. Returns its work. */
   public long admit(List<? extends Watch> watches) {
     if (plansInHistory != plans.compiled().size()) {
-      history = newHistory();
+      histories = newHistories();
     }
-    new Recall(history).recall(watches, journal.first(), next - 1);
+    long work = watches.size();
+    for (History history : histories) {
+      new Recall(history).recall(watches, journal.first(), next - 1);
+      work += history.takeEventsReadBack();
+    }
     for (Watch watch : watches) {
       boolean over = watch.asked.last() <= through() || watch.satisfied();
       if (watch.asked.question().ofState()) {
@@ -152,7 +156,7 @@ public final class Settler {
         finish(watch);
       }
     }
-    return watches.size() + history.takeEventsReadBack();
+    return work;
   }
 
   public void withdraw(Watch watch) {
@@ -181,16 +185,16 @@ public final class Settler {
     ended = in.readVarint() - 1;
     states.load(in);
     gaps = states.gaps();
-    history = newHistory();
+    histories = newHistories();
   }
 
-  private History newHistory() {
+  private List<History> newHistories() {
     plansInHistory = plans.compiled().size();
-    return new History(journal, plans.compiled(), segmentEpochs, next);
+    return History.allFor(journal, plans.compiled(), segmentEpochs, next);
   }
 
   private void take(Batch epoch) {
-    history.append(epoch);
+    histories.forEach(history -> history.append(epoch));
     for (int from = 0; from < epoch.events().size() && !eventWatches.isEmpty(); from += BUNCH) {
       match(
           epoch.events().subList(from, Math.min(from + BUNCH, epoch.events().size())),

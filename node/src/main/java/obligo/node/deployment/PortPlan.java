@@ -6,6 +6,7 @@ import java.net.ServerSocket;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import obligo.model.BadInput;
 import obligo.node.deployment.ProcessSpec.Ports;
 
@@ -19,6 +20,9 @@ public interface PortPlan {
   /** The width of each kind's range, and the start of the first. */
   int RANGE = 4000;
 
+  /** Shared, as a port that one plan has given out still looks free until its process starts. */
+  AtomicInteger NEXT_FREE = new AtomicInteger(ThreadLocalRandom.current().nextInt(RANGE));
+
   /** The ports of one more process on a machine. */
   Ports next(Machine machine);
 
@@ -28,13 +32,11 @@ public interface PortPlan {
     return machine -> slot(given.merge(machine.host(), 1, Integer::sum) - 1);
   }
 
-  /** Ports that are free on this machine now, from a random start. */
+  /** Ports that are free on this machine now, from a random start, and not given out lately. */
   static PortPlan free() {
-    int[] tried = {0};
-    int start = ThreadLocalRandom.current().nextInt(RANGE);
     return _ -> {
-      while (tried[0] < RANGE) {
-        Ports ports = slot((start + tried[0]++) % RANGE);
+      for (int tried = 0; tried < RANGE; tried++) {
+        Ports ports = slot(Math.floorMod(NEXT_FREE.getAndIncrement(), RANGE));
         if (isFree(ports.http()) && isFree(ports.monitoring()) && isFree(ports.copy())) {
           return ports;
         }
