@@ -11,4 +11,12 @@ public interface Wire {
 
   /** Never blocks. A packet for a replica that runs no monitor is dropped. */
   void send(Address to, byte[] packet);
+
+  /**
+   * Whether a packet for this address would leave at once. If not, a connection is begun, and a
+   * later call may say yes.
+   */
+  default boolean prepare(Address to) {
+    return true;
+  }
 }

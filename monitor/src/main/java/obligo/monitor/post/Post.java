@@ -61,7 +61,8 @@ public final class Post {
     this.wire = wire;
     this.pace = pace;
     this.office = office;
-    this.routes = new Routes(layout, self, relay);
+    this.routes =
+        new Routes(layout, self, relay, to -> wire.prepare(new Address(to, seats.get(to))));
     seats.defaultReturnValue(Address.EVERY_SEAT);
   }
 

@@ -2,6 +2,7 @@ package obligo.monitor.post;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.IntPredicate;
 import obligo.model.Layout;
 
 /**
@@ -15,13 +16,15 @@ final class Routes {
   private final Layout layout;
   private final int self;
   private final boolean relay;
+  private final IntPredicate connected;
   private final Int2ObjectMap<Flow> flows = new Int2ObjectOpenHashMap<>();
   private long ownHubSilentFromMs = Long.MIN_VALUE;
 
-  Routes(Layout layout, int self, boolean relay) {
+  Routes(Layout layout, int self, boolean relay, IntPredicate connected) {
     this.layout = layout;
     this.self = self;
     this.relay = relay;
+    this.connected = connected;
   }
 
   int nextHop(int destination, Route route, long nowMs) {
@@ -69,8 +72,9 @@ final class Routes {
     return layout.hub(theirs != own ? theirs : (own + 1) % layout.partitions());
   }
 
+  /** Connecting takes several round trips, so a flow keeps to the hubs until that is done. */
   private boolean isHeavy(int destination) {
     Flow flow = flows.get(destination);
-    return flow != null && flow.isHeavy();
+    return flow != null && flow.isHeavy() && connected.test(destination);
   }
 }

@@ -47,11 +47,17 @@ final class Link {
     }
     waiting.add(frame);
     waitingBytes += frame.body().length;
-    if (!dialling) {
+    connect();
+    return true;
+  }
+
+  void connect() {
+    if (current != null) {
+      links.changed(peer, true);
+    } else if (!dialling) {
       dialling = true;
       links.after(pauseMs, this::dial);
     }
-    return true;
   }
 
   private void dial() {
@@ -69,6 +75,7 @@ final class Link {
       links.meter().dropped(waiting.size());
       waiting.clear();
       waitingBytes = 0;
+      links.changed(peer, false);
       links.protocol().lost(peer);
     }
   }
@@ -85,6 +92,7 @@ final class Link {
       old.closeAfter(CROSSING);
     }
     current = fresh;
+    links.changed(peer, true);
     establishedNanos = System.nanoTime();
     pauseMs = 0;
     waiting.forEach(fresh::send);
@@ -103,6 +111,7 @@ final class Link {
     if (connection == current) {
       current = null;
       pauseMs = MIN_PAUSE_MS;
+      links.changed(peer, false);
       links.protocol().lost(peer);
     }
   }

@@ -12,7 +12,9 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -35,6 +37,11 @@ public final class Links implements AutoCloseable {
   private final Function<String, Port> ports;
   private final EventLoopGroup thread;
   private final Map<String, Link> links = new HashMap<>();
+
+  // Other threads read these two, to know whether a link is up without waiting for ours.
+  private final Set<String> connected = ConcurrentHashMap.newKeySet();
+  private final Set<String> wanted = ConcurrentHashMap.newKeySet();
+
   private final Meter meter = new Meter();
   private @Nullable Protocol protocol;
   private long complainedNanos = System.nanoTime() - QUIET_NANOS;
@@ -88,6 +95,27 @@ public final class Links implements AutoCloseable {
     } catch (RejectedExecutionException closed) {
       return false;
     }
+  }
+
+  /** Whether there is a connection to the peer. If not, one is begun. Any thread may ask. */
+  boolean prepare(String peer) {
+    if (connected.contains(peer)) {
+      return true;
+    }
+    if (wanted.add(peer)) {
+      run(() -> to(peer).connect());
+    }
+    return false;
+  }
+
+  /** A link has come up, gone down, or failed to come up. */
+  void changed(String peer, boolean up) {
+    if (up) {
+      connected.add(peer);
+    } else {
+      connected.remove(peer);
+    }
+    wanted.remove(peer);
   }
 
   void after(long delayMs, Runnable task) {

@@ -40,17 +40,28 @@ public final class Packets {
 
   /** The wire of the monitor in one of this process's seats. */
   public Wire wire(Address from) {
-    return (to, packet) -> {
-      List<String> processes = seats.of(to.participant());
-      for (int seat = 0; seat < processes.size(); seat++) {
-        if (to.seat() == seat || to.seat() == Address.EVERY_SEAT) {
-          send(from, new Address(to.participant(), seat), processes.get(seat), packet);
+    return new Wire() {
+      @Override
+      public void send(Address to, byte[] packet) {
+        List<String> processes = seats.of(to.participant());
+        for (int seat = 0; seat < processes.size(); seat++) {
+          if (to.seat() == seat || to.seat() == Address.EVERY_SEAT) {
+            post(from, new Address(to.participant(), seat), processes.get(seat), packet);
+          }
         }
+      }
+
+      @Override
+      public boolean prepare(Address to) {
+        List<String> processes = seats.of(to.participant());
+        // Where the leader is not known, the first seat is the likeliest.
+        String process = processes.get(Math.clamp(to.seat(), 0, processes.size() - 1));
+        return process.equals(self) || links.prepare(process);
       }
     };
   }
 
-  private void send(Address from, Address to, String process, byte[] packet) {
+  private void post(Address from, Address to, String process, byte[] packet) {
     if (process.equals(self)) {
       receiver.receive(from, to, packet);
       return;

@@ -72,6 +72,20 @@ class LinksTest {
   }
 
   @Test
+  void preparingConnectsWithoutAPacketAndSaysNoAgainOnceThePeerHasGone() {
+    Wire wire = packets(network.links("a")).wire(A);
+    assertThat(wire.prepare(B)).isFalse();
+
+    Links b = network.links("b");
+    packets(b);
+    Await.until("it is connected", () -> wire.prepare(B));
+    assertThat(heard).isEmpty();
+
+    b.close();
+    Await.until("it is not", () -> !wire.prepare(B));
+  }
+
+  @Test
   void whenBothEndsDialAtOnceOneConnectionStaysAndNothingIsLost() {
     Links a = network.links("a");
     Links b = network.links("b");
