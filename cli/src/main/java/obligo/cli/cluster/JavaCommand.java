@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import obligo.node.Main;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 
 /**
@@ -18,6 +20,9 @@ import obligo.node.deployment.ProcessSpec;
 public final class JavaCommand {
   private static final long LEAST_HEAP_LIMIT_MIB = 3 * 1024;
   private static final long MOST_HEAP_LIMIT_MIB = 8 * 1024;
+
+  /** A rehearsal takes two seconds of a core, or more for a busy process. */
+  private static final int MOST_REHEARSALS_TO_A_CORE = 3;
 
   /**
    * Events live for seconds, so nearly all are promoted and then die. Left to itself, any collector
@@ -35,13 +40,23 @@ public final class JavaCommand {
 
   private final Path deploymentFile;
   private final boolean crowded;
+  private final Class<?> main;
   private final List<String> cacheOptions;
 
   /** For a machine that runs this many processes. */
   public JavaCommand(Path deploymentFile, int processes) throws InterruptedException {
     this.cacheOptions = AotCache.options(processes);
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
-    this.crowded = processes > Runtime.getRuntime().availableProcessors();
+    int cores = Runtime.getRuntime().availableProcessors();
+    this.crowded = processes > cores;
+    boolean rehearses =
+        processes <= MOST_REHEARSALS_TO_A_CORE * cores && expectsLoad(deploymentFile);
+    this.main = rehearses ? Rehearsal.class : Main.class;
+  }
+
+  private static boolean expectsLoad(Path deploymentFile) {
+    return DeploymentFile.read(deploymentFile).processes().stream()
+        .anyMatch(process -> process.role() == Deployment.Role.NODE && process.busy());
   }
 
   public List<String> of(ProcessSpec process) {
@@ -56,7 +71,7 @@ public final class JavaCommand {
         options.add("-XX:TieredStopAtLevel=1");
       }
     }
-    return java(options, Main.class, deploymentFile.toString(), process.name());
+    return java(options, main, deploymentFile.toString(), process.name());
   }
 
   /** A JVM on this one's class path, with the options that all processes share. */

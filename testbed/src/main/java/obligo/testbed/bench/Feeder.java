@@ -19,6 +19,7 @@ import obligo.testbed.workload.Sheet;
  */
 final class Feeder {
   private static final int EPOCHS_AHEAD = 10;
+  private static final int EPOCHS_REHEARSED = 60;
   private static final int EPOCHS_BEFORE_CLOSING = 10;
 
   private record Prepared(Batch batch, Baseline baseline) {}
@@ -40,6 +41,7 @@ final class Feeder {
   /** Generates, weighs and judges every epoch. */
   void prepare(Meridian workload, Checker checker, IntPredicate isNamed)
       throws InterruptedException {
+    rehearse(workload, isNamed);
     var sheets = workload.ledger(node);
     NodeOracle oracle = workload.oracle();
     Collector collector = new Collector(workload.rules());
@@ -52,6 +54,21 @@ final class Feeder {
       oracle.judge(sheet, expectation);
       checker.expect(expectation);
       prepared.put(new Prepared(sheet.batch(), sheet.weigh(collector)));
+    }
+  }
+
+  /** Uses the wait for the start to get compiled, so that the driver is not what is late. */
+  private void rehearse(Meridian workload, IntPredicate isNamed) {
+    var sheets = workload.ledger(node);
+    NodeOracle oracle = workload.oracle();
+    Collector collector = new Collector(workload.rules());
+    long epochs = Math.min(EPOCHS_REHEARSED, plan.sizing().epochs());
+    for (long epoch = 0;
+        epoch < epochs && schedule.millisSinceEnd(-2 * EPOCHS_AHEAD) < 0;
+        epoch++) {
+      Sheet sheet = sheets.next();
+      oracle.judge(sheet, new Expectation(epoch, isNamed));
+      var _ = sheet.weigh(collector);
     }
   }
 

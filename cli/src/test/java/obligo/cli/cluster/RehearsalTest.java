@@ -1,0 +1,12 @@
+package obligo.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+  @Test
+  void itsEventsTriggerItsRules() {
+    assertThat(new Rehearsal(10).run()).isGreaterThan(5_000);
+  }
+}
