@@ -3,7 +3,9 @@ package obligo.testbed.bench;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import obligo.model.Verdict;
 
@@ -18,6 +20,7 @@ final class Checker {
   private final Delays delays;
   private final Long2ObjectMap<Expectation> openEpochs = new Long2ObjectLinkedOpenHashMap<>();
   private final List<String> examples = new ArrayList<>();
+  private final Map<Integer, Late> lateInStep = new HashMap<>();
   private final long[] right = new long[Verdict.values().length];
   private long nextEpoch;
   private long expected;
@@ -59,7 +62,12 @@ final class Checker {
       note(examples, "repeated", rule, epoch, index);
     } else {
       if (verdict == expectation.verdict(place)) {
-        accept(verdict, expectation.decidable(place), expectation.need(place));
+        long decidable = expectation.decidable(place);
+        long millis = accept(verdict, decidable, expectation.need(place));
+        if (millis > Late.PROMISED_MS) {
+          Late late = new Late(name, 1, millis, decidable, rule, epoch, index);
+          lateInStep.merge(plan.stepOf(decidable), late, Late::plus);
+        }
       } else {
         mistaken++;
         note(examples, verdict + " for " + expectation.verdict(place), rule, epoch, index);
@@ -88,13 +96,20 @@ final class Checker {
         amiss);
   }
 
-  private void accept(Verdict verdict, long decidable, Delays.Need need) {
+  synchronized List<Late> late() {
+    return List.copyOf(lateInStep.values());
+  }
+
+  /** Counts a right verdict, and gives its delay. */
+  private long accept(Verdict verdict, long decidable, Delays.Need need) {
     right[verdict.ordinal()]++;
-    if (verdict != Verdict.UNDECIDED) {
-      long millis = millisSinceEnd.applyAsLong(decidable);
-      early += millis < 0 ? 1 : 0;
-      delays.verdict(decidable, verdict, need, Math.max(0, millis));
+    if (verdict == Verdict.UNDECIDED) {
+      return 0;
     }
+    long millis = millisSinceEnd.applyAsLong(decidable);
+    early += millis < 0 ? 1 : 0;
+    delays.verdict(decidable, verdict, need, Math.max(0, millis));
+    return millis;
   }
 
   private void noteMissing(List<String> amiss, long epoch) {

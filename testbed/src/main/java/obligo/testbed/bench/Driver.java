@@ -125,6 +125,7 @@ final class Driver implements AutoCloseable {
         baseline(Feeder::steady),
         baseline(Feeder::whole),
         inspection.findings(),
+        inspection.late(),
         histograms.encoded(),
         gauges.stream().map(Gauge::usage).toList(),
         kernel.comparison(),

@@ -95,6 +95,10 @@ final class Inspection implements VerdictSink {
         .reduce(ofUnknownNodes.findings(), Findings::plus);
   }
 
+  List<Late> late() {
+    return checkers.values().stream().flatMap(checker -> checker.late().stream()).toList();
+  }
+
   void addDelaysTo(Histograms total) {
     delays.forEach(some -> some.addTo(total));
   }

@@ -17,6 +17,7 @@ record Part(
     Baseline steady,
     Baseline whole,
     Findings findings,
+    List<Late> late,
     Map<String, String> histograms,
     List<Usage> processes,
     KernelGauge.Comparison kernel,

@@ -47,6 +47,19 @@ final class Results {
     return parts.stream().map(Part::findings).reduce(Findings.NONE, Findings::plus);
   }
 
+  /** Of the steady part, the slowest first. */
+  List<Late> late() {
+    return parts.stream()
+        .flatMap(part -> part.late().stream())
+        .filter(late -> run().plan().periodOf(late.decidable()) == STEADY)
+        .sorted(Comparator.comparingLong(Late::delayMs).reversed())
+        .toList();
+  }
+
+  long lateVerdicts() {
+    return late().stream().mapToLong(Late::count).sum();
+  }
+
   List<String> failures() {
     return parts.stream().flatMap(part -> part.failures().stream()).toList();
   }
@@ -125,6 +138,7 @@ final class Results {
             delay            %s
               steady         %s
               steady broken  %s
+              over 500 ms    %,d (steady)
             acknowledgement  %s (steady)
             driver's lag     %s (steady)
             monitor          %.1f cores steady, %.0f s in all; %d MiB at most, %d MiB median
@@ -137,6 +151,7 @@ final class Results {
             describe(overall(DELAY)),
             describe(during(STEADY, DELAY)),
             describe(during(STEADY, DELAY, Verdict.BROKEN)),
+            lateVerdicts(),
             describe(during(STEADY, ACKNOWLEDGEMENT)),
             describe(during(STEADY, SENDING)),
             steadyCores(),

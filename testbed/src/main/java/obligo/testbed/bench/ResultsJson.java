@@ -22,6 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A benchmark's report. {@code docs/benchmarks.md} says what each member means. */
 final class ResultsJson {
+  private static final int MOST_SLOWEST = 100;
+
   private final Results results;
   private final Plan plan;
 
@@ -45,6 +47,7 @@ final class ResultsJson {
     report.put("wrong", results.findings().wrong());
     report.set("delay_ms", delays(labels -> results.overall(DELAY, labels)));
     report.set("steady_delay_ms", delays(labels -> results.during(STEADY, DELAY, labels)));
+    report.put("late", results.lateVerdicts());
     report.set("ack_ms", percentiles(results.overall(ACKNOWLEDGEMENT)));
     report.set("steady_ack_ms", percentiles(results.during(STEADY, ACKNOWLEDGEMENT)));
     report.set("driver_lag_ms", percentiles(results.overall(SENDING)));
@@ -57,6 +60,9 @@ final class ResultsJson {
     report.set("whole_run", shares(results.whole()));
     report.set("settings", Documents.JSON.valueToTree(results.run().settings()));
     report.set("split", Documents.JSON.valueToTree(results.run().named()));
+    report.set(
+        "slowest",
+        Documents.JSON.valueToTree(results.late().stream().limit(MOST_SLOWEST).toList()));
     addProcesses(report.putArray("processes"));
     addCourse(report.putArray("course"));
     return report;

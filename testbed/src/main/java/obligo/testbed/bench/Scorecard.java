@@ -23,7 +23,6 @@ import org.HdrHistogram.Histogram;
  */
 public final class Scorecard {
   private static final Verdict[] VERDICTS = Verdict.values();
-  private static final long PROMISED_MS = 500;
 
   private final List<Rule> rules;
   private final Plan plan;
@@ -65,7 +64,7 @@ public final class Scorecard {
         arrivedAtMs = unchecked.getLong(i + 2);
         delayMs = 0;
         checker.check(rule, epoch, index, verdict);
-        late += delayMs > PROMISED_MS ? 1 : 0;
+        late += delayMs > Late.PROMISED_MS ? 1 : 0;
         if (delayMs > longestMs) {
           longestMs = delayMs;
           slowest =
@@ -148,7 +147,7 @@ public final class Scorecard {
         "  broken: " + percentiles(histograms.sum(Delays.Measure.DELAY, Verdict.BROKEN)),
         "  over %d ms: %,d; the slowest is %s"
             .formatted(
-                PROMISED_MS,
+                Late.PROMISED_MS,
                 owners.stream().mapToLong(owner -> owner.late).sum(),
                 Collections.max(owners, Comparator.comparingLong(owner -> owner.longestMs))
                     .slowest));

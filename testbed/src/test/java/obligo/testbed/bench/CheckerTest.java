@@ -39,6 +39,12 @@ class CheckerTest {
   }
 
   @Test
+  void namesOnlyTheVerdictsThatAreLate() {
+    giveAllThree();
+    assertThat(checker.late()).containsExactly(new Late("r000", 1, 3200, 2, 7, 0, 0));
+  }
+
+  @Test
   void catchesAWrongVerdict() {
     checker.check(9, 0, 0, MET);
     assertThat(checker.findings().mistaken()).isOne();
