@@ -48,8 +48,7 @@ public final class NodeMonitor implements Monitor {
   private long reviewAtMs = Long.MIN_VALUE;
   private long ownFloor = Notices.NO_FLOOR;
   private long sharedFloor;
-  private volatile boolean overloaded;
-  private volatile long lagEpochs;
+  private volatile Pressure pressure = new Pressure(false, 0);
 
   public NodeMonitor(Seating seating, SavedEpochs journal, Wire wire) {
     Tuning tuning = seating.tuning();
@@ -73,14 +72,17 @@ public final class NodeMonitor implements Monitor {
     }
   }
 
-  /** Whether ingest should be refused, because too many instances are open. Any thread may ask. */
-  public boolean overloaded() {
-    return overloaded;
-  }
+  /**
+   * What ingest must know of its monitor.
+   *
+   * @param overloaded whether so many instances are open that batches should be refused
+   * @param lagEpochs how many saved epochs it has yet to start on
+   */
+  public record Pressure(boolean overloaded, long lagEpochs) {}
 
-  /** How many saved epochs it has yet to start on. Any thread may ask. */
-  public long lagEpochs() {
-    return lagEpochs;
+  /** Any thread may ask. */
+  public Pressure pressure() {
+    return pressure;
   }
 
   @Override
@@ -161,8 +163,10 @@ public final class NodeMonitor implements Monitor {
       post.hurryEnclosure(
           hub, pace.deadlineMs(Pace.Leg.RECORD, Math.min(news, declaredBefore)), false);
     }
-    overloaded = owner.shelved() > MOST_SHELVED_FOR_A_LIVE_CASE * seating.tuning().liveCases();
-    lagEpochs = journal.next() - reporter.docket().next();
+    pressure =
+        new Pressure(
+            owner.shelved() > MOST_SHELVED_FOR_A_LIVE_CASE * seating.tuning().liveCases(),
+            journal.next() - reporter.docket().next());
     return isLeft;
   }
 

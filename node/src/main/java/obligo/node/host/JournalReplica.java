@@ -61,12 +61,13 @@ public final class JournalReplica extends Replica {
   /** Saves all of the batches or none, unless the monitor has too much to do already. */
   public CompletableFuture<Outcome> append(List<Batch> more) {
     if (monitors.monitor().orElse(null) instanceof NodeMonitor monitor) {
-      if (monitor.overloaded()) {
+      if (monitor.pressure().overloaded()) {
         return busy("too many of its instances are open");
       }
       // One that waits for other nodes must not hold up ingest: their ledgers may be waiting for
       // ours.
-      if (monitor.lagEpochs() > MAX_LAG_EPOCHS && monitors.workingFor().toSeconds() >= 1) {
+      if (monitor.pressure().lagEpochs() > MAX_LAG_EPOCHS
+          && monitors.workingFor().toSeconds() >= 1) {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
       }
     }

@@ -129,7 +129,9 @@ final class Ledger {
   private boolean accepting() {
     return cluster
         .leader(node)
-        .filter(leader -> leader.monitor() instanceof NodeMonitor monitor && !monitor.overloaded())
+        .filter(
+            leader ->
+                leader.monitor() instanceof NodeMonitor monitor && !monitor.pressure().overloaded())
         .isPresent();
   }
 }
