@@ -1,8 +1,5 @@
 package obligo.formats;
 
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.model.BadInput;
@@ -63,11 +60,6 @@ public final class BatchRequest {
   private static long fingerprint(Vocabulary vocabulary) {
     // The setting for undeclared types changes the meaning of no byte, so it is left out.
     String text = SchemaJson.toText(new Vocabulary(vocabulary.schema(), vocabulary.topology()));
-    try {
-      MessageDigest sha = MessageDigest.getInstance("SHA-256");
-      return new ByteReader(sha.digest(text.getBytes(StandardCharsets.UTF_8))).readLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java has SHA-256", e);
-    }
+    return new ByteReader(Sha256.of(text)).readLong();
   }
 }

@@ -10,13 +10,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import obligo.model.BadInput;
+import obligo.model.Names;
 import obligo.model.Topology;
 
 /** The form of {@code topology.json}. */
 public final class TopologyJson {
-  private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]*");
   private static final String ALL = "all";
 
   private TopologyJson() {}
@@ -101,8 +100,8 @@ public final class TopologyJson {
   }
 
   private static void checkName(String name, Json where) {
-    if (!NAME.matcher(name).matches()) {
-      throw where.bad("has the name \"" + name + "\", but names must match " + NAME);
+    if (!Names.isValid(name)) {
+      throw where.bad("has the name \"" + name + "\", but names must match " + Names.FORM);
     }
     if (name.equals("here")) {
       throw where.bad("is called \"here\", which rules use for the trigger's node");

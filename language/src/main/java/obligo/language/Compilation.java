@@ -37,8 +37,7 @@ final class Compilation {
 
   RuleSet compile(List<Source> sources) {
     sources.forEach(source -> diagnostics.addAll(DeclarationReader.readRules(source, this::take)));
-    // A mistake in one declaration would show again in all that use it, so each stage needs the
-    // last.
+    // A stage runs only if the last was clean, or one mistake would show again in all its uses.
     if (diagnostics.isEmpty()) {
       postponedStates.forEach(state -> report(() -> declared.declare(state)));
     }

@@ -1,5 +1,6 @@
 package obligo.model;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ public final class Topology {
 
   /** Every group's members, in ascending order. */
   public SortedMap<String, List<Integer>> groups() {
-    return java.util.Collections.unmodifiableSortedMap(groups);
+    return Collections.unmodifiableSortedMap(groups);
   }
 
   /** The nodes that the name of a node or of a group stands for. */

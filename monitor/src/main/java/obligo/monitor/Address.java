@@ -7,6 +7,9 @@ package obligo.monitor;
  * @param seat which replica of its journal or partition, from 0; or {@link #EVERY_SEAT}
  */
 public record Address(int participant, int seat) {
+  /** How many replicas a partition of the verdict log has, and a replicated journal. */
+  public static final int SEATS = 3;
+
   /** Sends to all of a participant's replicas, when it is not known which one leads. */
   public static final int EVERY_SEAT = -1;
 }

@@ -13,6 +13,7 @@ import obligo.cli.Subcommand;
 import obligo.client.Endpoints;
 import obligo.formats.Json;
 import obligo.model.BadInput;
+import obligo.model.Names;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -97,7 +98,7 @@ public final class AlertCommand implements Subcommand {
       throw new BadInput("cannot write the cursor file " + file);
     }
     for (String name : labels.keySet()) {
-      if (!name.matches("[A-Za-z_][A-Za-z0-9_-]*")) {
+      if (!Names.isValid(name)) {
         throw new BadInput(Json.quote(name) + " cannot be the name of a label");
       }
     }

@@ -38,7 +38,7 @@ public final class Backtest {
     var plan =
         new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, nodes >= PARALLEL_FROM_NODES);
     this.ledgers = ledgers;
-    this.cluster = new VirtualCluster(plan, new Agenda(), Conditions.IDEAL, sink);
+    this.cluster = new VirtualCluster(plan, new VirtualTime(), Conditions.IDEAL, sink);
   }
 
   /**

@@ -15,14 +15,14 @@ import obligo.verdicts.Register;
 public final class MemoryPartition {
   private record Proposal(byte[] command, long commitAtMs, Consumer<byte[]> onReply) {}
 
-  private final Agenda agenda;
+  private final VirtualTime time;
   private final Supplier<Register> emptyRegister;
   private final VerdictSink sink;
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
   private Register register;
 
-  MemoryPartition(Agenda agenda, Supplier<Register> emptyRegister, VerdictSink sink) {
-    this.agenda = agenda;
+  MemoryPartition(VirtualTime time, Supplier<Register> emptyRegister, VerdictSink sink) {
+    this.time = time;
     this.emptyRegister = emptyRegister;
     this.sink = sink;
     this.register = emptyRegister.get();
@@ -57,12 +57,12 @@ public final class MemoryPartition {
   }
 
   void propose(byte[] command, long commitMs, Consumer<byte[]> onReply) {
-    inFlight.add(new Proposal(command, agenda.nowMs() + commitMs, onReply));
-    agenda.after(commitMs, this::commitWhatIsDue);
+    inFlight.add(new Proposal(command, time.nowMs() + commitMs, onReply));
+    time.after(commitMs, this::commitWhatIsDue);
   }
 
   private void commitWhatIsDue() {
-    while (!inFlight.isEmpty() && inFlight.element().commitAtMs() <= agenda.nowMs()) {
+    while (!inFlight.isEmpty() && inFlight.element().commitAtMs() <= time.nowMs()) {
       Proposal proposal = inFlight.remove();
       proposal.onReply().accept(register.apply(proposal.command(), sink));
     }

@@ -24,7 +24,7 @@ public final class Replica {
 
   private final Address address;
   private final long term;
-  private final Agenda agenda;
+  private final VirtualTime time;
   private final Conditions.Clock clock;
   private final Consumer<Replica> whenReady;
   private final Queue<Runnable> inbox = new ArrayDeque<>();
@@ -43,13 +43,13 @@ public final class Replica {
   Replica(
       Address address,
       long term,
-      Agenda agenda,
+      VirtualTime time,
       Conditions.Clock clock,
       Consumer<Replica> whenReady,
       Function<Replica, Monitor> newMonitor) {
     this.address = address;
     this.term = term;
-    this.agenda = agenda;
+    this.time = time;
     this.clock = clock;
     this.whenReady = whenReady;
     this.monitor = newMonitor.apply(this);
@@ -74,8 +74,8 @@ public final class Replica {
 
   /** Takes no turn for a while. What is sent to it meanwhile waits. */
   public void pause(long durationMs) {
-    pausedUntilMs = Math.max(pausedUntilMs, agenda.nowMs() + durationMs);
-    agenda.at(pausedUntilMs, this::wake);
+    pausedUntilMs = Math.max(pausedUntilMs, time.nowMs() + durationMs);
+    time.at(pausedUntilMs, this::wake);
   }
 
   public void stop() {
@@ -120,7 +120,7 @@ public final class Replica {
       while (!inbox.isEmpty()) {
         inbox.remove().run();
       }
-      long clockMs = clock.readAt(agenda.nowMs());
+      long clockMs = clock.readAt(time.nowMs());
       long againMs = Math.clamp(monitor.step(clockMs), clockMs, clockMs + LONGEST_SLEEP_MS);
       sleepMs = (long) Math.ceil((againMs - clockMs) / clock.rate());
     } catch (RuntimeException e) {
@@ -135,22 +135,22 @@ public final class Replica {
     effects.clear();
     turns = sleepMs == 0 ? turns + 1 : 0;
     long timeMs =
-        agenda.nowMs() + (sleepMs == 0 && turns % MOST_TURNS_A_MILLISECOND == 0 ? 1 : sleepMs);
+        time.nowMs() + (sleepMs == 0 && turns % MOST_TURNS_A_MILLISECOND == 0 ? 1 : sleepMs);
     if (alarmMs != timeMs) {
       alarmMs = timeMs;
-      agenda.at(timeMs, this::ring);
+      time.at(timeMs, this::ring);
     }
     return thrown;
   }
 
   private void ring() {
-    if (alarmMs == agenda.nowMs()) {
+    if (alarmMs == time.nowMs()) {
       alarmMs = -1;
       wake();
     }
   }
 
   private boolean awake() {
-    return running && agenda.nowMs() >= pausedUntilMs;
+    return running && time.nowMs() >= pausedUntilMs;
   }
 }

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Conditions}, it does the same every time.
  */
 public final class VirtualCluster {
-  public static final int SEATS = 3;
-
   /**
    * What a cluster is made of.
    *
@@ -45,7 +43,7 @@ public final class VirtualCluster {
 
   private final Plan plan;
   private final Layout layout;
-  private final Agenda agenda;
+  private final VirtualTime time;
   private final Conditions conditions;
   private final SplittableRandom nonces;
   private final List<MemoryJournal> journals = new ArrayList<>();
@@ -56,20 +54,19 @@ public final class VirtualCluster {
   private long checkpoints;
 
   /** No monitor runs until one is given the {@link #lead}. */
-  public VirtualCluster(Plan plan, Agenda agenda, Conditions conditions, VerdictSink sink) {
+  public VirtualCluster(Plan plan, VirtualTime time, Conditions conditions, VerdictSink sink) {
     this.plan = plan;
     this.layout = plan.layout();
-    this.agenda = agenda;
+    this.time = time;
     this.conditions = conditions;
     this.nonces = new SplittableRandom(plan.seed());
-    this.seats = new Replica[layout.participants()][SEATS];
+    this.seats = new Replica[layout.participants()][Address.SEATS];
     for (int node = 0; node < layout.nodes(); node++) {
       journals.add(new MemoryJournal());
     }
     Rulebook first = Rulebook.of(plan.ruleSet());
     for (int partition : IntStream.range(0, layout.partitions()).toArray()) {
-      partitions.add(
-          new MemoryPartition(agenda, () -> new Register(layout, partition, first), sink));
+      partitions.add(new MemoryPartition(time, () -> new Register(layout, partition, first), sink));
     }
   }
 
@@ -117,9 +114,9 @@ public final class VirtualCluster {
       previous.stop();
     }
     Replica replica =
-        new Replica(seat, term, agenda, conditions.clockOf(seat), ready::add, this::newMonitor);
+        new Replica(seat, term, time, conditions.clockOf(seat), ready::add, this::newMonitor);
     seats[seat.participant()][seat.seat()] = replica;
-    agenda.after(0, replica::wake);
+    time.after(0, replica::wake);
   }
 
   /** Takes the lead from a participant's leader, which runs on without knowing. */
@@ -153,7 +150,7 @@ public final class VirtualCluster {
               .formatted(nameOf(node), e.getMessage(), next.epoch(), next.offset()),
           e);
     }
-    leader(node).ifPresent(leader -> agenda.after(0, leader::wake));
+    leader(node).ifPresent(leader -> time.after(0, leader::wake));
   }
 
   /** The editions that a partition has logged. */
@@ -179,8 +176,8 @@ public final class VirtualCluster {
    * @throws IllegalStateException if a monitor fails
    */
   public void runFor(long durationMs) {
-    long limitMs = agenda.nowMs() + durationMs;
-    while (agenda.runNext(limitMs)) {
+    long limitMs = time.nowMs() + durationMs;
+    while (time.runNext(limitMs)) {
       List<Replica> turns = List.copyOf(ready);
       ready.clear();
       (plan.parallel() ? turns.parallelStream() : turns.stream()).forEach(Replica::takeTurn);
@@ -206,7 +203,7 @@ public final class VirtualCluster {
               .formatted(
                   nameOf(replica.address().participant()),
                   replica.leading() ? "" : " (deposed)",
-                  agenda.nowMs(),
+                  time.nowMs(),
                   thrown),
           thrown);
     }
@@ -255,12 +252,12 @@ public final class VirtualCluster {
       throw new IllegalStateException(from + " sent a packet of " + packet.length + " bytes");
     }
     if (to.seat() == Address.EVERY_SEAT) {
-      for (int seat = 0; seat < SEATS; seat++) {
+      for (int seat = 0; seat < Address.SEATS; seat++) {
         send(from, new Address(to.participant(), seat), packet);
       }
     } else {
       conditions.carry(
-          from, to, packet, delayMs -> agenda.after(delayMs, () -> deliver(from, to, packet)));
+          from, to, packet, delayMs -> time.after(delayMs, () -> deliver(from, to, packet)));
     }
   }
 
@@ -288,12 +285,12 @@ public final class VirtualCluster {
     long delayMs = conditions.checkpointMs(node, checkpoint);
     // A checkpoint is in the journal some time before its monitor hears so, and a crash may come
     // on either side of that.
-    agenda.after(
+    time.after(
         delayMs / 2,
         () -> {
           if (replica.leading()) {
             journal(node).keepCheckpoint(serial, checkpoint);
-            agenda.after(delayMs / 2, () -> replica.post(whenSaved));
+            time.after(delayMs / 2, () -> replica.post(whenSaved));
           }
         });
   }

@@ -2,6 +2,11 @@ package obligo.monitor.pool;
 
 /** Bytes an epoch, roughly, for deciding whether a pool is worth having. */
 final class Costs {
+  /** A pool must gain clearly to open, and lose clearly to close, so that it does not flap. */
+  static final double GAIN_TO_OPEN = 1.2;
+
+  static final double GAIN_TO_STAY = 0.7;
+
   /** An obligation's fingerprint, sent to one member. */
   private static final int ASK_BYTES = 4;
 

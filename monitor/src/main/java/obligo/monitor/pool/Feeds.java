@@ -99,7 +99,7 @@ final class Feeds {
               }));
     }
     if (closed || feed.next < next) {
-      conversation.tell(Note.END.write(feed.ticket, _ -> {}));
+      conversation.tell(Note.end(feed.ticket));
       return false;
     }
     return true;
@@ -116,7 +116,7 @@ final class Feeds {
     double gain =
         Costs.gain(
             members, asksAnEpoch / layout.partitions(), (double) members * sample.finish().length);
-    if (pooling == Pooling.WHEN_CHEAPER && gain < 1.2) {
+    if (pooling == Pooling.WHEN_CHEAPER && gain < Costs.GAIN_TO_OPEN) {
       return;
     }
     for (int partition = 0; partition < layout.partitions(); partition++) {

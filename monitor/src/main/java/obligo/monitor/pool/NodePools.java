@@ -25,7 +25,8 @@ public final class NodePools implements Shortcuts {
   /** A pool has forgotten older epochs, so an owner that is catching up asks the members. */
   private static final int RECENT_EPOCHS = 16;
 
-  private record Place(Subject subject, int hub) {}
+  /** The keys of a subject that one hub pools. */
+  private record Share(Subject subject, int hub) {}
 
   private record Account(long ticket, long from, Asker asker) implements Conversation.Topic {
     @Override
@@ -45,7 +46,7 @@ public final class NodePools implements Shortcuts {
   private final Conversations conversations;
   private final Pace pace;
   private final Feeds feeds;
-  private final Map<Place, Account> accounts = new LinkedHashMap<>();
+  private final Map<Share, Account> accounts = new LinkedHashMap<>();
   private boolean anyDissolved;
 
   public NodePools(
@@ -66,7 +67,7 @@ public final class NodePools implements Shortcuts {
     }
     int hub =
         layout.hub(Subject.partitionOf(question.strand().keyHash(trigger), layout.partitions()));
-    Account account = accounts.get(new Place(subject, hub));
+    Account account = accounts.get(new Share(subject, hub));
     if (account == null) {
       return null;
     }
@@ -132,13 +133,13 @@ public final class NodePools implements Shortcuts {
     long from = in.readSmall();
     Conversation conversation = conversations.with(hub);
     if (subject == null) {
-      conversation.tell(Note.END.write(ticket, _ -> {}));
+      conversation.tell(Note.end(ticket));
     } else if (note == Note.SUBSCRIBE) {
       feeds.subscribe(hub, ticket, subject, from);
-    } else if (!accounts.containsKey(new Place(subject, hub))) {
+    } else if (!accounts.containsKey(new Share(subject, hub))) {
       Account account = new Account(ticket, from, conversation.askerOfPool());
       conversation.raise(account);
-      accounts.put(new Place(subject, hub), account);
+      accounts.put(new Share(subject, hub), account);
     }
   }
 
@@ -150,7 +151,7 @@ public final class NodePools implements Shortcuts {
         accounts.remove(entry.getKey());
         account.asker.dissolve();
         conversation.drop(account);
-        conversation.tell(Note.END.write(account.ticket, _ -> {}));
+        conversation.tell(Note.end(account.ticket));
         anyDissolved = true;
       }
     }

@@ -32,6 +32,10 @@ enum Note {
     return values()[in.readAtMost(values().length - 1)];
   }
 
+  static byte[] end(long ticket) {
+    return END.write(ticket, _ -> {});
+  }
+
   byte[] write(long ticket, Consumer<BitWriter> body) {
     BitWriter out = new BitWriter();
     out.writeSmall(ordinal());

@@ -46,7 +46,7 @@ final class Pool {
 
     void dismiss() {
       conversation.drop(this);
-      conversation.tell(Note.END.write(ticket, _ -> {}));
+      conversation.tell(Note.end(ticket));
       answerer.forget();
     }
   }
@@ -159,16 +159,15 @@ final class Pool {
   void close() {
     List.copyOf(customers.values()).forEach(Customer::dismiss);
     memberTickets.forEach(
-        (member, ticket) ->
-            setting.conversations.with(member).tell(Note.END.write(ticket, _ -> {})));
+        (member, ticket) -> setting.conversations.with(member).tell(Note.end(ticket)));
   }
 
-  /** It must gain clearly to open, and lose clearly to close, so that it does not flap. */
+  /** Ends the pool if it does not pay, or else offers it to the owners that lack it. */
   private void review() {
     double epochs = (double) (settler.next() - reviewedAt);
     double gain = Costs.gain(subject.members.size(), asks / epochs, fedBytes / epochs);
     boolean always = setting.seating.tuning().pooling() == Pooling.ALWAYS;
-    over |= always ? asks == 0 : gain < (isServing() ? 0.7 : 1.2);
+    over |= always ? asks == 0 : gain < (isServing() ? Costs.GAIN_TO_STAY : Costs.GAIN_TO_OPEN);
     reviewedAt = settler.next();
     asks = 0;
     fedBytes = 0;

@@ -7,12 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import obligo.model.BadInput;
+import obligo.model.Names;
+import obligo.monitor.Address;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Deployment.Role;
 
 /** What a deployment must satisfy before any process starts from it. */
 final class Checks {
-  private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]*");
   private static final Pattern HOST = Pattern.compile("[A-Za-z0-9.:-]+");
 
   private final Deployment deployment;
@@ -51,7 +52,7 @@ final class Checks {
     Map<String, String> users = new HashMap<>();
     for (ProcessSpec process : deployment.processes()) {
       String name = process.name();
-      require(NAME.matcher(name).matches(), "\"" + name + "\" cannot be the name of a process");
+      require(Names.isValid(name), "\"" + name + "\" cannot be the name of a process");
       require(processes.put(name, process) == null, "two processes are named " + name);
       require(
           HOST.matcher(process.host()).matches(),
@@ -73,7 +74,8 @@ final class Checks {
   private void partitions() {
     require(!deployment.partitions().isEmpty(), "the verdict log needs a partition");
     for (int partition = 0; partition < deployment.partitions().size(); partition++) {
-      seats("partition " + partition, deployment.partitions().get(partition).seats(), 3);
+      seats(
+          "partition " + partition, deployment.partitions().get(partition).seats(), Address.SEATS);
     }
   }
 

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
+import obligo.formats.Sha256;
 import obligo.formats.TopologyJson;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
@@ -52,18 +52,14 @@ public record Cluster(
   }
 
   private static byte[] digest(Deployment deployment, WorkloadFolder folder) {
-    try {
-      MessageDigest sha = MessageDigest.getInstance("SHA-256");
-      Layout layout = deployment.layout();
-      for (int participant = 0; participant < layout.participants(); participant++) {
-        String seats = String.join(",", deployment.seats(participant));
-        sha.update((layout.partitionOf(participant) + ":" + seats + "\n").getBytes(UTF_8));
-      }
-      sha.update(TopologyJson.toText(folder.topology()).getBytes(UTF_8));
-      folder.sources().forEach(source -> sha.update((source.text() + "\n").getBytes(UTF_8)));
-      return Arrays.copyOf(sha.digest(), 8);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
+    MessageDigest sha = Sha256.begin();
+    Layout layout = deployment.layout();
+    for (int participant = 0; participant < layout.participants(); participant++) {
+      String seats = String.join(",", deployment.seats(participant));
+      sha.update((layout.partitionOf(participant) + ":" + seats + "\n").getBytes(UTF_8));
     }
+    sha.update(TopologyJson.toText(folder.topology()).getBytes(UTF_8));
+    folder.sources().forEach(source -> sha.update((source.text() + "\n").getBytes(UTF_8)));
+    return Arrays.copyOf(sha.digest(), 8);
   }
 }

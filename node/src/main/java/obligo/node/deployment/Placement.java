@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import obligo.model.BadInput;
+import obligo.monitor.Address;
 import obligo.node.deployment.Deployment.Role;
 
 /**
@@ -24,7 +25,6 @@ import obligo.node.deployment.Deployment.Role;
  */
 public final class Placement {
   private static final int NODES_PER_PARTITION = 50;
-  private static final int LOG_SEATS = 3;
 
   /** A node, and the machine that its ledger sends to. */
   public record Home(String node, Machine machine, boolean busy) {}
@@ -101,7 +101,7 @@ public final class Placement {
     List<String> logs =
         addLogProcesses(
             site,
-            Math.max(LOG_SEATS, Math.min(count, machines.size())),
+            Math.max(Address.SEATS, Math.min(count, machines.size())),
             members.stream().anyMatch(Home::busy));
     // Busy nodes are dealt out first, so that the partitions get equal shares of them.
     List<Home> order = members.stream().sorted(comparing(home -> !home.busy())).toList();
@@ -111,7 +111,7 @@ public final class Placement {
     for (int partition = 0; partition < count; partition++) {
       partitions.add(
           new Deployment.Partition(
-              IntStream.range(partition, partition + LOG_SEATS)
+              IntStream.range(partition, partition + Address.SEATS)
                   .mapToObj(seat -> logs.get(seat % logs.size()))
                   .toList()));
     }

@@ -1,6 +1,7 @@
 package obligo.node.deployment;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import obligo.monitor.Address;
 import obligo.monitor.Tuning;
 
 /**
@@ -33,7 +34,7 @@ public record Settings(
     LOCAL;
 
     public int seats() {
-      return this == REPLICATED ? 3 : 1;
+      return this == REPLICATED ? Address.SEATS : 1;
     }
   }
 

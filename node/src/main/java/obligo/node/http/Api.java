@@ -38,7 +38,7 @@ public final class Api implements HttpHandler {
     Ingest ingest = new Ingest(host, directory, metrics);
     Verdicts verdicts = new Verdicts(host, peers);
     Status status = new Status(host, directory, peers);
-    Watch watch = new Watch(host, directory, peers, status);
+    Overviews overviews = new Overviews(host, directory, peers, status);
     Leaders leaders = new Leaders(host.cluster(), peers);
     Records records = new Records(host, leaders);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
@@ -66,9 +66,9 @@ public final class Api implements HttpHandler {
                 "/v1/processes/([^/]+)/lost",
                 OPERATOR,
                 (request, path) -> status.lost(request, path.group(1))),
-            get("/v1/overview", READER, (request, _) -> watch.overview(request)),
-            get("/v1/catalog", READER, (request, _) -> watch.catalog(request)),
-            get("/v1/counts", READER, (request, _) -> watch.counts(request)),
+            get("/v1/overview", READER, (request, _) -> overviews.overview(request)),
+            get("/v1/catalog", READER, (request, _) -> overviews.catalog(request)),
+            get("/v1/counts", READER, (request, _) -> overviews.counts(request)),
             get("/v1/explain", READER, (request, _) -> explanations.explain(request)),
             get("/v1/instances", READER, (request, _) -> finder.find(request)),
             post(Inquiry.Event.PATH, READER, (request, _) -> records.event(request)),

@@ -68,7 +68,7 @@ final class Leaders {
   void passOn(Request request, int participant, @Nullable String json, int silenceMs)
       throws IOException {
     String name = cluster.nameOf(participant);
-    if (request.header(Peers.RELAYED).isPresent()) {
+    if (request.relayed()) {
       throw Problem.unavailable("this process does not lead " + name);
     }
     Answer answer =

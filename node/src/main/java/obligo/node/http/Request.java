@@ -44,6 +44,11 @@ final class Request {
     return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
   }
 
+  /** Whether another process has passed it on, so that it must go no further. */
+  boolean relayed() {
+    return header(Peers.RELAYED).isPresent();
+  }
+
   /** The query's parameters. The values of one that is repeated are joined with commas. */
   Map<String, String> parameters() {
     Map<String, String> parameters = new LinkedHashMap<>();

@@ -74,7 +74,7 @@ final class Rulebooks {
     String token = request.token();
     String process =
         host.cluster().seats().of(host.cluster().layout().hub(0)).stream()
-            .filter(seat -> request.header(Peers.RELAYED).isEmpty() && !seat.equals(host.name()))
+            .filter(seat -> !request.relayed() && !seat.equals(host.name()))
             .filter(seat -> peers.ask(seat, "/v1/rules", token, RuleVersions.class).isPresent())
             .findFirst()
             .orElseThrow(() -> Problem.unavailable("partition 0 of the verdict log has no leader"));

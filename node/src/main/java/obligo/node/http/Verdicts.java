@@ -68,7 +68,7 @@ final class Verdicts {
 
   private void open(Subscription subscription, Request request, VerdictQuery query)
       throws InterruptedException {
-    boolean relayed = request.header(Peers.RELAYED).isPresent();
+    boolean relayed = request.relayed();
     Duration forever = ChronoUnit.CENTURIES.getDuration();
     for (int partition = 0; partition < cluster.layout().partitions(); partition++) {
       if (query.partition().orElse(partition) == partition) {

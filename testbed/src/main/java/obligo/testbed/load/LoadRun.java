@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import obligo.cli.backtest.Agenda;
 import obligo.cli.backtest.Completion;
 import obligo.cli.backtest.Replica;
 import obligo.cli.backtest.VirtualCluster;
+import obligo.cli.backtest.VirtualTime;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
@@ -31,7 +31,7 @@ final class LoadRun {
 
   private final Meridian workload;
   private final Layout layout;
-  private final Agenda agenda = new Agenda();
+  private final VirtualTime time = new VirtualTime();
   private final Meter meter;
   private final Scorecard scorecard;
   private final VirtualCluster cluster;
@@ -55,7 +55,7 @@ final class LoadRun {
     this.cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(strained.rules(), layout, tuning, seed, parallel),
-            agenda,
+            time,
             meter,
             (rule, node, epoch, index, verdict, _) ->
                 scorecard.note(
@@ -64,7 +64,7 @@ final class LoadRun {
                     epoch,
                     index,
                     verdict,
-                    agenda.nowMs() + Sites.SUBSCRIBER_MS));
+                    time.nowMs() + Sites.SUBSCRIBER_MS));
     this.ledgers = nodes().mapToObj(workload::ledger).toList();
     this.collectors = nodes().mapToObj(_ -> new Collector(workload.rules())).toList();
     this.saveTimes = new SplittableRandom(seed);
@@ -112,7 +112,7 @@ final class LoadRun {
       baseline = baseline.plus(sent.get(node).baseline());
       // Disks do not finish in step, and a relay would gain unfairly if they did.
       long saveMs = Sites.SAVE_MS / 2L * saveTimes.nextInt(1, 5);
-      agenda.after(saveMs, () -> cluster.save(node, sent.get(node).batch()));
+      time.after(saveMs, () -> cluster.save(node, sent.get(node).batch()));
     }
     long startNanos = System.nanoTime();
     cluster.runFor(EPOCH_MS);

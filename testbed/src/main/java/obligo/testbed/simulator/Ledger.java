@@ -3,8 +3,8 @@ package obligo.testbed.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import obligo.cli.backtest.Agenda;
 import obligo.cli.backtest.VirtualCluster;
+import obligo.cli.backtest.VirtualTime;
 import obligo.model.Batch;
 import obligo.monitor.NodeMonitor;
 import obligo.testbed.load.Sites;
@@ -26,7 +26,7 @@ final class Ledger {
   private final int node;
   private final List<Batch> batches;
   private final int traceEpochs;
-  private final Agenda agenda;
+  private final VirtualTime time;
   private final VirtualCluster cluster;
   private final List<Long> firstSavedAtMs = new ArrayList<>();
   private int next;
@@ -34,17 +34,17 @@ final class Ledger {
   private long rushingUntilMs;
   private long alarm;
 
-  Ledger(int node, List<Batch> batches, int traceEpochs, Agenda agenda, VirtualCluster cluster) {
+  Ledger(int node, List<Batch> batches, int traceEpochs, VirtualTime time, VirtualCluster cluster) {
     this.node = node;
     this.batches = batches;
     this.traceEpochs = traceEpochs;
-    this.agenda = agenda;
+    this.time = time;
     this.cluster = cluster;
   }
 
   void sendFromTheStart() {
     next = 0;
-    sendAt(agenda.nowMs());
+    sendAt(time.nowMs());
   }
 
   void stall(long untilMs) {
@@ -53,7 +53,7 @@ final class Ledger {
 
   void rush(long untilMs) {
     rushingUntilMs = Math.max(rushingUntilMs, untilMs);
-    sendAt(agenda.nowMs());
+    sendAt(time.nowMs());
   }
 
   /** When an epoch ends in a healthy run: when its seal, or the close, is sent. */
@@ -101,7 +101,7 @@ final class Ledger {
 
   private void sendAt(long timeMs) {
     long mine = ++alarm;
-    agenda.at(
+    time.at(
         timeMs,
         () -> {
           if (mine == alarm && next < batches.size()) {
@@ -111,7 +111,7 @@ final class Ledger {
   }
 
   private void send() {
-    long nowMs = agenda.nowMs();
+    long nowMs = time.nowMs();
     long arrivesMs = dueMs(next) + Sites.SAVE_MS;
     if (nowMs < arrivesMs && nowMs >= rushingUntilMs) {
       sendAt(arrivesMs);

@@ -3,8 +3,8 @@ package obligo.testbed.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.cli.backtest.Agenda;
 import obligo.cli.backtest.VirtualCluster;
+import obligo.cli.backtest.VirtualTime;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
@@ -25,19 +25,19 @@ final class Operators {
    */
   record Change(long atMs, RandomCase rules, boolean insistent) {}
 
-  private final Agenda agenda;
+  private final VirtualTime time;
   private final VirtualCluster cluster;
   private final List<Operator> operators = new ArrayList<>();
 
-  Operators(Agenda agenda, VirtualCluster cluster) {
-    this.agenda = agenda;
+  Operators(VirtualTime time, VirtualCluster cluster) {
+    this.time = time;
     this.cluster = cluster;
   }
 
   void plan(Change change) {
     var operator = new Operator(change);
     operators.add(operator);
-    agenda.at(change.atMs(), operator::attempt);
+    time.at(change.atMs(), operator::attempt);
   }
 
   /** Whether nobody will try again, and all partitions have the same editions. */
@@ -97,7 +97,7 @@ final class Operators {
       outcome = null;
       cluster.amend(
           proposal, answer -> outcome = outcome instanceof Proposal.Enacted ? outcome : answer);
-      agenda.after(RETRY_MS, this::attempt);
+      time.after(RETRY_MS, this::attempt);
     }
 
     boolean wasToldTheTruth() {

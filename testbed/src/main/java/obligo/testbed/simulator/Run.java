@@ -5,9 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import obligo.cli.backtest.Agenda;
 import obligo.cli.backtest.Completion;
 import obligo.cli.backtest.VirtualCluster;
+import obligo.cli.backtest.VirtualTime;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
@@ -34,7 +34,7 @@ final class Run {
 
   private final Trouble trouble;
   private final int traceEpochs;
-  private final Agenda agenda = new Agenda();
+  private final VirtualTime time = new VirtualTime();
   private final Network network;
   private final VirtualCluster cluster;
   private final Operators operators;
@@ -51,21 +51,18 @@ final class Run {
         new VirtualCluster(
             new VirtualCluster.Plan(
                 rules, setup.layout(), setup.tuning(), trouble.seed(), /* parallel= */ false),
-            agenda,
+            time,
             network,
             (rule, node, epoch, index, verdict, evidence) ->
                 log.add(
                     new Audit.Logged(
-                        new Instance(rule, node, epoch, index),
-                        verdict,
-                        evidence,
-                        agenda.nowMs())));
+                        new Instance(rule, node, epoch, index), verdict, evidence, time.nowMs())));
     if (!setup.replicated()) {
       cluster.useLocalJournals();
     }
-    this.operators = new Operators(agenda, cluster);
+    this.operators = new Operators(time, cluster);
     for (int node = 0; node < batches.size(); node++) {
-      ledgers.add(new Ledger(node, batches.get(node), traceEpochs, agenda, cluster));
+      ledgers.add(new Ledger(node, batches.get(node), traceEpochs, time, cluster));
     }
   }
 
@@ -85,7 +82,7 @@ final class Run {
     try {
       cluster.start();
       ledgers.forEach(Ledger::sendFromTheStart);
-      trouble.faults().forEach(new Saboteur(trouble, agenda, cluster, network, ledgers)::plan);
+      trouble.faults().forEach(new Saboteur(trouble, time, cluster, network, ledgers)::plan);
       violations.addAll(runToRest());
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();

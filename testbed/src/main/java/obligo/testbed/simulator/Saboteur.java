@@ -2,10 +2,10 @@ package obligo.testbed.simulator;
 
 import java.util.List;
 import java.util.Optional;
-import obligo.cli.backtest.Agenda;
 import obligo.cli.backtest.MemoryPartition;
 import obligo.cli.backtest.Replica;
 import obligo.cli.backtest.VirtualCluster;
+import obligo.cli.backtest.VirtualTime;
 import obligo.model.Layout;
 import obligo.monitor.Address;
 import obligo.testbed.oracle.Dice;
@@ -14,7 +14,7 @@ import obligo.testbed.oracle.Dice;
 final class Saboteur {
   private final Trouble.Setup setup;
   private final Layout layout;
-  private final Agenda agenda;
+  private final VirtualTime time;
   private final VirtualCluster cluster;
   private final Network network;
   private final List<Ledger> ledgers;
@@ -23,13 +23,13 @@ final class Saboteur {
 
   Saboteur(
       Trouble trouble,
-      Agenda agenda,
+      VirtualTime time,
       VirtualCluster cluster,
       Network network,
       List<Ledger> ledgers) {
     this.setup = trouble.setup();
     this.layout = setup.layout();
-    this.agenda = agenda;
+    this.time = time;
     this.cluster = cluster;
     this.network = network;
     this.ledgers = ledgers;
@@ -37,7 +37,7 @@ final class Saboteur {
   }
 
   void plan(Fault fault) {
-    agenda.at(fault.atMs(), () -> begin(fault));
+    time.at(fault.atMs(), () -> begin(fault));
   }
 
   private void begin(Fault fault) {
@@ -50,17 +50,17 @@ final class Saboteur {
         }
       }
       case Fault.Failover(int participant) ->
-          takeOver(participant).ifPresent(deposed -> agenda.at(overAtMs, deposed::stop));
+          takeOver(participant).ifPresent(deposed -> time.at(overAtMs, deposed::stop));
       case Fault.Pause(int participant, boolean takenOver) -> {
         cluster.leader(participant).ifPresent(leader -> leader.pause(fault.forMs()));
         if (takenOver) {
           takeOver(participant)
-              .ifPresent(deposed -> agenda.at(overAtMs + dice.below(1_000), deposed::stop));
+              .ifPresent(deposed -> time.at(overAtMs + dice.below(1_000), deposed::stop));
         }
       }
       case Fault.Partition partition -> {
         network.cut(partition);
-        agenda.at(overAtMs, () -> network.heal(partition));
+        time.at(overAtMs, () -> network.heal(partition));
       }
       case Fault.DiskLoss(int node) -> {
         crash(node, overAtMs);
@@ -75,11 +75,11 @@ final class Saboteur {
   private void crash(int participant, long restartAtMs) {
     cluster.leader(participant).ifPresent(Replica::stop);
     endTerm(participant);
-    agenda.at(
+    time.at(
         restartAtMs,
         () -> {
           if (cluster.leader(participant).isEmpty()) {
-            elect(participant, dice.below(VirtualCluster.SEATS));
+            elect(participant, dice.below(Address.SEATS));
           }
         });
   }
@@ -89,8 +89,8 @@ final class Saboteur {
     Optional<Replica> leader = cluster.leader(participant);
     if (leader.isPresent()) {
       endTerm(participant);
-      int seat = leader.get().address().seat() + dice.between(1, VirtualCluster.SEATS - 1);
-      elect(participant, seat % VirtualCluster.SEATS);
+      int seat = leader.get().address().seat() + dice.between(1, Address.SEATS - 1);
+      elect(participant, seat % Address.SEATS);
     }
     return leader;
   }

@@ -62,8 +62,8 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         mode.isTimed()
             ? dice.oneOf(Tuning.ADAPTIVE, Tuning.ADAPTIVE, Tuning.WHOLE_KEYS)
             : dice.oneOf(Tuning.ADAPTIVE, Tuning.WHOLE_KEYS, fewBits, fewBits, fewBits + 4),
-        // A pool that must fall back costs time too. No dice are thrown for it, so seeds stay as
-        // they were.
+        // A pool that must fall back costs time too.
+        // No dice are thrown for this, so that known seeds keep their runs.
         mode.isTimed() ? Tuning.Pooling.WHEN_CHEAPER : Tuning.Pooling.ALWAYS,
         mode.isTimed() ? usualCases : dice.oneOf(fewCases, 10 * fewCases, usualCases),
         dice.oneOf(1, 2, 5, Tuning.DEFAULT.segmentEpochs()),

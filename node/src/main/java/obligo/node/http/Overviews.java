@@ -23,7 +23,7 @@ import obligo.node.watch.Look;
 import obligo.node.watch.RuleCounts;
 
 /** What the console and the alerts ask. However many ask, the cluster is asked only so often. */
-final class Watch {
+final class Overviews {
   private static final Duration FRESH = Duration.ofSeconds(2);
 
   private final Host host;
@@ -34,7 +34,7 @@ final class Watch {
   private final Recent overview = new Recent();
   private final Recent counts = new Recent();
 
-  Watch(Host host, Directory directory, Peers peers, Status status) {
+  Overviews(Host host, Directory directory, Peers peers, Status status) {
     this.host = host;
     this.directory = directory;
     this.peers = peers;
@@ -47,7 +47,7 @@ final class Watch {
 
   void counts(Request request) throws IOException {
     request.json(
-        relayed(request)
+        request.relayed()
             ? ReportJson.write(ownCounts())
             : counts.get(() -> allCounts(request.token())));
   }
@@ -55,7 +55,7 @@ final class Watch {
   /** Only the log knows the later editions. */
   void catalog(Request request) throws IOException {
     Stream<Catalog> elsewhere =
-        relayed(request)
+        request.relayed()
             ? Stream.empty()
             : logProcesses()
                 .flatMap(
@@ -118,10 +118,6 @@ final class Watch {
     return directory.deployment().partitions().stream()
         .flatMap(partition -> partition.seats().stream())
         .distinct();
-  }
-
-  private static boolean relayed(Request request) {
-    return request.header(Peers.RELAYED).isPresent();
   }
 
   /** An answer that is shared by all who ask while it is made, or soon after. */

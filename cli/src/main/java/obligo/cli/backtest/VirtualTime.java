@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Virtual time: tasks run in the order of their times, and then in the order they were set. */
-public final class Agenda {
+/** Tasks run in the order of their times, and then in the order they were set. */
+public final class VirtualTime {
   private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
   private long nowMs;
 
