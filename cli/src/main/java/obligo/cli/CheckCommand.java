@@ -1,5 +1,7 @@
 package obligo.cli;
 
+import static obligo.cli.Words.counted;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,11 +48,11 @@ public final class CheckCommand implements Subcommand {
       return 0;
     }
     System.out.printf(
-        "ok: %d rules, %d events and %d states, on %d nodes%n",
-        rules.rules().size(),
-        rules.schema().types().size(),
-        rules.states().size(),
-        rules.topology().nodes().size());
+        "ok: %s, %s and %s, on %s%n",
+        counted(rules.rules().size(), "rule"),
+        counted(rules.schema().types().size(), "event"),
+        counted(rules.states().size(), "state"),
+        counted(rules.topology().nodes().size(), "node"));
     return 0;
   }
 

@@ -7,6 +7,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -41,6 +43,9 @@ public final class Obligo {
       description = "Show this help.")
   boolean help;
 
+  @CommandLine.Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
   private Obligo() {}
 
   public static void main(String[] arguments) {
@@ -55,20 +60,31 @@ public final class Obligo {
   /** Every command, ready to execute. */
   public static CommandLine commandLine() {
     var line = new CommandLine(new Obligo());
-    ServiceLoader.load(Subcommand.class).forEach(line::addSubcommand);
-    line.getCommandSpec().usageMessage().footer(FOOTER);
+    ServiceLoader.load(Subcommand.class).stream()
+        .sorted(Comparator.comparing(command -> !isForOperators(command.type())))
+        .forEach(command -> line.addSubcommand(command.get()));
+    line.getCommandSpec().version("obligo " + version()).usageMessage().footer(FOOTER);
     return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((misuse, _) -> explainMisuse(misuse))
         .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command.getErr()));
   }
 
+  /** These come first in the help, whatever the order of the class path. */
+  private static boolean isForOperators(Class<?> command) {
+    return command.getPackageName().startsWith(Obligo.class.getPackageName());
+  }
+
+  private static String version() {
+    return Objects.toString(Obligo.class.getPackage().getImplementationVersion(), "unpackaged");
+  }
+
   private static int explainMisuse(ParameterException misuse) {
     CommandLine command = misuse.getCommandLine();
     var err = command.getErr();
     err.println("obligo: " + misuse.getMessage());
-    UnmatchedArgumentException.printSuggestions(misuse, err);
-    if (command.getParent() == null) {
+    boolean suggested = UnmatchedArgumentException.printSuggestions(misuse, err);
+    if (command.getParent() == null && !suggested) {
       command.usage(err);
     } else {
       err.println("See ./" + command.getCommandSpec().qualifiedName() + " --help");

@@ -3,6 +3,7 @@ package obligo.cli;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
+import static obligo.cli.Words.counted;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -92,10 +93,6 @@ final class PlanText {
     var all = kind.stream().mapToLong(number).summaryStatistics();
     String most = all.getMax() >= Epochs.FOREVER ? "all" : String.valueOf(all.getMax());
     return all.getMin() == all.getMax() ? most : all.getMin() + " to " + most;
-  }
-
-  private static String counted(int count, String noun) {
-    return count + " " + noun + (count == 1 ? "" : "s");
   }
 
   private void line(String label, String text) {

@@ -3,7 +3,6 @@ package obligo.cli;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -16,7 +15,6 @@ import obligo.cli.report.Traffic;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
-import obligo.model.BadInput;
 import obligo.node.baseline.TraceBaseline;
 import obligo.node.deployment.Settings;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +46,8 @@ public final class ReplayCommand implements Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     WorkloadFolder workload = WorkloadFolder.load(folder);
-    if (reportFile != null && !Files.isWritable(reportFile.toAbsolutePath().resolveSibling(""))) {
-      throw new BadInput("--report: cannot write " + reportFile + "; make its folder first");
+    if (reportFile != null) {
+      Report.requireWritable(reportFile);
     }
     Settings settings = options.settings(Settings.DEFAULT);
     var lines = new LineCounter(System.out);

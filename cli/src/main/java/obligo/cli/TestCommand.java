@@ -2,6 +2,7 @@ package obligo.cli;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
+import static obligo.cli.Words.counted;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ public final class TestCommand implements Subcommand {
         failed += failures.isEmpty() ? 0 : 1;
       }
     }
-    System.out.println(run + " scenarios, " + failed + " failed");
+    System.out.println(counted(run, "scenario") + ", " + failed + " failed");
     return failed == 0 ? 0 : 1;
   }
 

@@ -38,8 +38,14 @@ public final class UpCommand implements Subcommand {
     try (LocalCluster cluster = options.start(WorkloadFolder.load(folder), data)) {
       var deployment = cluster.deployment();
       System.err.printf(
-          "all serve: see the console at %s, and %s. Ctrl-C stops them%n",
+          """
+          all serve, until Ctrl-C
+            console    %s
+            token      %s
+            processes  %s
+          """,
           deployment.processes().getLast().url(deployment.settings()),
+          cluster.folder().tokenFile(),
           cluster.folder().processesFile());
       cluster.watch(restart);
     }

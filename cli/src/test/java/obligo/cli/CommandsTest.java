@@ -99,6 +99,7 @@ class CommandsTest {
         "fmt missing.obl",
         "replay ../examples/response --journal paper",
         "replay ../examples/response --report missing/report.json",
+        "replay ../examples/response --report ../examples",
         "up ../examples/response --data pom.xml",
         "feed ../examples/response --data missing",
         "verdicts",

@@ -1,5 +1,7 @@
 package obligo.cli.cluster;
 
+import static obligo.cli.Words.counted;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
@@ -70,7 +72,8 @@ public final class Feed {
           traces.stream().<Callable<Trace>>map(trace -> () -> send(trace, clock)).toList(),
           watchdog);
     }
-    System.err.printf("%,d events saved at %d nodes%n", events.sum(), nodes.size());
+    System.err.println(
+        counted(events.sum(), "event") + " saved at " + counted(nodes.size(), "node"));
   }
 
   private static Trace begin(int node, Iterator<Batch> batches) {
@@ -87,7 +90,8 @@ public final class Feed {
           Future<Trace> one = finished.poll(BETWEEN_REPORTS.toMillis(), TimeUnit.MILLISECONDS);
           if (one == null) {
             watchdog.run();
-            System.err.printf("%,d events sent; %d nodes to finish%n", events.sum(), left);
+            System.err.printf(
+                "%s sent; %s to finish%n", counted(events.sum(), "event"), counted(left, "node"));
           } else {
             one.get();
             left--;

@@ -5,12 +5,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import obligo.formats.Json;
+import obligo.model.BadInput;
 import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings.JournalMode;
 import tools.jackson.core.JsonGenerator;
 
 /** A run's traffic as shares of central forwarding. The four are always given together. */
 public record Report(JournalMode journal, long instances, Baseline baseline, Traffic traffic) {
+  /** Better to learn this before a run than after it. */
+  public static void requireWritable(Path file) {
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    if (Files.isDirectory(file) || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
+      throw new BadInput("cannot write " + file + "; name a file in a folder that exists");
+    }
+  }
+
   public double messageShare() {
     return share(traffic.messages(), baseline.events());
   }

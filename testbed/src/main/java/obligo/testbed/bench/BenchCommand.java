@@ -7,6 +7,7 @@ import java.util.List;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
+import obligo.cli.report.Report;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
 import obligo.testbed.workload.Meridian;
@@ -53,7 +54,7 @@ public final class BenchCommand implements Subcommand {
     Plan plan = options.plan();
     Settings settings = options.settings();
     if (report != null) {
-      Documents.requireWritable(report);
+      Report.requireWritable(report);
     }
     Meridian workload = plan.workload();
     List<String> named = driving.named(workload.topology());

@@ -29,12 +29,4 @@ final class Documents {
   static void write(Object document, Path file) throws IOException {
     Files.writeString(file, JSON.writeValueAsString(document) + "\n");
   }
-
-  /** Better to learn this before a run than after it. */
-  static void requireWritable(Path file) {
-    Path folder = file.toAbsolutePath().getParent();
-    if (folder == null || !Files.isDirectory(folder) || Files.isDirectory(file)) {
-      throw new BadInput("cannot write " + file + "; name a file in a folder that exists");
-    }
-  }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
+import obligo.cli.report.Report;
 import obligo.testbed.workload.Meridian;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,7 +44,7 @@ final class DriveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Documents.requireWritable(file);
+    Report.requireWritable(file);
     Plan plan = Documents.read(data.resolve(PlanCommand.PLAN_FILE), Plan.class);
     Meridian workload = plan.workload();
     List<String> named = options.named(workload.topology());

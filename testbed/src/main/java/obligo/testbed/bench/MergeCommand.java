@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import obligo.cli.report.Report;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,7 +24,7 @@ final class MergeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Documents.requireWritable(report);
+    Report.requireWritable(report);
     List<Part> parts = new ArrayList<>();
     for (Path file : files) {
       parts.add(Documents.read(file, Part.class));
