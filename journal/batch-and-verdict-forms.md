@@ -22,7 +22,7 @@ saves a seventh for thirteen times the time. Verdict blocks do compress, to abou
 archive's size ever matters. The codecs are by hand rather than protobuf, which was not tried: the declarations are
 known only at run time, and the client stays at one dependency.
 
-Three choices came from the contract and not from a measurement:
+Three choices came from what we promise clients, and not from a measurement:
 
 - **Text is UTF-16 units as varints, not UTF-8.** JSON can spell a lone surrogate, and Java's UTF-8 encoder turns every one
   into `?`. Two different keys would have matched after a trip through the journal. ASCII costs the same either way.

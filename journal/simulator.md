@@ -16,8 +16,8 @@ Instead a truth and the moment it is known are one signed number, so that Kleene
 and carries the moment along. The three questions are then one evaluation each, with a different
 answer to "when is this epoch of this node known?".
 
-It agrees with VeriMon on the 8,309 instances of the conformance folders. It agrees with the
-contract's reference evaluator, decidable epochs included, on 1,338,173 instances of 1,000 reference
+It agrees with VeriMon on the 8,309 instances of the conformance folders. It agrees with an
+outside reference evaluator, decidable epochs included, on 1,338,173 instances of 1,000 reference
 cases and on 136,177 of 299 cases from our own generator. (For those, windows of a day and more were
 cut to 600 and 700 epochs, which the reference can walk. One case of 300 took it too long.)
 
