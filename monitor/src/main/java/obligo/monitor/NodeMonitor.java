@@ -145,7 +145,7 @@ public final class NodeMonitor implements Monitor {
     long work = owner.progress();
     boolean isLeft = repeat(() -> takeEpoch(owner), work);
     isLeft |= repeat(conversations::admitOldestHeld, 0);
-    isLeft |= repeat(() -> mayOpenMore() ? owner.reopenSome(!pace.stalled()) : 0, 0);
+    isLeft |= repeat(() -> mayOpenMore() ? owner.reopenSome() : 0, 0);
     if (settler.through() != settledBefore || pace.nowMs() >= reviewAtMs) {
       reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
       conversations.review();

@@ -95,7 +95,6 @@ public final class EventOwner {
     if (epoch.through() > epoch.epoch()) {
       docket.declare(epoch.through(), List.of());
     }
-    shelf.allowFor(page == null ? 0 : page.size());
     if (page == null) {
       return 1;
     }
@@ -110,17 +109,16 @@ public final class EventOwner {
    * Brings one page's entries back into memory, if any are ready. After a restart the newest come
    * first, since old ones are likely to wait for long in any case.
    *
-   * @param live whether epochs are ending, whose verdicts must not be held up
    * @return its work, or 0
    */
-  public long reopenSome(boolean live) {
+  public long reopenSome() {
     Long epoch = unrecovered.floorKey(local.mark());
     if (epoch != null) {
       Page lost = Objects.requireNonNull(unrecovered.remove(epoch));
       return reopen(
           lost, IntStream.range(0, lost.size()).filter(entry -> !cases.holds(lost, entry)));
     }
-    Shelf.Bundle ready = live && !shelf.hasAllowance() ? null : shelf.takeReady();
+    Shelf.Bundle ready = shelf.takeReady();
     return ready == null ? 0 : reopen(ready.page, ready.entries.intStream());
   }
 

@@ -27,17 +27,9 @@ final class Shelf {
     }
   }
 
-  /**
-   * How many times faster than they came entries may leave. New verdicts reach the log behind the
-   * old ones, and would be late if these all left at once.
-   */
-  private static final int SPEED = 4;
-
   private final Map<Source, NavigableMap<Long, Bundle>> bySource = new LinkedHashMap<>();
   private final Waits waits = new Waits();
   private long size;
-  private long bundlesAllowed;
-  private long entriesAllowed;
 
   long size() {
     return size;
@@ -64,16 +56,6 @@ final class Shelf {
     awaited.source().awaitForShelf(bundles.firstEntry().getValue().due);
   }
 
-  /** An epoch with this many entries has ended. */
-  void allowFor(int entries) {
-    bundlesAllowed = SPEED;
-    entriesAllowed = (long) SPEED * entries;
-  }
-
-  boolean hasAllowance() {
-    return bundlesAllowed > 0 || entriesAllowed > 0;
-  }
-
   /** A bundle whose node has caught up with it, oldest first. */
   @Nullable Bundle takeReady() {
     for (var sources = bySource.entrySet().iterator(); sources.hasNext(); ) {
@@ -84,8 +66,6 @@ final class Shelf {
           || (!source.congested() && source.mark() >= bundles.firstEntry().getValue().due)) {
         Bundle ready = bundles.pollFirstEntry().getValue();
         size -= ready.entries.size();
-        bundlesAllowed--;
-        entriesAllowed -= ready.entries.size();
         ready.entries.forEach(each -> waits.addEntry(source, ready.plan, ready.page, each, -1));
         source.awaitForShelf(
             bundles.isEmpty() ? Long.MAX_VALUE : bundles.firstEntry().getValue().due);
