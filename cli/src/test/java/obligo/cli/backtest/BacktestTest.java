@@ -58,6 +58,18 @@ class BacktestTest {
   }
 
   @Test
+  void aKeyWithALoneSurrogateMatchesOnlyItselfAtAnotherNode() throws IOException {
+    Path rules = folder.resolve("rules.obl");
+    Files.writeString(rules, Files.readString(rules).replace("id: int", "id: text"));
+    write("a", "{'node':'a','epoch':0,'events':[{'type':'ask','id':'\\ud800'}]}");
+    write("b", "{'node':'b','epoch':0,'events':[{'type':'reply','id':'\\ud800'}]}");
+    assertThat(verdicts()).containsExactly("met");
+
+    write("b", "{'node':'b','epoch':0,'events':[{'type':'reply','id':'?'}]}");
+    assertThat(verdicts()).containsExactly("undecided");
+  }
+
+  @Test
   void aBatchThatSkipsAheadIsBadInput() throws IOException {
     write("a", ASK, "{'node':'a','epoch':2}");
     assertThatThrownBy(this::verdicts)

@@ -98,9 +98,8 @@ final class Stream {
       try {
         deliverInOrder(reader);
       } catch (BadInput _) {
-        // Half of it may have been taken, so to read it again could prove what is not so. It is
-        // never
-        // acknowledged, and its sender shows as behind until it restarts.
+        // Half of it may have been taken, so to read it again could prove what is not so.
+        // It is never acknowledged, and its sender shows as behind until it restarts.
         spoiled = true;
       }
     }
