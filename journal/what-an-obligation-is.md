@@ -70,4 +70,4 @@ mix, which must be spelled out, and one capture is reported once for each probe 
 
 The strain's extra tests pass for every event, so its cells are as cheap as cells can be; constants that do tell events
 apart cost their logarithm. A broad probe cannot stop at "enough", so it is not used for a long past with keys that
-repeat. Long deadlines cost more because a fingerprint is sized for its whole window, though most are withdrawn early.
+may repeat, nor on a link whose sightings have come to outnumber its obligations four to one. Long deadlines cost more because a fingerprint is sized for its whole window, though most are withdrawn early.

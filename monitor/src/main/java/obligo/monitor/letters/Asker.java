@@ -30,6 +30,7 @@ public final class Asker extends Source {
    */
   private static final int REFRESH_EPOCHS = 256;
 
+  private static final int SIGHTINGS_OF_A_REPEATED_KEY = 4;
   private static final int MOST_UNSENT = 50_000;
   private static final Asks.Wish NO_WISH = new Asks.Wish(FOREVER, -1);
 
@@ -49,6 +50,10 @@ public final class Asker extends Source {
     int rateBits = Answers.UNKNOWN_RATE;
     Asks.Wish wished = NO_WISH;
     long wishedIn = -1;
+    long sightings;
+
+    /** Whether answers far outnumber obligations. A broad probe would make that worse. */
+    boolean keysRepeat;
 
     long written() {
       return heard + unheard.size();
@@ -158,7 +163,7 @@ public final class Asker extends Source {
 
   /** Returns how many obligations it wrote. */
   public int write(BitWriter out) {
-    List<Asks.Group> groups = unsent.take(session.rateBits);
+    List<Asks.Group> groups = unsent.take(session.rateBits, !session.keysRepeat);
     List<Slip> slips = new ArrayList<>();
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
     boolean dueSoon = following && !slips.isEmpty();
@@ -206,6 +211,8 @@ public final class Asker extends Source {
     ended = Math.max(ended, answers.ended());
     session.mark = answers.closed() ? FOREVER : answers.ended();
     session.rateBits = answers.rateBits();
+    answers.runs().forEach(run -> session.sightings += run.ages().length);
+    session.keysRepeat |= session.sightings > SIGHTINGS_OF_A_REPEATED_KEY * (serials + 16);
     quietSince = line.pace().epoch();
     for (Obligation obligation : again) {
       if (obligation.through() < FOREVER) {

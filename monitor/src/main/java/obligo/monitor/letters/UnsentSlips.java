@@ -53,8 +53,12 @@ final class UnsentSlips {
     }
   }
 
-  /** The groups of the next letter, oldest epochs first. */
-  List<Asks.Group> take(int rateBits) {
+  /**
+   * The groups of the next letter, oldest epochs first.
+   *
+   * @param broad whether broad probes may travel in place of those that they stand for
+   */
+  List<Asks.Group> take(int rateBits, boolean broad) {
     purge();
     slips.sort(Comparator.comparingLong(UnsentSlips::epochOf));
     int count = 0;
@@ -70,7 +74,7 @@ final class UnsentSlips {
       Obligation obligation = Objects.requireNonNull(slip.obligation);
       Kind kind =
           new Kind(
-              obligation.question().travelling(),
+              broad ? obligation.question().travelling() : obligation.question(),
               obligation.anchor(),
               resumeOf(obligation),
               slip.needsWholeKey);

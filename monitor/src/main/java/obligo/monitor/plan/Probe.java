@@ -48,9 +48,10 @@ public record Probe(
     return proxy == null ? this : proxy.broad;
   }
 
-  /** Whether a sighting of a travelling probe, in this cell, is one of this probe. */
+  /** Whether a sighting of some probe, in this cell, is one of this probe. */
   public boolean isSightedBy(Probe sighted, long cell) {
-    return travelling().id == sighted.id && (proxy == null || proxy.accepts.test(cell));
+    return id == sighted.id
+        || (proxy != null && proxy.broad.id == sighted.id && proxy.accepts.test(cell));
   }
 
   /** What a probe looks at. */
