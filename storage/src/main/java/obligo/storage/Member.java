@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Member implements AutoCloseable {
   private static final int NOBODY = -1;
   private static final int HEAD_START_IN_ELECTION_TIMEOUTS = 3;
+  private static final int MOST_UNSAVED_CHECKS = 6;
 
   private final Peers peers;
   private final Disk disk;
@@ -46,6 +47,7 @@ final class Member implements AutoCloseable {
   private volatile @Nullable Tenure tenure;
   private boolean begun;
   private long lastTermLed;
+  private int unsavedChecks;
 
   Member(
       Settings settings,
@@ -256,15 +258,13 @@ final class Member implements AutoCloseable {
     }
   }
 
-  /** If Ratis cannot save a new term, its election dies and leaves it a candidate for ever. */
+  /**
+   * If Ratis cannot save a new term, its election dies and leaves it a candidate for ever. It holds
+   * no lock of ours between raising a term and saving it, so only a lasting difference counts.
+   */
   private boolean termIsUnsaved() throws IOException {
-    if (log().loadMetadata().getTerm() >= term()) {
-      return false;
-    }
-    // Ratis raises the term and saves it under this lock.
-    synchronized (division) {
-      return log().loadMetadata().getTerm() < term();
-    }
+    unsavedChecks = term() > log().loadMetadata().getTerm() ? unsavedChecks + 1 : 0;
+    return unsavedChecks > MOST_UNSAVED_CHECKS;
   }
 
   private byte[] readCommand(Pieces.Span span) throws IOException {
