@@ -47,8 +47,7 @@ final class Reasons {
       for (Witness witness : witnesses) {
         Source source = ((Obligation) witness).source();
         String node = source.isStandIn() ? "a member" : nodes.get(source.node());
-        // What a settler has trimmed looks like a gap too, so gaps are named only where they
-        // matter.
+        // What a settler has trimmed looks like a gap too, so name gaps only where they matter.
         if (undecided && witness.gaps().meets(Math.max(0, first), last)) {
           parts.add(node + " has a gap or is closed");
         }

@@ -64,8 +64,7 @@ public final class JournalReplica extends Replica {
       if (monitor.pressure().overloaded()) {
         return busy("too many of its instances are open");
       }
-      // One that waits for other nodes must not hold up ingest: their ledgers may be waiting for
-      // ours.
+      // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
       if (monitor.pressure().lagEpochs() > MAX_LAG_EPOCHS
           && monitors.workingFor().toSeconds() >= 1) {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
