@@ -28,7 +28,7 @@ class ChecksTest(unittest.TestCase):
             self.streams[f"batches-{node}"] = [{"at": n, "due": n, "batch": batch} for n, batch in enumerate(batches)]
             self.streams[f"exchanges-{node}"] = [self.exchange("send", n + 0.1, position_after(b)) for n, b in enumerate(batches)]
         self.owed = Oracle(SHAPE["groups"], self.record()).judge()
-        self.lines = [{**instance._asdict(), "verdict": owed.allowed[0]} for instance, owed in self.owed.items()]
+        self.lines = [{**instance._asdict(), "verdict": owed.allowed[0], "version": 1} for instance, owed in self.owed.items()]
         self.met = next(line for line in self.lines if line["verdict"] == "met")
 
     def exchange(self, kind, began, position, status=200):
@@ -70,6 +70,15 @@ class ChecksTest(unittest.TestCase):
 
     def test_a_right_verdict_before_its_proof(self):
         self.assert_caught("never-guessed", at=30)
+
+    def test_a_verdict_under_the_wrong_version(self):
+        self.met["version"] = 2
+        self.assert_caught("verdicts-name-their-version")
+
+    def test_a_story_with_the_wrong_outcome(self):
+        instance = [self.met[field] for field in ("rule", "node", "epoch", "index")]
+        self.streams["stories"] = [{"at": 100, "instance": instance, "outcome": "broken", "logged": "met"}]
+        self.assert_caught("stories-are-right")
 
     def test_a_position_that_goes_back(self):
         self.streams["exchanges-r0"].append(self.exchange("position", 70, (3, 0)))

@@ -26,7 +26,8 @@ class Amender(threading.Thread):
 
     def _change_to(self, version):
         topology = {"nodes": list(self._deployment.seats), "groups": self._deployment.groups}
-        body = json.dumps({"base": version - 1, "topology": topology, "files": [{"name": "rules.obl", "text": rules_text(version)}]})
+        files = [{"name": "rules.obl", "text": rules_text(version, self._deployment.logins)}]
+        body = json.dumps({"base": version - 1, "topology": topology, "files": files})
         while True:
             process = self._random.choice(list(self._deployment.processes))
             reply = self._caller.call(process, "/v1/rules", self._deployment.tokens["operator"], body.encode(), timeout=10)

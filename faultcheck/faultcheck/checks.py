@@ -4,9 +4,10 @@ from bisect import bisect_left
 from collections import defaultdict, namedtuple
 
 from .ledger import TRY_AGAIN
+from .oracle import version_starts
 from .trace import Instance, position_after
 
-Received = namedtuple("Received", "instance verdict at process")
+Received = namedtuple("Received", "instance verdict version at process")
 ANSWERS = {"send": (200,), "position": (200,), "repeat": (200,), "contradict": (409,), "skip": (409,), "malformed": (400,),
            "oversized": (413,), "forbidden": (401, 403)}
 
@@ -35,8 +36,8 @@ def check_exchanges(record, node, retention, violations):
     told = sorted((x["at"], position_in(x)) for x in exchanges if x["status"] in (200, 409) and position_in(x))
     told_at = [at for at, _ in told]
     for exchange in exchanges:
-        if not _expired(exchange, retention):
-            _check_status(node, exchange, bool(losses) and losses[0] < exchange["at"], violations)
+        may_conflict = _expired(exchange, retention) or (bool(losses) and losses[0] < exchange["at"])
+        _check_status(node, exchange, may_conflict, violations)
         if exchange["status"] not in (200, 409):
             continue
         position = position_in(exchange)
@@ -60,9 +61,10 @@ def _expired(exchange, retention):
     return position and exchange["batch"]["epoch"] < position[0] - retention
 
 
-def _check_status(node, exchange, disk_was_lost, violations):
+def _check_status(node, exchange, may_conflict, violations):
+    """`may_conflict` if the batch has expired, or the node's only disk has been lost."""
     kind, status = exchange["kind"], exchange["status"]
-    if status not in (*ANSWERS[kind], *TRY_AGAIN) and not (status == 409 and disk_was_lost and kind in ("send", "repeat")):
+    if status not in (*ANSWERS[kind], *TRY_AGAIN) and not (status == 409 and may_conflict and kind in ("send", "repeat")):
         violations.add("only-those-who-belong" if kind == "forbidden" else "answers-as-documented", f"{node}: {exchange}")
     if status >= 400 and exchange.get("content_type", "application/problem+json") != "application/problem+json":
         violations.add("answers-as-documented", f"{node}: not problem+json: {exchange}")
@@ -72,10 +74,10 @@ def received_by(entries):
     for entry in entries:
         for line in map(json.loads, entry.get("lines", ())):
             yield Received(Instance(line["rule"], line.get("node"), line["epoch"], line.get("index")), line["verdict"],
-                           entry["at"], entry["process"])
+                           line["version"], entry["at"], entry["process"])
 
 
-def check_subscriber(name, entries, owed, complete, first_heard, violations):
+def check_subscriber(name, entries, owed, starts, complete, first_heard, violations):
     """`first_heard` gathers, over all subscribers, the earliest delivery of each instance's verdict."""
     only = entries[0]["query"].get("only", "met,broken,undecided").split(",")
     seen = set()
@@ -83,7 +85,9 @@ def check_subscriber(name, entries, owed, complete, first_heard, violations):
         if entry.get("status", 200) not in (200, 429, 503):
             violations.add("cursors-work-anywhere", f"{name}: {entry}")
     for received in received_by(entries):
-        instance, verdict, at, _ = received
+        instance, verdict, version, at, _ = received
+        if complete and version != max((v for v, start in starts.items() if start <= instance.epoch), default=1):
+            violations.add("verdicts-name-their-version", f"{name}: {received}, but the versions start at {starts}")
         if instance in seen:
             violations.add("no-verdict-twice", f"{name}: {received}")
         seen.add(instance)
@@ -105,6 +109,14 @@ def check_subscriber(name, entries, owed, complete, first_heard, violations):
                 violations.add("no-verdict-missing", f"{name}: {instance}, which should be {allowed}")
 
 
+def check_stories(record, owed, violations):
+    for story in record.read("stories"):
+        right = owed[Instance(*story["instance"])]
+        for verdict in {story["outcome"], story["logged"]} - {None, "open", "unknown"}:
+            if verdict not in right.allowed or (verdict != "undecided" and story["at"] < right.provable_at):
+                violations.add("stories-are-right", f"should be {right.allowed} from {right.provable_at}: {story}")
+
+
 def check_secrets(deployment, violations):
     for log in deployment.folder.glob("logs/*"):
         text = log.read_text(errors="replace")
@@ -119,7 +131,8 @@ def check(deployment, record, owed):
         check_exchanges(record, node, deployment.retention, violations)
     complete = any(entry["phase"] == "settled" for entry in record.read("phases"))
     for stream in record.streams("subscriber-"):
-        check_subscriber(stream, record.read(stream), owed, complete, first_heard, violations)
+        check_subscriber(stream, record.read(stream), owed, version_starts(record), complete, first_heard, violations)
+    check_stories(record, owed, violations)
     for change in record.read("changes"):
         if change["status"] not in (200, *TRY_AGAIN) or (change["status"] == 200 and json.loads(change["reply"])["version"] != change["version"]):
             violations.add("rules-change-once", str(change))

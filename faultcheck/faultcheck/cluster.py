@@ -67,6 +67,11 @@ class Cluster:
         self.drop(side, other_side)
         self.drop(other_side, side)
 
+    def cut_copying(self, name, others):
+        """The replicas cannot reach each other, but their monitors still can."""
+        for sender, receiver in [pair for other in others for pair in ((name, other), (other, name))]:
+            self._network.drop(self._hosts([sender]), self._hosts([receiver]), port=self._deployment.processes[receiver]["ports"]["copy"])
+
     def heal(self):
         self._network.heal()
 

@@ -7,12 +7,13 @@ from .rules import rules_text
 from .workload import topology
 
 
-def prepare(obligo, folder, nodes, journal, machines, retention):
+def prepare(obligo, folder, nodes, journal, machines, retention, logins, pooling):
     workload, cluster = folder / "workload", folder / "cluster"
     workload.mkdir(parents=True)
     shape = topology(nodes)
     (workload / "topology.json").write_text(json.dumps(shape))
-    (workload / "rules.obl").write_text(rules_text())
+    (workload / "rules.obl").write_text(rules_text(1, logins))
+    (folder / "logins.json").write_text(json.dumps(logins))
 
     def run(*arguments):
         done = subprocess.run([obligo, *arguments], capture_output=True, text=True)
@@ -21,11 +22,13 @@ def prepare(obligo, folder, nodes, journal, machines, retention):
         return done.stdout.strip()
 
     run("place", workload, "--data", cluster, "--journal", journal, *(f"--machine={m}" for m in machines))
+    plan = json.loads((cluster / "deployment.json").read_text())
+    if pooling:
+        plan["settings"]["tuning"]["pooling"] = pooling
     if retention:
-        plan = json.loads((cluster / "deployment.json").read_text())
         plan["settings"]["journal_retention_epochs"] = retention
         plan["settings"]["tuning"]["checkpoint_epochs"] = max(1, retention // 2)
-        (cluster / "deployment.json").write_text(json.dumps(plan, indent=1))
+    (cluster / "deployment.json").write_text(json.dumps(plan, indent=1))
     roles = ["reader", "operator", *(f"ledger:{node}" for node in shape["nodes"])]
     tokens = {role: run("token", cluster / "deployment.json", role) for role in roles}
     (folder / "tokens.json").write_text(json.dumps(tokens))
@@ -36,6 +39,7 @@ class Deployment:
         self.folder, self.file = folder, folder / "cluster" / "deployment.json"
         self.groups = json.loads((folder / "workload" / "topology.json").read_text())["groups"]
         self.tokens = json.loads((folder / "tokens.json").read_text())
+        self.logins = json.loads((folder / "logins.json").read_text())
         self.tls = ssl.create_default_context(cafile=folder / "cluster" / "secrets" / "ca.crt")
         self.reload()
 

@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .amender import Amender
+from .inquirer import Inquirer
 from .ledger import Ledger
 from .prober import Prober
 from .subscriber import Subscriber
@@ -20,10 +21,10 @@ class Stuck(Exception):
 
 
 class Driver:
-    def __init__(self, deployment, recorder, seed, rate, change_rules):
+    def __init__(self, deployment, recorder, seed, rate, change_rules, explain):
         self.deployment, self.recorder, self._seed, self._rate = deployment, recorder, seed, rate
         self._caller, self._random = Caller(deployment), random.Random(seed)
-        self.ledgers, self._subscribers = {}, []
+        self.ledgers, self._subscribers, self._inquirers, self._explain = {}, [], [], explain
         self._amenders = [Amender(deployment, recorder, seed)] if change_rules else []
 
     def say(self, text):
@@ -63,7 +64,7 @@ class Driver:
     def start(self):
         self.await_health()
         self.recorder.write("clock", unix=time.time())
-        workload, origin = Workload(self.deployment.groups, self._seed, self._rate), self.recorder.now()
+        workload, origin = Workload(self.deployment.groups, self._seed, self._rate, self.deployment.logins), self.recorder.now()
         self.ledgers = {node: Ledger(node, self.deployment, workload, self.recorder, origin) for node in self.deployment.seats}
         self._subscribers = [
             *(self._subscriber(f"steady-{n}") for n in range(3)),
@@ -71,7 +72,9 @@ class Driver:
             self._subscriber("stalling", stay_s=5, stall_s=20),
             self._subscriber("filtered", stay_s=1, query={"only": "broken,undecided"})]
         probers = [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
-        for client in [*self.ledgers.values(), *probers, *self._subscribers, *self._amenders]:
+        if self._explain:
+            self._inquirers = [Inquirer(list(self.ledgers.values()), self.deployment, self.recorder, self._seed)]
+        for client in [*self.ledgers.values(), *probers, *self._subscribers, *self._amenders, *self._inquirers]:
             client.start()
 
     def _subscriber(self, name, **habits):
@@ -89,8 +92,8 @@ class Driver:
         self.wait_for("every node is closed", lambda: all(ledger.closed for ledger in self.ledgers.values()))
         self.wait_for("the status says settled", lambda: (self.status() or {}).get("settled"))
         self.recorder.write("phases", phase="settled")
-        for subscriber in self._subscribers:
-            subscriber.stop()
+        for client in [*self._subscribers, *self._inquirers]:
+            client.stop()
         for subscriber in self._subscribers:
             subscriber.join()
             subscriber.read_to_end(self._random.choice(list(self.deployment.processes)), PATIENCE_S)
@@ -101,9 +104,9 @@ class Driver:
             list(pool.map(lambda p: self._subscriber(f"{label}-{p}").read_to_end(p, PATIENCE_S), processes))
 
     def halt(self):
-        for client in self._subscribers:
+        for client in [*self._subscribers, *self._inquirers]:
             client.stop()
         for ledger in self.ledgers.values():
             ledger.closed = True
-        for client in [*self.ledgers.values(), *self._subscribers]:
+        for client in [*self.ledgers.values(), *self._subscribers, *self._inquirers]:
             client.join(10)

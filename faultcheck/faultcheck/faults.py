@@ -168,6 +168,27 @@ class Nemesis:
                 cluster.resume(*paused)
                 time.sleep(1.5)
 
+    def depose(self, kind):
+        """A group's leaders are deposed one after another, while their leases are young and they can still reach the log."""
+        cluster, seats = self._cluster, self._group(kind)
+        with self._fault(f"{kind} leaders are deposed, and run on", self._everyone):
+            for _ in range(10):
+                leader = self._leader_among(seats)
+                cluster.cut_copying(leader, [seat for seat in seats if seat != leader])
+                paused = [leader] if self._random.random() < 0.5 else []
+                cluster.pause(*paused)
+                time.sleep(self._random.uniform(0.8, 1.6))
+                cluster.resume(*paused)
+                time.sleep(self._random.uniform(0.2, 1))
+                cluster.heal()
+
+    def _leader_among(self, seats):
+        """Who leads a journal or partition that has these seats; the first of them if nobody does."""
+        status = self._status()
+        leaders = [*(n.get("served_by") for n in status["nodes"] if set(self._deployment.seats[n["name"]]) == set(seats)),
+                   *(p.get("led_by") for p in status["partitions"] if set(self._deployment.partitions[p["partition"]]) == set(seats))]
+        return next(filter(None, leaders), seats[0])
+
     def split(self):
         side = self._random.sample(self._everyone, len(self._everyone) // 2)
         with self._fault("the network splits in two", self._everyone):
@@ -342,6 +363,7 @@ SCENARIOS = {
                   N.split, *each(N.cut_one_link, KINDS[1:]), N.lose_packets],
     "storm": [N.storm],
     "flap": each(N.flap),
+    "depose": each(N.depose),
     "closing": [N.closing_storm],
     "absence": [N.long_absence],
     "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],
@@ -354,5 +376,5 @@ SCENARIOS = {
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
     "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],
 }
-ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace"], "replicated"),
+ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "depose"], "replicated"),
              **dict.fromkeys(["loss", "loss-gap", "loss-blackout"], "local")}

@@ -78,5 +78,11 @@ def ingest_figures(deployment, record):
     yield f"longest time between acknowledgements, in seconds: {waits}"
 
 
+def story_figures(record):
+    if stories := record.read("stories"):
+        yield f"stories by outcome, or status: {dict(Counter(story['outcome'] or story['status'] for story in stories))}"
+
+
 def figures(deployment, record, owed, first_heard):
-    return [*delay_figures(deployment, record, owed, first_heard), *status_figures(record), *ingest_figures(deployment, record)]
+    return [*delay_figures(deployment, record, owed, first_heard), *status_figures(record), *story_figures(record),
+            *ingest_figures(deployment, record)]

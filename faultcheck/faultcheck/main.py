@@ -34,8 +34,11 @@ def parse_options():
     option("--seconds", type=int, default=20, help="go on for at least this long")
     option("--nodes", type=int, default=8)
     option("--rate", type=int, default=2000, help="events a second")
+    option("--logins", type=int, default=0, metavar="RATE", help="add this many triggers a second that each ask a whole group")
     option("--retention", type=int, default=0, metavar="EPOCHS", help="shorten the journal's, so that a short run purges too")
     option("--change-rules", action="store_true", help="apply a new version of the rules every few seconds")
+    option("--explain", action="store_true", help="keep asking for the stories of recent instances")
+    option("--pooling", help="the tuning of that name: whether a hub is asked in place of a group")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
     option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
     option("--obligo", type=Path, default=Path(__file__).resolve().parents[2] / "obligo", help="the program to check")
@@ -50,7 +53,7 @@ def parse_options():
 def report(folder):
     """Checks a record, and says whether every promise held."""
     deployment, record = Deployment(folder), Record(folder / "record")
-    oracle = Oracle(deployment.groups, record)
+    oracle = Oracle(deployment.groups, record, deployment.logins)
     owed = oracle.judge()
     violations, first_heard = check(deployment, record, owed)
     print(f"{oracle.events} events, {len(owed)} instances, heard {dict(Counter(r.verdict for r in first_heard.values()))}")
@@ -66,7 +69,7 @@ def report(folder):
 def drive(options):
     """Loads a cluster that runs elsewhere, and into which someone else injects the faults."""
     deployment = Deployment(options.folder)
-    driver = Driver(deployment, Recorder(options.folder / "record"), options.seed, options.rate, options.change_rules)
+    driver = Driver(deployment, Recorder(options.folder / "record"), options.seed, options.rate, options.change_rules, options.explain)
     try:
         driver.start()
         driver.say("the load has begun; to end it early, create the file 'stop' in the folder")
@@ -85,14 +88,15 @@ def drive(options):
 def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
     print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
-          f" --nodes {options.nodes} --rate {options.rate} --retention {options.retention}{' --change-rules' * options.change_rules}",
-          flush=True)
+          f" --nodes {options.nodes} --rate {options.rate} --logins {options.logins} --retention {options.retention}"
+          f"{' --change-rules' * options.change_rules}{' --explain' * options.explain}"
+          f"{f' --pooling {options.pooling}' if options.pooling else ''}", flush=True)
     hosts = network.Network()
     machines = [f"m{n},main,{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES)]
-    prepare(options.obligo, folder, options.nodes, journal, machines, options.retention)
+    prepare(options.obligo, folder, options.nodes, journal, machines, options.retention, options.logins, options.pooling)
     deployment, recorder = Deployment(folder), Recorder(folder / "record")
     cluster = Cluster(options.obligo, deployment, hosts, recorder)
-    driver = Driver(deployment, recorder, options.seed, options.rate, options.change_rules)
+    driver = Driver(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain)
     try:
         cluster.start(*deployment.processes)
         driver.start()
@@ -124,7 +128,8 @@ def run_all(options):
 def main():
     options = parse_options()
     if options.step == "prepare":
-        prepare(options.obligo, options.folder, options.nodes, options.journal or "replicated", options.machine, options.retention)
+        prepare(options.obligo, options.folder, options.nodes, options.journal or "replicated", options.machine, options.retention,
+                options.logins, options.pooling)
         return True
     if options.step == "drive":
         drive(options)

@@ -39,13 +39,14 @@ class Network:
     def enter(self, address):
         return ["ip", "netns", "exec", address]
 
-    def drop(self, senders, receivers, percent=100):
+    def drop(self, senders, receivers, percent=100, port=None):
         """Loses packets at the receiver, so that the sender is told nothing."""
+        only = f"tcp dport {port}" if port else ""
         share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         for receiver in receivers:
             others = ", ".join(sender for sender in senders if sender != receiver)
             sh(f"ip netns exec {receiver} nft -f -",
-               f"table ip faults {{ chain lose {{ type filter hook input priority 0; ip saddr {{ {others} }} {share} drop; }}; }}\n")
+               f"table ip faults {{ chain lose {{ type filter hook input priority 0; ip saddr {{ {others} }} {only} {share} drop; }}; }}\n")
 
     def heal(self):
         sh(" & ".join(f"ip netns exec {address} nft flush ruleset" for address in self._hosts) + "; wait")

@@ -17,10 +17,14 @@ def _judge_rule(number):
     return _oracle.judge_rule(*_oracle.reigns[number])
 
 
-def reigns(record):
+def version_starts(record):
+    return {change["version"]: json.loads(change["reply"])["start"] for change in record.read("changes") if change["status"] == 200}
+
+
+def reigns(record, logins):
     """Each rule, with the epochs from which and up to which it starts instances."""
-    starts = {change["version"]: json.loads(change["reply"])["start"] for change in record.read("changes") if change["status"] == 200}
-    return [*((rule, 0, inf) for rule in rules_of(1)),
+    starts = version_starts(record)
+    return [*((rule, 0, inf) for rule in rules_of(1, logins)),
             *((rule, start, starts.get(version + 1, inf)) for version, start in starts.items() for rule in changing_rules(version))]
 
 
@@ -30,14 +34,14 @@ def without_lost(batches, gap):
 
 
 class Oracle:
-    def __init__(self, groups, record):
+    def __init__(self, groups, record, logins=0):
         sent = {stream.partition("-")[2]: record.read(stream) for stream in record.streams("batches-")}
         batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
         self._trace = Trace(groups, batches)
         self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
         self._faults = [(fault, self._lacking(sent, fault)) for fault in record.read("faults")]
-        self.reigns, self._after_losses = reigns(record), None
+        self.reigns, self._after_losses = reigns(record, logins), None
         if gaps := record.read("gaps"):
             batches = dict(batches)
             for gap in (entry["gap"] for entry in gaps):

@@ -12,6 +12,10 @@ event promoted(shard: int)
 event demoted(shard: int)
 state primary(shard) from promoted to demoted
 """
+LOGIN_DECLARATIONS = """\
+event login(user: int, risk: int)
+event blocked(user: int)
+"""
 
 
 def same(field):
@@ -64,6 +68,17 @@ def global_rules():
     yield Rule("quiet_start", "start", Over("always", (0, 150), Not(Atom("demoted", "regions", ("shard", "==", 99)))))
 
 
+def login_rules():
+    """Every login asks the whole of a group about a rare event, which is when a hub stands in for the group."""
+    def logins(low, high):
+        return Atom("login", "regions", ("risk", ">=", low), ("risk", "<", high))
+
+    blocked = Atom("blocked", "regions", same("user"))
+    yield Rule("not_blocked_before", logins(0, 4), Not(Over("once", (0, 10), blocked)))
+    yield Rule("not_blocked_after", logins(4, 8), Over("always", (0, 8), Not(blocked)))
+    yield Rule("blocked_at_most_once", logins(8, 10), Count((-5, 5), blocked, "<=", 1))
+
+
 def changing_rules(version):
     """The first version has none of these. Each later one differs from the last, in a deadline and in which rules exist."""
     if version > 1:
@@ -72,9 +87,9 @@ def changing_rules(version):
         yield Rule(f"coming_and_going_{version % 3}", "epoch", Over("eventually", (0, 3 + version % 5), primary(version % SHARDS)))
 
 
-def rules_of(version):
-    return [*payment_rules(), *global_rules(), *changing_rules(version)]
+def rules_of(version, logins):
+    return [*payment_rules(), *global_rules(), *(login_rules() if logins else ()), *changing_rules(version)]
 
 
-def rules_text(version=1):
-    return "\n".join([DECLARATIONS, *map(str, rules_of(version))])
+def rules_text(version, logins):
+    return "\n".join([DECLARATIONS + (LOGIN_DECLARATIONS if logins else ""), *map(str, rules_of(version, logins))])

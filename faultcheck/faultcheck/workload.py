@@ -8,6 +8,8 @@ from .rules import SHARDS
 
 EPOCH_S = 0.1
 EVENTS_PER_PAYMENT = 4
+USERS = 1000
+BLOCKS_AN_EPOCH = 2
 
 
 def topology(nodes):
@@ -17,8 +19,8 @@ def topology(nodes):
 
 
 class Workload:
-    def __init__(self, groups, seed, rate):
-        self._random = random.Random(seed)
+    def __init__(self, groups, seed, rate, logins=0):
+        self._random, self._logins = random.Random(seed), round(logins * EPOCH_S)
         self._regions, self._settlement = groups["regions"], groups["settlement"]
         self._payments = max(1, round(rate * EPOCH_S / EVENTS_PER_PAYMENT))
         self._epoch = 0
@@ -44,6 +46,8 @@ class Workload:
     def _next_epoch(self):
         for _ in range(self._payments):
             self._plan_payment()
+        if self._logins:
+            self._plan_logins()
         for shard in range(SHARDS):
             if shard not in self._primary or self._chance(0.03):
                 self._plan_handover(shard)
@@ -74,6 +78,17 @@ class Workload:
                        amount=amount + self._chance(0.05), origin=payee if self._chance(0.05) else region)
         if self._chance(0.95):
             self._plan(payee, settled + r.randrange(6), "posted", ref=ref)
+
+    def _plan_logins(self):
+        """Two regions take most logins, so that owners with many triggers and owners with few ask about the same events."""
+        r = self._random
+        for _ in range(self._logins):
+            region = r.choice(self._regions[:2] if self._chance(0.8) else self._regions)
+            self._plan(region, 0, "login", user=r.randrange(USERS), risk=r.randrange(10))
+        for _ in range(BLOCKS_AN_EPOCH):
+            user = r.randrange(USERS)
+            for _ in range(2 if self._chance(0.3) else 1):
+                self._plan(r.choice(self._regions), r.randrange(3), "blocked", user=user)
 
     def _plan_handover(self, shard):
         old, new = self._primary.get(shard), self._random.choice(self._regions)
