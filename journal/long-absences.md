@@ -5,7 +5,7 @@ the node should stay within 5 epochs, and afterwards everything should catch up 
 this, and had run only in the simulator.
 
 All runs are `tools/long-run --away`, with `meridian`, 12 nodes, 40,000 events a second and 5,000 rules. `s00` settles about 60% of the
-payments. Other work kept the 32-core machine at a load of 50 to 180, and a healthy cluster there had delays of up to 2.3 s. So the
+payments. Other work kept the 32-core machine at a load of 50 to 180, and a cluster with no fault once had delays of 3 s. So the
 figures for delay are weak evidence, and should be taken again on quiet machines.
 
 ## Ten minutes, before and after
