@@ -84,6 +84,19 @@ class Nemesis:
             time.sleep(OUTAGE_S)
             self._cluster.start(victim)
 
+    def kill_until_replaced(self, kind):
+        """The victim stays dead until others lead all that it led, so its return cannot hide a takeover that never comes."""
+        victim = self._group(kind)[0]
+        with self._fault(f"kill a {kind} leader until another takes over", [victim]):
+            self._cluster.kill(victim)
+            time.sleep(2)
+            self._driver.wait_for(f"others have taken over from {victim}", lambda: not {None, victim} & self._leaders())
+            self._cluster.start(victim)
+
+    def _leaders(self):
+        status = self._status()
+        return {*(n.get("served_by") for n in status["nodes"]), *(p.get("led_by") for p in status["partitions"])}
+
     def pause(self, kind):
         victim = self._group(kind)[0]
         with self._fault(f"pause a {kind} leader", [victim], takeover=True):
@@ -358,6 +371,7 @@ SCENARIOS = {
     "calm": [N.none],
     "quick": [*each(N.kill, ["settlement"]), *each(N.pause, ["log"]), partial(N.kill_many, count=None)],
     "crash": [*each(N.kill), *each(N.kill_group, ["settlement"]), partial(N.kill_many, count=4), partial(N.kill_many, count=None)],
+    "takeover": each(N.kill_until_replaced),
     "pause": [*each(N.pause), partial(N.silent_ledger, group="regions"), partial(N.silent_ledger, group="settlement")],
     "partition": [*each(N.isolate, way="cut off"), *each(N.isolate, KINDS[1:], way="deaf"), *each(N.isolate, KINDS[1:], way="mute"),
                   N.split, *each(N.cut_one_link, KINDS[1:]), N.lose_packets],
@@ -376,5 +390,5 @@ SCENARIOS = {
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
     "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],
 }
-ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "depose"], "replicated"),
+ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "depose", "takeover"], "replicated"),
              **dict.fromkeys(["loss", "loss-gap", "loss-blackout"], "local")}
