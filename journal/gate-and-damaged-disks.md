@@ -44,3 +44,12 @@ These stop a store inside one JVM, so they lose no unsynced write: power loss is
 
 One test failure was real. With retention on, a chunk that came and went between two saved snapshots was never deleted. It showed
 only on two cores, where the keeper falls behind.
+
+## A term that cannot be saved
+
+After all three disks of a journal had been full, nobody ever led it again. When Ratis cannot write a new term, its election thread
+dies and the server stays a candidate. A replica now starts again through the gate when its term is ahead of the one on its disk.
+
+Our first check (9d771ff) took the division's lock and believed one look. Ratis's election holds another lock, so 5 of 312 healthy
+replicas restarted during one start-up, and in a fault test that kept a group from replacing a dead leader. Since b9e4e6f the
+difference must last for seven checks running, about 1.2 s.
