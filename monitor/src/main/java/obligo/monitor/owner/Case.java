@@ -144,6 +144,22 @@ final class Case implements Knowledge, Obligation.Reader {
     }
   }
 
+  /** Whether more than one node could decide this instance. In a chain, each needs the others. */
+  boolean hasRivalWitnesses(int slot) {
+    RulePlan rule = rule(slot);
+    if (rule.term() instanceof Term.Until) {
+      return false;
+    }
+    Source first = along(rule.probes()[0])[0].source();
+    for (int probe : rule.probes()) {
+      Obligation[] witnesses = along(probe);
+      if (witnesses.length > 1 || !witnesses[0].source().equals(first)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Leaves memory, whether or not its instances are all decided. */
   void close() {
     closed = true;

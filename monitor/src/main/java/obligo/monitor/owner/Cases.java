@@ -34,6 +34,9 @@ final class Cases {
   private record Alike(
       Source source, Question question, long anchor, long resume, List<Literal> values) {}
 
+  /** How long an answer may be on its way. */
+  private static final int ANSWER_EPOCHS = 2;
+
   private final int self;
   private final Plans plans;
   private final Docket docket;
@@ -201,7 +204,7 @@ final class Cases {
                 ? null
                 : Reasons.of(
                     plan, open.rule(slot), open, open.anchor(), truth == Term.Truth.UNKNOWN);
-        decide(open, slot, Reasons.verdictOf(truth), reason, newsEpoch);
+        decide(open, slot, Reasons.verdictOf(truth), reason, earliestProof(open, slot, newsEpoch));
       } else {
         open.leave(slot, left);
         undecided = true;
@@ -234,6 +237,15 @@ final class Cases {
     } else {
       close(open);
     }
+  }
+
+  /**
+   * An instance may have been decidable before the news that decided it, through an answer that is
+   * still on its way from another node. Its verdict must not then wait as if it were fresh.
+   */
+  private long earliestProof(Case open, int slot, long newsEpoch) {
+    long inFlight = Math.max(open.anchor(), docket.next() - 1 - ANSWER_EPOCHS);
+    return inFlight < newsEpoch && open.hasRivalWitnesses(slot) ? inFlight : newsEpoch;
   }
 
   private void decide(
