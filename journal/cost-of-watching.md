@@ -34,6 +34,29 @@ is how long the machine's cores waited for the host's, in all.
 share, far more than what we look for. But all four shares were higher with watching in every pair, the message share by 5 to 12%.
 Watching also took 0.8 to 1.7 cores, and doubled the memory of the largest process.
 
+## On a quieter host
+
+So we ran one more series, of `76849c6`, with `--seconds 20`.
+
+| watched | wrong | byte share | lean | message | total | delay, with warm-up | delay, steady | ack p99, all / steady | cores | RSS MiB, median / max | waited |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| no | 0 | 6.57% | 14.05% | 1.50% | 111.5% | 186 / 355 / 402 / 490 | 184 / 354 / 395 / 466 | 73 / 68 | 12.76 | 243 / 1177 | 60 s |
+| yes | 0 | 6.56% | 14.01% | 1.54% | 111.6% | 182 / 353 / 391 / 540 | 181 / 343 / 388 / 474 | 77 / 72 | 13.45 | 242 / 2172 | 25 s |
+| no | 0 | 9.50% | 20.30% | 1.87% | 115.0% | 134 / 275 / 331 / 438 | 131 / 275 / 312 / 412 | 55 / 52 | 13.15 | 238 / 880 | 14 s |
+| yes | 0 | 6.56% | 14.03% | 1.53% | 111.5% | 184 / 352 / 391 / 519 | 183 / 348 / 390 / 519 | 74 / 74 | 12.86 | 241 / 2459 | 26 s |
+| no | 0 | 6.56% | 14.01% | 1.49% | 111.5% | 182 / 342 / 388 / 462 | 181 / 322 / 388 / 450 | 69 / 69 | 12.16 | 238 / 960 | 17 s |
+| yes | 0 | 6.56% | 14.03% | 1.53% | 111.5% | 181 / 355 / 389 / 490 | 180 / 356 / 388 / 490 | 69 / 67 | 13.22 | 244 / 1597 | 18 s |
+| change of the median | | 0% | 0% | +2% | 0% | 0 / +3 / +1 / +12% | 0 / +8 / 0 / +9% | +7 / +6% | +4% | +2 / +126% | |
+
+- **Here the shares, the median delay and p99.9 stay within a twentieth.**
+- **The worst delay does not.** It rose by 9%, and in one watched run 92 steady verdicts took over 500 ms; unwatched, none did. The
+  steady p99 rose by 8%, though less than the unwatched runs differ. We did not measure the tools apart, so we cannot say which is to blame.
+- The process that is asked is the one that grows: to between 1.1 and 1.4 GiB under steady load, and up to 2.4 GiB after it, presumably
+  as the closing sends every open instance to its two followers.
+- An `explain` took 0.2 s on average, a `find` 0.4 s, an overview 0.25 s, and a scrape 0.05 s.
+- **Not explained:** three of the twelve runs, two of them unwatched, had a byte share of 8.1 to 9.5% rather than 6.6 to 6.9%, together
+  with a lower median delay. None of the six runs in [first-version.md](first-version.md), with the default warm-up, did.
+
 ## The watcher
 
 It takes `DIR`, starts before the benchmark, and lists each request's status and seconds. Only the last round of requests, as the

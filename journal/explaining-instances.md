@@ -37,4 +37,4 @@ took 0.6 to 1.8 s over about a minute of journal.
 
 So `find`, which reads every journal, does seem to delay verdicts on a machine with no core to spare. Later in that run, and in
 two others, delays reached 8 to 12 s. In the two runs with pauses they were 7 to 12 s also while nobody asked, with about 200 threads or more
-waiting for the machine's cores. It needs measuring again on machines of its own.
+waiting for the machine's cores. [cost-of-watching.md](cost-of-watching.md) measures it again, on a machine of its own.
