@@ -43,3 +43,11 @@ Here every hold names its node, but any of 400, so every flow is thin: a third o
 Each travels as a whole key with its own header and acknowledgement, over three hops. At full size that gives 36.8%,
 1.73%, 39.7% and 76.7% for the four shares, with a maximum delay of 435 ms (`2ae7e23`). Pooling such atoms too, with
 the member's name on each event, should bring it near 22%. That was not tried.
+
+## On real machines
+
+Neither held at full size (`76849c6`). `scattered`, on 96 two-core machines, was right but used 108 cores, with a p99 of
+4.9 s and a byte share of 47%. `unaddressed` fell 10 to 26 s behind and did not finish in the time allowed. My guess, not
+checked: it starts by asking all 16 members, which overloads them; an overloaded member ends every pool; and that
+brings back the load that caused it. The simulator cannot show this, since computing takes no time there. A pool that
+opens before the first obligation, and falls back for the slow member alone, is what I would try next.
