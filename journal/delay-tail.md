@@ -5,7 +5,7 @@ had a verdict over 520 ms, and the worst took 1.7 s ([first-full-size-runs.md](f
 
 **What they had in common.** Taken apart by machine, that run had 140,000 verdicts of 512 ms or more, or one in 12,000. They were of two kinds.
 
-- *Thousands at once, mostly on one machine.* One machine had the slowest verdict in seven steps. The other machines' few late verdicts in the same
+- *Thousands at once, mostly on one machine.* One machine had the slowest verdict in six steps. The other machines' few late verdicts in the same
   step are what one would expect of chains that pass through it.
 - *One to twenty at a time, at 512 to 640 ms,* anywhere.
 
