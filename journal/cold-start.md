@@ -20,12 +20,13 @@ each. The first two rows are the same build on the same 36 machines, and differ 
 | 100 | no | 3,165, 3,102, 2,322, 1,846, 1,347 | 2,559 | 50 | 228, 660 |
 | 100 | **yes** | 894, 510, 628, 613, 505 | 607 | 33 | 261, 859 |
 | 400 | **yes** (b9e4e6f) | 3,059, 2,260, 1,260, 981, 745 | 671 | 136 | 253, 1,098 |
+| 400, and 300 s more | **yes** (76849c6) | 1,487, 958, 695, 617, 523 | 671 | 136 | 253, 1,433 |
 
-At 400 nodes the worst of each of these seconds was on one of two machines that were 89% and 93% busy. From second 10 on, nothing took
+In the first run of 400 nodes, the worst of each of these seconds was on one of two machines that were 89% and 93% busy. From second 10 on, nothing took
 over 500 ms. The fall from 48 s is not all the rehearsal's: the collector, the election of a busy leader and the detours
 had also changed since run 1, and we did not run 400 nodes again without it.
 
-**What is left.** The first four seconds still break the promise. The rehearsal leaves HTTP, TLS and Ratis cold, and a busy
+**What is left.** The first five seconds still break the promise, and ten did in two other runs ([delay-tail.md](delay-tail.md)). The rehearsal leaves HTTP, TLS and Ratis cold, and a busy
 region still spent 40% of a core on compiling in the first 8 s. It also costs memory, as the table shows.
 
 **Not built.** Rehearsing on the deployment's own rules needs a monitor for each of its nodes, in every process. Rehearsing

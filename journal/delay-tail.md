@@ -21,3 +21,31 @@ and the kernel's TCP timeouts.
 | asking again after a fingerprint collision | It adds a round trip. Not measured |
 
 We left the time budgets alone. Shorter ones cost bytes, which are at 9.4%, and would not cover a second without a network.
+
+## At full size (76849c6)
+
+124 machines in four sites, as before, but with the usual warm-up. One run each. No verdict in these was wrong.
+
+| run | steady s | verdicts | byte, message, total, lean share % | steady p50, p99, p99.9, max ms | over 500 ms | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `meridian` | 300 | 1,578 M | 9.6, 1.89, 120.1, 20.2 | 157, 300, 366, **1,278** | 85,188 | 49.1 |
+| `journal: local` | 60 | 332 M | 9.6, 1.07, **12.3**, 20.1 | 156, 310, 364, **951** | 22,603 | 47.6 |
+| `holds-only` | 40 | 451 M | 9.5, 1.68, 123.0, 19.4 | 203, 334, 384, **931** | 21,472 | 59.6 |
+| `scattered` | 40 | 228 M | 47.0, 6.81, 156.1, 98.1 | 169, 4,943, 9,687, **14,775** | 27 M | 107.8 |
+| two machines cut off | 40 | 227 M | 10.7, 2.17, 117.5, 22.6 | 153, 1,008, 2,629, 3,489 | 4.6 M | 70.9 |
+
+**The maximum is missed in every run.** In `meridian`, 26 of the 300 seconds had a late verdict. In 22 of them, with 85,093 of the
+verdicts, some machine's TCP timed out in that second or the next, which was true of only 54 seconds in all. In 20 it was the very machine
+with most of the late verdicts. The other 95 verdicts took 540 ms at most. No probe was held up, no pause was over 147 ms, and no
+leader changed. So the long tail here comes with lost packets; we did not find why the machines' tunnels lose them. Sending a late
+letter by a second route, long before today's 900 ms, is the next thing to try.
+
+The clocks' offsets are in all these figures, and were not measured: 47,261 verdicts of `meridian` seemed to come early.
+
+- `holds-only` was late mostly on one saturated machine, in its first ten seconds.
+- `scattered` has no settlement nodes, so it ran on the two-core machines alone, and overloaded them.
+- `unaddressed` overloaded them too, and ran 10 to 26 s late. It has no report: our script stopped the log before the last verdicts
+  had come, which we first took for a stall. The drivers that finished had 60 M verdicts, all right. `one-settler` was not run.
+- The machine of s00 was cut off at about 10.4 s, in a burst. Verdicts that needed it took up to 2.6 s, and the others up to 1.7 s.
+  That run had had verdicts of 1.1 s just before the cut, so the two causes are mixed. All were on time again 8 s after it.
+  A log leader was cut off at about 23.6 s: up to 3.5 s, and the p99 was back under 500 ms after 5 s. Around second 32 some took 1.1 s again.
