@@ -47,7 +47,7 @@ the member's name on each event, should bring it near 22%. That was not tried.
 ## On real machines
 
 Neither held at full size (`76849c6`). `scattered`, on 96 two-core machines, was right but used 108 cores, with a p99 of
-4.9 s and a byte share of 47%. `unaddressed` fell 10 to 26 s behind and did not finish in the time allowed. My guess, not
+4.9 s and a byte share of 47%. `unaddressed` fell 10 to 26 s behind, and was stopped by mistake before its end. My guess, not
 checked: it starts by asking all 16 members, which overloads them; an overloaded member ends every pool; and that
 brings back the load that caused it. The simulator cannot show this, since computing takes no time there. A pool that
 opens before the first obligation, and falls back for the slow member alone, is what I would try next.
