@@ -38,9 +38,10 @@ public final class Links implements AutoCloseable {
   private final EventLoopGroup thread;
   private final Map<String, Link> links = new HashMap<>();
 
-  // Other threads read these two, to know whether a link is up without waiting for ours.
+  // Other threads read these three, to know how a link is without waiting for ours.
   private final Set<String> connected = ConcurrentHashMap.newKeySet();
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> losses = new ConcurrentHashMap<>();
 
   private final Meter meter = new Meter();
   private @Nullable Protocol protocol;
@@ -106,6 +107,16 @@ public final class Links implements AutoCloseable {
       run(() -> to(peer).connect());
     }
     return false;
+  }
+
+  /** How often frames for this peer may have been lost for good. Any thread may ask. */
+  long losses(String peer) {
+    return losses.getOrDefault(peer, 0L);
+  }
+
+  /** Any thread may say so. */
+  void mayHaveLost(String peer) {
+    losses.merge(peer, 1L, Long::sum);
   }
 
   /** A link has come up, gone down, or failed to come up. */

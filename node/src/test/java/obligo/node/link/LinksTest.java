@@ -86,6 +86,22 @@ class LinksTest {
   }
 
   @Test
+  void aBrokenConnectionCountsAsALossForThatProcessAlone() {
+    Wire wire = packets(network.links("a")).wire(A);
+    Links b = network.links("b");
+    packets(b);
+    wire.send(B, bytes("hello"));
+    Await.until("it has arrived", () -> heard.size() == 1);
+    assertThat(wire.losses(B)).isZero();
+
+    b.close();
+
+    Await.until("it is counted", () -> wire.losses(B) > 0);
+    assertThat(wire.losses(new Address(1, Address.EVERY_SEAT))).isPositive();
+    assertThat(wire.losses(new Address(2, 0))).isZero();
+  }
+
+  @Test
   void whenBothEndsDialAtOnceOneConnectionStaysAndNothingIsLost() {
     Links a = network.links("a");
     Links b = network.links("b");
@@ -197,6 +213,7 @@ class LinksTest {
     }
 
     assertThat(a.traffic().dropped()).isGreaterThan(25);
+    assertThat(wire.losses(B)).isPositive();
     release.countDown();
   }
 
