@@ -26,7 +26,7 @@ The price of two phases is that partitions which have prepared wait if partition
 - **Retiring by the owner's own epoch.** An instance with no deadline became undecided once its owner passed the start. An owner that is
   catching up passes it before any answer is in, and a closed one never does. Now it waits until the nodes that it reads have answered
   through the epoch before the start.
-- **Journals forget.** New rules may look further back than any journal has kept, hence the gap between an edition's notice and its start.
+- **Journals forget.** New rules may look further back than any journal has kept, hence the gap between a version's notice and its start.
   And a hub with no rules had promised never to ask anything; others now stop believing that when a change is prepared.
 - **A new rule of `on start` was late:** 589 ms, because it asked only once its epoch had ended, and 5 s where no node had another epoch
   to end, because those obligations carried no wish for a mark. It now asks ahead, and with a wish.

@@ -7,7 +7,7 @@ a second, and nearly none is ever asked about, so nothing may be kept or sent fo
 fix each verdict, so a story asks them again and replays the monitor's own `Progression`. The price is that it shows epochs and
 not packets, and that it ends with the journals' retention.
 
-- *Who tells it.* The first plan let any process do so, and sent witnesses a rule's name. But only the log knows later editions.
+- *Who tells it.* The first plan let any process do so, and sent witnesses a rule's name. But only the log knows later versions.
   So the partition's leader tells it, and witnesses get atoms spelt out with their values, which need only the declarations.
 - *Events are scanned, and only states get a settler.* A settler would index whole segments to answer one question. This was
   reasoned, not measured.

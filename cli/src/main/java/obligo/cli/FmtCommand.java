@@ -8,8 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import obligo.language.RuleFile;
 import obligo.language.Rules;
-import obligo.language.Source;
 import obligo.language.WorkloadFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,7 +32,7 @@ public final class FmtCommand implements Subcommand {
     // All files are parsed before any is written, so that a mistake leaves them all as they were.
     Map<Path, String> changes = new LinkedHashMap<>();
     for (Path file : paths.stream().flatMap(FmtCommand::files).toList()) {
-      Source source = WorkloadFolder.read(file);
+      RuleFile source = WorkloadFolder.read(file);
       String formatted = Rules.format(source);
       if (!formatted.equals(source.text())) {
         changes.put(file, formatted);

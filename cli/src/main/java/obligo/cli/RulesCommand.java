@@ -10,9 +10,9 @@ import obligo.client.Operator;
 import obligo.formats.Json;
 import obligo.formats.TopologyJson;
 import obligo.language.Difference;
+import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.RuleSetJson;
-import obligo.language.Source;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.report.ReportJson;
@@ -160,10 +160,10 @@ public final class RulesCommand implements Subcommand {
       var operator = new Operator(cluster.endpoints());
       RuleVersions versions = versions(operator);
       int shown = Objects.requireNonNullElse(version, versions.version());
-      Json edition = Json.parse(operator.get(PATH + "/" + shown));
-      String topology = TopologyJson.toText(TopologyJson.from(edition.get("topology")));
-      List<String> texts = RuleSetJson.sources(edition).stream().map(Source::text).toList();
-      for (RuleVersions.Edition each : versions.editions()) {
+      Json version = Json.parse(operator.get(PATH + "/" + shown));
+      String topology = TopologyJson.toText(TopologyJson.from(version.get("topology")));
+      List<String> texts = RuleSetJson.sources(version).stream().map(RuleFile::text).toList();
+      for (RuleVersions.Version each : versions.versions()) {
         System.out.printf(
             "# version %d, from epoch %d: %d rules%s%n",
             each.version(), each.start(), each.rules(), each.version() == shown ? " (shown)" : "");

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import obligo.client.Outbox.Entry;
+import obligo.client.Backlog.Entry;
 import obligo.formats.BatchBytes;
 import obligo.formats.BatchLimits;
 import obligo.formats.BatchRequest;
@@ -69,14 +69,14 @@ public final class Ledger implements AutoCloseable {
 
   private final Endpoints endpoints;
   private final Options options;
-  private final Route route;
+  private final Seeker route;
   private final Vocabulary vocabulary;
   private final BatchBytes batches;
   private final BatchRequest requests;
   private final int node;
   private final String positionPath;
 
-  private final Outbox outbox;
+  private final Backlog outbox;
   private Position position;
   private @Nullable RuntimeException failure;
   private boolean failureThrown;
@@ -84,7 +84,7 @@ public final class Ledger implements AutoCloseable {
   private Ledger(Endpoints endpoints, String name, Options options) {
     this.endpoints = endpoints;
     this.options = options;
-    this.route = new Route(endpoints);
+    this.route = new Seeker(endpoints);
     this.vocabulary = SchemaJson.fromText(get("/v1/schema"));
     this.batches = new BatchBytes(vocabulary);
     this.requests = new BatchRequest(vocabulary);
@@ -94,7 +94,7 @@ public final class Ledger implements AutoCloseable {
             .number(name)
             .orElseThrow(() -> new BadInput("there is no node " + Json.quote(name)));
     this.positionPath = "/v1/nodes/" + name + "/position";
-    this.outbox = new Outbox(options.keepBytes());
+    this.outbox = new Backlog(options.keepBytes());
     this.position = position(Json.parse(get(positionPath)));
   }
 
@@ -164,13 +164,13 @@ public final class Ledger implements AutoCloseable {
     synchronized (this) {
       await(
           () -> outbox.isEmpty() || outbox.waitingBytes() + entry.cost() <= options.bufferBytes(),
-          Route.FOREVER);
-      if (Outbox.ORDER.compare(entry.start(), position) > 0) {
+          Seeker.FOREVER);
+      if (Backlog.ORDER.compare(entry.start(), position) > 0) {
         throw new BadInput(
             "a batch at %s skips ahead: %s is at %s"
                 .formatted(describe(entry.start()), vocabulary.nodeName(node), describe(position)));
       }
-      if (Outbox.ORDER.compare(entry.next(), position) > 0) {
+      if (Backlog.ORDER.compare(entry.next(), position) > 0) {
         position = entry.next();
       }
       outbox.add(entry);
@@ -181,7 +181,7 @@ public final class Ledger implements AutoCloseable {
 
   /** Waits until all that was sent is saved, however long that takes. */
   public void flush() {
-    flush(Route.FOREVER);
+    flush(Seeker.FOREVER);
   }
 
   /** Waits until all that was sent is saved. After {@link Unavailable}, the ledger keeps trying. */
@@ -239,7 +239,7 @@ public final class Ledger implements AutoCloseable {
       while (true) {
         List<Entry> entries;
         synchronized (this) {
-          await(() -> !outbox.isEmpty(), Route.FOREVER);
+          await(() -> !outbox.isEmpty(), Seeker.FOREVER);
           entries = outbox.oldest(REQUEST_BYTES);
         }
         deliver(entries);
@@ -260,7 +260,7 @@ public final class Ledger implements AutoCloseable {
             .POST(BodyPublishers.ofByteArray(body));
     try {
       Call call = Call.repeatable("/v1/batches", request, SILENCE_BEFORE_PROBING);
-      route.text(call.probing(positionPath), Route.FOREVER);
+      route.text(call.probing(positionPath), Seeker.FOREVER);
     } catch (Refused refusal) {
       catchNodeUp(refusal);
       return;
@@ -283,10 +283,10 @@ public final class Ledger implements AutoCloseable {
     Position wanted =
         refusal
             .position()
-            .filter(at -> Outbox.ORDER.compare(at, outbox.start()) < 0)
+            .filter(at -> Backlog.ORDER.compare(at, outbox.start()) < 0)
             .orElseThrow(() -> refusal);
     outbox.rewindTo(wanted);
-    if (Outbox.ORDER.compare(outbox.start(), wanted) <= 0) {
+    if (Backlog.ORDER.compare(outbox.start(), wanted) <= 0) {
       return;
     }
     outbox.skipToWholeEpoch();

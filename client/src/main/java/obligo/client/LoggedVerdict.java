@@ -9,7 +9,7 @@ import obligo.model.Verdict;
 /**
  * One instance's verdict, with names in place of numbers.
  *
- * @param version the edition of the rules that the instance belongs to
+ * @param version of the rules that the instance belongs to
  * @param node absent, like the index, for a rule of {@code on epoch} or {@code on start}
  * @param trigger the triggering event's type and fields; empty unless the verdict has evidence
  * @param cursor resuming from it gives all that follows this verdict

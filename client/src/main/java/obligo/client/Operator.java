@@ -44,6 +44,6 @@ public final class Operator {
   }
 
   private String text(Call call) {
-    return new Route(endpoints).text(call, endpoints.patience());
+    return new Seeker(endpoints).text(call, endpoints.patience());
   }
 }

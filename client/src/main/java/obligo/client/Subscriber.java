@@ -10,18 +10,18 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import obligo.formats.Cursor;
-import obligo.formats.Editions;
 import obligo.formats.EventJson;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
-import obligo.formats.VerdictFrame.Edition;
 import obligo.formats.VerdictFrame.End;
 import obligo.formats.VerdictFrame.KeepAlive;
 import obligo.formats.VerdictFrame.Start;
 import obligo.formats.VerdictFrame.Verdicts;
+import obligo.formats.VerdictFrame.Version;
 import obligo.formats.VerdictJson;
 import obligo.formats.VerdictQuery;
+import obligo.formats.Versions;
 import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
 import obligo.model.Evidence;
@@ -38,8 +38,8 @@ public final class Subscriber implements AutoCloseable {
 
   private final Endpoints endpoints;
   private final VerdictQuery query;
-  private final Route route;
-  private final Editions editions = new Editions();
+  private final Seeker route;
+  private final Versions versions = new Versions();
   private volatile @Nullable Vocabulary vocabulary;
   private volatile @Nullable Cursor cursor;
   private volatile boolean closed;
@@ -47,12 +47,12 @@ public final class Subscriber implements AutoCloseable {
   public Subscriber(Endpoints endpoints, VerdictQuery query) {
     this.endpoints = endpoints;
     this.query = query;
-    this.route = new Route(endpoints);
+    this.route = new Seeker(endpoints);
     this.cursor = query.after().orElse(null);
   }
 
   /**
-   * Gives the sink each verdict, allocating nothing for one that is met. {@link #editions} and
+   * Gives the sink each verdict, allocating nothing for one that is met. {@link #versions} and
    * {@link #vocabulary} turn its numbers into names.
    */
   public void run(VerdictSink sink) {
@@ -68,7 +68,7 @@ public final class Subscriber implements AutoCloseable {
   public void printTo(OutputStream out) {
     read(
         frame -> {
-          VerdictJson json = new VerdictJson(vocabulary(), editions, out);
+          VerdictJson json = new VerdictJson(vocabulary(), versions, out);
           json.write(frame, cursor().orElseThrow());
           try {
             json.flush();
@@ -87,8 +87,8 @@ public final class Subscriber implements AutoCloseable {
   }
 
   /** The names of the rules, for every verdict given so far. */
-  public Editions editions() {
-    return editions;
+  public Versions versions() {
+    return versions;
   }
 
   public Vocabulary vocabulary() {
@@ -118,7 +118,8 @@ public final class Subscriber implements AutoCloseable {
   private boolean readOneStream(Consumer<Verdicts> consumer) {
     String path = "/v1/verdicts?" + cursor().map(query::after).orElse(query).toQueryString();
     var request = endpoints.request().header("Accept", VerdictFrame.CONTENT_TYPE);
-    Duration patience = query.follow() && vocabulary != null ? Route.FOREVER : endpoints.patience();
+    Duration patience =
+        query.follow() && vocabulary != null ? Seeker.FOREVER : endpoints.patience();
     return route.call(
         Call.repeatable(path, request, SILENCE), patience, stream -> readFrames(stream, consumer));
   }
@@ -129,7 +130,7 @@ public final class Subscriber implements AutoCloseable {
       while (!closed) {
         switch (VerdictFrame.read(stream)) {
           case Start start -> begin(start);
-          case Edition edition -> editions.add(edition);
+          case Version version -> versions.add(version);
           case Verdicts frame -> gotSomewhere |= take(frame, consumer);
           case KeepAlive() -> gotSomewhere |= query.follow();
           case End() -> {
@@ -184,13 +185,13 @@ public final class Subscriber implements AutoCloseable {
     VerdictBlock.Reader reader = frame.block().reader();
     VerdictSink sink =
         (rule, node, epoch, index, verdict, evidence) -> {
-          Edition edition = editions.inForceAt(epoch);
+          Version version = versions.inForceAt(epoch);
           boolean triggered = node != VerdictSink.NONE;
           Optional<Evidence> why = Optional.ofNullable(evidence);
           action.accept(
               new LoggedVerdict(
-                  edition.rules().get(rule),
-                  edition.version(),
+                  version.rules().get(rule),
+                  version.number(),
                   triggered ? Optional.of(names.nodeName(node)) : Optional.empty(),
                   epoch,
                   triggered ? OptionalInt.of(index) : OptionalInt.empty(),

@@ -18,13 +18,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import obligo.formats.Cursor;
-import obligo.formats.Editions;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
-import obligo.formats.VerdictFrame.Edition;
 import obligo.formats.VerdictFrame.Verdicts;
+import obligo.formats.VerdictFrame.Version;
 import obligo.formats.VerdictQuery;
+import obligo.formats.Versions;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.AutoClose;
@@ -40,7 +40,7 @@ class SubscriberTest {
   private static final int BLOCK_VERDICTS = 5;
   private static final List<Long> EVERY_EPOCH =
       LongStream.range(0, 2 * BLOCKS * BLOCK_VERDICTS).boxed().toList();
-  private static final Edition EDITION = new Edition(1, 0, List.of("settled"));
+  private static final Version VERSION = new Version(1, 0, List.of("settled"));
 
   @AutoClose private final StubProcess first = new StubProcess(SubscriberTest::serveAll);
   @AutoClose private final StubProcess second = new StubProcess(SubscriberTest::serveAll);
@@ -172,10 +172,10 @@ class SubscriberTest {
   }
 
   private static byte[] stream(VerdictQuery query) {
-    VerdictFilter filter = query.filter(StubJournal.VOCABULARY.topology(), Editions.of(EDITION));
+    VerdictFilter filter = query.filter(StubJournal.VOCABULARY.topology(), Versions.of(VERSION));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     out.writeBytes(new VerdictFrame.Start(2, StubJournal.VOCABULARY).encode());
-    out.writeBytes(EDITION.encode());
+    out.writeBytes(VERSION.encode());
     for (int i = 0; i < 2 * BLOCKS; i++) {
       Verdicts frame = frame(i % 2, (long) (i / 2) * BLOCK_VERDICTS);
       long from = query.start(2).count(frame.partition());

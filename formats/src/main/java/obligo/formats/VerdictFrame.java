@@ -13,7 +13,7 @@ import obligo.model.Epochs;
  * One piece of the binary answer to {@code GET /v1/verdicts}.
  *
  * <pre>
- * stream = Start (Edition | Verdicts | KeepAlive)* End      a followed stream has no End
+ * stream = Start (Version | Verdicts | KeepAlive)* End      a followed stream has no End
  * frame  = length (4 bytes) kind (1 byte) the record's components, in order
  * </pre>
  */
@@ -30,7 +30,7 @@ public sealed interface VerdictFrame {
    * The names of the rules, by number, that are in force from an epoch on. It comes before any
    * verdict of these epochs, and may come again.
    */
-  record Edition(int version, long start, List<String> rules) implements VerdictFrame {}
+  record Version(int number, long start, List<String> rules) implements VerdictFrame {}
 
   /**
    * A partition's verdicts from the one numbered {@code first}. The partition's next frame begins
@@ -63,7 +63,7 @@ public sealed interface VerdictFrame {
         out.writeVarint(partitions);
         out.writeText(SchemaJson.toText(vocabulary));
       }
-      case Edition(int version, long start, List<String> rules) -> {
+      case Version(int version, long start, List<String> rules) -> {
         out.writeByte('R');
         out.writeVarint(version);
         out.writeVarint(start);
@@ -93,7 +93,7 @@ public sealed interface VerdictFrame {
     VerdictFrame read =
         switch (in.readByte()) {
           case 'S' -> new Start(in.readBelow(1 << 16), SchemaJson.fromText(in.readText()));
-          case 'R' -> new Edition(in.readInt(), in.readAtMost(Epochs.FOREVER), readNames(in));
+          case 'R' -> new Version(in.readInt(), in.readAtMost(Epochs.FOREVER), readNames(in));
           case 'V' ->
               new Verdicts(in.readInt(), in.readAtMost(1L << 62), new VerdictBlock(in.readBytes()));
           case 'K' -> new KeepAlive();

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import obligo.formats.VerdictFrame.Edition;
 import obligo.formats.VerdictFrame.Verdicts;
+import obligo.formats.VerdictFrame.Version;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
@@ -22,14 +22,14 @@ public final class VerdictJson implements VerdictSink {
 
   private final Vocabulary vocabulary;
   private final EventJson events;
-  private final Editions editions;
+  private final Versions versions;
   private final OutputStream out;
   private final StringBuilder lines = new StringBuilder();
 
-  public VerdictJson(Vocabulary vocabulary, Editions editions, OutputStream out) {
+  public VerdictJson(Vocabulary vocabulary, Versions versions, OutputStream out) {
     this.vocabulary = vocabulary;
     this.events = new EventJson(vocabulary);
-    this.editions = editions;
+    this.versions = versions;
     this.out = out;
   }
 
@@ -72,8 +72,8 @@ public final class VerdictJson implements VerdictSink {
   }
 
   private void beginLine(int rule, int node, long epoch, int index, Verdict verdict) {
-    Edition edition = editions.inForceAt(epoch);
-    lines.append("{\"rule\":\"").append(edition.rules().get(rule));
+    Version version = versions.inForceAt(epoch);
+    lines.append("{\"rule\":\"").append(version.rules().get(rule));
     if (node == NONE) {
       lines.append("\",\"epoch\":").append(epoch);
     } else {
@@ -81,7 +81,7 @@ public final class VerdictJson implements VerdictSink {
       lines.append("\",\"epoch\":").append(epoch).append(",\"index\":").append(index);
     }
     lines.append(",\"verdict\":\"").append(word(verdict));
-    lines.append("\",\"version\":").append(edition.version());
+    lines.append("\",\"version\":").append(version.number());
   }
 
   private void endLine(@Nullable Evidence evidence) {

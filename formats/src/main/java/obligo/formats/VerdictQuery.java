@@ -110,8 +110,8 @@ public record VerdictQuery(
     return start;
   }
 
-  /** The filter of {@code only}, {@code rule} and {@code node}. It sees editions added later. */
-  public VerdictFilter filter(Topology topology, Editions editions) {
+  /** The filter of {@code only}, {@code rule} and {@code node}. It sees versions added later. */
+  public VerdictFilter filter(Topology topology, Versions versions) {
     if (only.isEmpty() && rules.isEmpty() && nodes.isEmpty()) {
       return VerdictFilter.ALL;
     }
@@ -125,7 +125,7 @@ public record VerdictQuery(
     return (rule, node, epoch, verdict) ->
         (only.isEmpty() || only.contains(verdict))
             && (nodes.isEmpty() || (node != VerdictSink.NONE && wanted.get(node)))
-            && (rules.isEmpty() || rules.contains(editions.ruleName(rule, epoch)));
+            && (rules.isEmpty() || rules.contains(versions.ruleName(rule, epoch)));
   }
 
   private static void add(StringJoiner query, String name, List<String> values) {

@@ -82,7 +82,7 @@ class ReadersFuzzTest {
     return Stream.concat(
         Stream.of(
             new VerdictFrame.Start(2, Samples.VOCABULARY).encode(),
-            new VerdictFrame.Edition(1, 0, List.of("a", "b")).encode()),
+            new VerdictFrame.Version(1, 0, List.of("a", "b")).encode()),
         seeds(
             random -> {
               var block = Samples.blockOf(Samples.verdicts(random), new VerdictBlock.Builder());

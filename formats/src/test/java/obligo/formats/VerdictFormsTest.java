@@ -17,8 +17,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.formats.Samples.Given;
-import obligo.formats.VerdictFrame.Edition;
 import obligo.formats.VerdictFrame.Verdicts;
+import obligo.formats.VerdictFrame.Version;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -27,8 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class VerdictFormsTest {
-  private static final Editions EDITIONS =
-      Editions.of(new Edition(1, 0, List.of("a", "b")), new Edition(2, 10, List.of("b", "c")));
+  private static final Versions VERSIONS =
+      Versions.of(new Version(1, 0, List.of("a", "b")), new Version(2, 10, List.of("b", "c")));
 
   private final VerdictBlock.Builder builder = new VerdictBlock.Builder();
 
@@ -72,13 +72,13 @@ class VerdictFormsTest {
   }
 
   @Test
-  void eachLineCarriesItsEditionAndTheCursorAfterIt() throws IOException {
+  void eachLineCarriesItsVersionAndTheCursorAfterIt() throws IOException {
     Event note = new Event(2, new long[0], new String[] {"\u00e9\""});
     builder.accept(1, 2, 9, 4, MET, null);
     builder.accept(1, 0, 10, 0, BROKEN, new Evidence(note, "too late"));
     builder.accept(0, -1, 11, -1, UNDECIDED, new Evidence(null, "a gap"));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    VerdictJson json = new VerdictJson(Samples.VOCABULARY, EDITIONS, out);
+    VerdictJson json = new VerdictJson(Samples.VOCABULARY, VERSIONS, out);
 
     Cursor after = json.write(new Verdicts(1, 34, builder.build()), Cursor.of(5, 34, 0));
     json.flush();
@@ -118,7 +118,7 @@ class VerdictFormsTest {
         VerdictQuery.ALL
             .withRules("b")
             .withNodes("r1")
-            .filter(Samples.VOCABULARY.topology(), EDITIONS);
+            .filter(Samples.VOCABULARY.topology(), VERSIONS);
 
     assertThat(filter.test(1, 1, 9, MET)).isTrue();
     assertThat(filter.test(0, 1, 10, MET)).isTrue();
@@ -143,7 +143,7 @@ class VerdictFormsTest {
             () -> {
               VerdictQuery query = VerdictQuery.parse(Map.of(name, value));
               query.start(2);
-              query.filter(Samples.VOCABULARY.topology(), EDITIONS);
+              query.filter(Samples.VOCABULARY.topology(), VERSIONS);
             })
         .isInstanceOf(BadInput.class)
         .hasMessageContaining(complaint);

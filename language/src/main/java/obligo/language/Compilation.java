@@ -35,7 +35,7 @@ final class Compilation {
     declared = new Declarations(topology);
   }
 
-  RuleSet compile(List<Source> sources) {
+  RuleSet compile(List<RuleFile> sources) {
     sources.forEach(source -> diagnostics.addAll(DeclarationReader.readRules(source, this::take)));
     // A stage runs only if the last was clean, or one mistake would show again in all its uses.
     if (diagnostics.isEmpty()) {
@@ -46,7 +46,7 @@ final class Compilation {
     }
     requireDistinctNames();
     if (!diagnostics.isEmpty()) {
-      List<String> files = sources.stream().map(Source::name).toList();
+      List<String> files = sources.stream().map(RuleFile::name).toList();
       diagnostics.sort(
           Comparator.comparingInt((Diagnostic each) -> files.indexOf(each.file()))
               .thenComparingInt(Diagnostic::line)

@@ -22,7 +22,7 @@ final class DeclarationReader extends OblParser {
 
   private int nesting;
 
-  private DeclarationReader(Source source) {
+  private DeclarationReader(RuleFile source) {
     super(
         new UnbufferedTokenStream<>(
             new OblLexer(CharStreams.fromString(source.text(), source.name()))));
@@ -30,13 +30,13 @@ final class DeclarationReader extends OblParser {
   }
 
   /** Hands over each declaration that parses, and returns a diagnostic for each that does not. */
-  static List<Diagnostic> readRules(Source source, Consumer<? super DeclarationContext> each) {
+  static List<Diagnostic> readRules(RuleFile source, Consumer<? super DeclarationContext> each) {
     var reader = new DeclarationReader(source);
     return reader.readAll(() -> each.accept(reader.declaration()), Set.of(EVENT, STATE, RULE));
   }
 
   /** The same for a file of scenarios. */
-  static List<Diagnostic> readScenarios(Source source, Consumer<? super ScenarioContext> each) {
+  static List<Diagnostic> readScenarios(RuleFile source, Consumer<? super ScenarioContext> each) {
     var reader = new DeclarationReader(source);
     return reader.readAll(() -> each.accept(reader.scenario()), Set.of(SCENARIO));
   }

@@ -51,7 +51,7 @@ final class Declarations {
     return topology;
   }
 
-  RuleSet with(List<Rule> rules, List<Source> sources) {
+  RuleSet with(List<Rule> rules, List<RuleFile> sources) {
     var schema = new Schema(List.copyOf(events.values()));
     return new RuleSet(topology, schema, List.copyOf(states.values()), rules, List.copyOf(sources));
   }

@@ -37,7 +37,7 @@ final class Formatter {
     this.text = text.codePoints().toArray();
   }
 
-  static String format(Source source) {
+  static String format(RuleFile source) {
     var formatter = new Formatter(source.text());
     List<Diagnostic> diagnostics =
         source.name().endsWith(Scenario.EXTENSION)

@@ -10,4 +10,8 @@ import obligo.model.Topology;
  * @param sources what they were compiled from
  */
 public record RuleSet(
-    Topology topology, Schema schema, List<State> states, List<Rule> rules, List<Source> sources) {}
+    Topology topology,
+    Schema schema,
+    List<State> states,
+    List<Rule> rules,
+    List<RuleFile> sources) {}

@@ -46,7 +46,7 @@ public final class RuleSetBytes {
     var plain = new ByteWriter();
     plain.writeText(TopologyJson.toText(ruleSet.topology()));
     plain.writeVarint(ruleSet.sources().size());
-    for (Source source : ruleSet.sources()) {
+    for (RuleFile source : ruleSet.sources()) {
       plain.writeText(source.name());
       plain.writeText(source.text());
     }
@@ -79,9 +79,9 @@ public final class RuleSetBytes {
     }
     var in = new ByteReader(inflate(bytes));
     Topology topology = TopologyJson.fromText(in.readText());
-    List<Source> sources = new ArrayList<>();
+    List<RuleFile> sources = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
-      sources.add(new Source(in.readText(), in.readText()));
+      sources.add(new RuleFile(in.readText(), in.readText()));
     }
     in.expectEnd();
     RuleSet compiled = Rules.compile(sources, topology);

@@ -12,7 +12,7 @@ public final class RuleSetJson {
   public static void write(RuleSet ruleSet, JsonGenerator out) {
     out.writeName("topology").writeRawValue(TopologyJson.toText(ruleSet.topology()));
     out.writeArrayPropertyStart("files");
-    for (Source source : ruleSet.sources()) {
+    for (RuleFile source : ruleSet.sources()) {
       out.writeStartObject()
           .writeStringProperty("name", source.name())
           .writeStringProperty("text", source.text())
@@ -26,9 +26,9 @@ public final class RuleSetJson {
     return Rules.compile(sources(object), TopologyJson.from(object.get("topology")));
   }
 
-  public static List<Source> sources(Json object) {
+  public static List<RuleFile> sources(Json object) {
     return object.get("files").elements().stream()
-        .map(file -> new Source(file.get("name").text(), file.get("text").text()))
+        .map(file -> new RuleFile(file.get("name").text(), file.get("text").text()))
         .toList();
   }
 }

@@ -13,12 +13,12 @@ public final class Rules {
    *
    * @throws BadRules with the first mistake of each declaration that has one
    */
-  public static RuleSet compile(List<Source> sources, Topology topology) {
+  public static RuleSet compile(List<RuleFile> sources, Topology topology) {
     return new Compilation(topology).compile(sources);
   }
 
   public static RuleSet compile(String text, Topology topology) {
-    return compile(List.of(new Source("rules.obl", text)), topology);
+    return compile(List.of(new RuleFile("rules.obl", text)), topology);
   }
 
   /**
@@ -26,7 +26,7 @@ public final class Rules {
    *
    * @throws BadRules if they do not parse
    */
-  public static String format(Source source) {
+  public static String format(RuleFile source) {
     return Formatter.format(source);
   }
 }

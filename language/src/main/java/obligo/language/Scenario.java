@@ -40,7 +40,7 @@ public record Scenario(String title, List<List<Batch>> batches, List<Expectation
    *
    * @throws BadRules with the first mistake of each scenario that has one
    */
-  public static List<Scenario> compile(Source source, RuleSet rules) {
+  public static List<Scenario> compile(RuleFile source, RuleSet rules) {
     List<Scenario> scenarios = new ArrayList<>();
     List<Diagnostic> diagnostics =
         DeclarationReader.readScenarios(

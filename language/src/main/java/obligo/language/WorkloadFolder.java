@@ -16,10 +16,10 @@ import obligo.model.Topology;
  * A folder with {@code topology.json}, rules that compile against it, and perhaps {@code trace/}.
  * The rules are in {@code rules.obl}, in the {@code *.obl} files under {@code rules/}, or in both.
  */
-public record WorkloadFolder(Path path, List<Source> sources, RuleSet ruleSet) {
+public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet) {
   /** Reads and compiles a folder, or throws {@link BadInput}. */
   public static WorkloadFolder load(Path path) {
-    List<Source> sources = ruleFiles(path).stream().map(WorkloadFolder::read).toList();
+    List<RuleFile> sources = ruleFiles(path).stream().map(WorkloadFolder::read).toList();
     Topology topology = TopologyJson.read(path.resolve("topology.json"));
     return new WorkloadFolder(path, sources, Rules.compile(sources, topology));
   }
@@ -54,9 +54,9 @@ public record WorkloadFolder(Path path, List<Source> sources, RuleSet ruleSet) {
   }
 
   /** Reads one file of rules or of scenarios. */
-  public static Source read(Path file) {
+  public static RuleFile read(Path file) {
     try {
-      return new Source(file.toString(), Files.readString(file));
+      return new RuleFile(file.toString(), Files.readString(file));
     } catch (CharacterCodingException e) {
       throw new BadInput(file + ":1:1: this file is not UTF-8 text; save it as UTF-8", e);
     } catch (IOException e) {

@@ -41,15 +41,15 @@ class FormatterTest {
 
         event c()  # last
         """;
-    assertThat(Rules.format(new Source("a.obl", messy))).isEqualTo(tidy);
-    assertThat(Rules.format(new Source("a.obl", tidy))).isEqualTo(tidy);
+    assertThat(Rules.format(new RuleFile("a.obl", messy))).isEqualTo(tidy);
+    assertThat(Rules.format(new RuleFile("a.obl", tidy))).isEqualTo(tidy);
   }
 
   @Test
   void scenariosAreFormattedToo() {
     String messy =
         "scenario \"s\" through 9 1..2:a( x=1 )at r0 3:gap at r0 expect r in 1..2 :met,met";
-    assertThat(Rules.format(new Source("a.test", messy)))
+    assertThat(Rules.format(new RuleFile("a.test", messy)))
         .isEqualTo(
             """
             scenario "s" through 9
@@ -61,7 +61,7 @@ class FormatterTest {
 
   @Test
   void whatDoesNotParseIsRefused() {
-    assertThatThrownBy(() -> Rules.format(new Source("a.obl", "event a(")))
+    assertThatThrownBy(() -> Rules.format(new RuleFile("a.obl", "event a(")))
         .isInstanceOf(BadRules.class);
   }
 }

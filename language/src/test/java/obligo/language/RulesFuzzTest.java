@@ -19,8 +19,8 @@ class RulesFuzzTest {
           .allMatch(it -> it.line() > 0 && it.column() > 0);
       return;
     }
-    String formatted = Rules.format(new Source("rules.obl", text));
+    String formatted = Rules.format(new RuleFile("rules.obl", text));
     assertThat(Samples.compile(formatted).rules()).isEqualTo(rules.rules());
-    assertThat(Rules.format(new Source("rules.obl", formatted))).isEqualTo(formatted);
+    assertThat(Rules.format(new RuleFile("rules.obl", formatted))).isEqualTo(formatted);
   }
 }

@@ -23,7 +23,8 @@ final class Samples {
   /** The text is a file of its own, so its lines count from 1. */
   static RuleSet compile(String text) {
     return Rules.compile(
-        List.of(new Source("events.obl", DECLARATIONS), new Source("rules.obl", text)), TOPOLOGY);
+        List.of(new RuleFile("events.obl", DECLARATIONS), new RuleFile("rules.obl", text)),
+        TOPOLOGY);
   }
 
   static Formula formula(String text) {

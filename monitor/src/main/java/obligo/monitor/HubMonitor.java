@@ -133,7 +133,7 @@ public final class HubMonitor implements Monitor {
   }
 
   private void work(GlobalOwner owner) {
-    if (reporter.rulebook().editions().size() != plans.latestVersion()) {
+    if (reporter.rulebook().versions().size() != plans.latestVersion()) {
       progressAtMs = pace.nowMs();
     }
     plans.follow(reporter.rulebook());

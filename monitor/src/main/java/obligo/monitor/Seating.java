@@ -10,7 +10,7 @@ import obligo.model.Layout;
  * @param term the replica's term of leadership, so that a deposed leader cannot take the lease
  *     back; always 0 for a journal with one replica
  * @param nonce a fresh random number
- * @param rulebook the editions known so far; the log tells it of later ones
+ * @param rulebook the versions known so far; the log tells it of later ones
  */
 public record Seating(
     Layout layout,

@@ -413,10 +413,10 @@ components:
 
     RuleVersions:
       type: object
-      required: [version, editions]
+      required: [version, versions]
       properties:
         version: {type: integer, description: The newest.}
-        editions:
+        versions:
           type: array
           items: {type: object, required: [version, start, rules], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}}}
 
@@ -588,7 +588,7 @@ components:
         epoch: {type: integer, format: int64}
         index: {type: integer}
         verdict: {type: string, enum: [met, broken, undecided]}
-        version: {type: integer, description: The edition of the rules.}
+        version: {type: integer, description: The version of the rules.}
         cursor: {type: string}
         trigger: {$ref: "#/components/schemas/Event"}
         reason: {type: string}

@@ -18,8 +18,8 @@ import obligo.node.report.Activity.Percentiles;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.Counts;
 import obligo.node.report.ReportJson;
-import obligo.node.watch.Catalog;
 import obligo.node.watch.Overview;
+import obligo.node.watch.RuleCatalog;
 import obligo.node.watch.RuleCounts;
 
 /**
@@ -50,7 +50,8 @@ final class FullSizeFake implements AutoCloseable {
         switch (path) {
           case "/v1/role" -> "{\"role\": \"reader\"}";
           case "/v1/overview" -> ReportJson.write(overview());
-          case "/v1/catalog" -> ReportJson.write(new Catalog(1, list(RULES, FullSizeFake::rule)));
+          case "/v1/catalog" ->
+              ReportJson.write(new RuleCatalog(1, list(RULES, FullSizeFake::rule)));
           case "/v1/counts" -> ReportJson.write(counts());
           case "/v1/verdicts" -> verdicts();
           default -> file(path);
@@ -116,8 +117,9 @@ final class FullSizeFake implements AutoCloseable {
         new Percentiles(350, 450));
   }
 
-  private static Catalog.Entry rule(int n) {
-    return new Catalog.Entry("rule_" + n, "A hold is settled", Map.of("team", "t" + n % 50), false);
+  private static RuleCatalog.Entry rule(int n) {
+    return new RuleCatalog.Entry(
+        "rule_" + n, "A hold is settled", Map.of("team", "t" + n % 50), false);
   }
 
   private static RuleCounts counts() {

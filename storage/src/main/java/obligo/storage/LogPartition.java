@@ -15,7 +15,7 @@ public interface LogPartition {
    */
   Partition proposer(long term);
 
-  /** The editions that this replica's register knows. */
+  /** The versions that this replica's register knows. */
   Rulebook rulebook();
 
   /** The number of the oldest verdict that is kept. */

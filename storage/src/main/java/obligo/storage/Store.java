@@ -56,11 +56,11 @@ public final class Store implements AutoCloseable {
   public LogPartition openPartition(
       Group group, Supplier<Register> emptyRegister, Leadership leadership) {
     AtomicReference<Rulebook> newest = new AtomicReference<>(emptyRegister.get().rulebook());
-    // A restart replays from the snapshot, and must not take back editions meanwhile.
+    // A restart replays from the snapshot, and must not take back versions meanwhile.
     Consumer<Rulebook> keepNewest =
         book ->
             newest.updateAndGet(
-                old -> book.editions().size() >= old.editions().size() ? book : old);
+                old -> book.versions().size() >= old.versions().size() ? book : old);
     return openPartition(
         group, () -> Clerk.of(emptyRegister.get(), keepNewest), newest::get, leadership);
   }

@@ -102,7 +102,7 @@ final class Account {
     return receipt();
   }
 
-  /** Takes up a new edition, if there is one, and tries again what was held back. */
+  /** Takes up a new version, if there is one, and tries again what was held back. */
   void resume(VerdictSink sink, Consumer<Envelope> reply) {
     docket.learn(amendments.rulebook());
     if (held) {

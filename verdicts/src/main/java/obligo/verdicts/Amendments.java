@@ -10,9 +10,9 @@ import obligo.language.RuleSetBytes;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 
-/** A register's editions after the first, and its part in the attempt to add one. */
+/** A register's versions after the first, and its part in the attempt to add one. */
 final class Amendments {
-  private final List<Message.Edition> editions = new ArrayList<>();
+  private final List<Message.Version> versions = new ArrayList<>();
   private Rulebook rulebook;
   private int attempt;
   private long limit = FOREVER;
@@ -25,11 +25,11 @@ final class Amendments {
     return rulebook;
   }
 
-  List<Message.Edition> editions() {
-    return editions;
+  List<Message.Version> versions() {
+    return versions;
   }
 
-  /** No docket may get beyond this until the attempt is over: its edition may be due by then. */
+  /** No docket may get beyond this until the attempt is over: its version may be due by then. */
   long limit() {
     return limit;
   }
@@ -39,7 +39,7 @@ final class Amendments {
   }
 
   /**
-   * Follows a motion, unless it is old, or comes before an edition that is missing here.
+   * Follows a motion, unless it is old, or comes before a version that is missing here.
    *
    * @param furthest the first epoch that no docket has declared
    */
@@ -57,8 +57,8 @@ final class Amendments {
           limit = FOREVER;
         }
       }
-      case Message.Enact(int number, Message.Edition edition) -> {
-        if (number == attempt && limit != FOREVER && edition.notice() >= limit && add(edition)) {
+      case Message.Enact(int number, Message.Version version) -> {
+        if (number == attempt && limit != FOREVER && version.notice() >= limit && add(version)) {
           limit = FOREVER;
         }
       }
@@ -68,8 +68,8 @@ final class Amendments {
   void save(ByteWriter out) {
     out.writeVarint(attempt);
     out.writeVarint(limit);
-    out.writeVarint(editions.size());
-    editions.forEach(edition -> out.writeBytes(edition.toBytes()));
+    out.writeVarint(versions.size());
+    versions.forEach(version -> out.writeBytes(version.toBytes()));
   }
 
   /** Fills one that is new. */
@@ -77,33 +77,33 @@ final class Amendments {
     attempt = in.readInt();
     limit = in.readAtMost(FOREVER);
     for (int left = in.readCount(); left > 0; left--) {
-      if (!(Message.parse(in.readBytes()) instanceof Message.Edition edition && add(edition))) {
-        throw in.bad("an edition cannot be read");
+      if (!(Message.parse(in.readBytes()) instanceof Message.Version version && add(version))) {
+        throw in.bad("a version cannot be read");
       }
     }
   }
 
   /**
-   * A book with one more edition.
+   * A book with one more version.
    *
    * @throws BadInput unless it compiles, and can follow the book's last
    */
-  static Rulebook extend(Rulebook book, Message.Edition edition) {
-    if (edition.version() != book.version() + 1
-        || edition.notice() <= book.editions().getLast().start()
-        || edition.start() < edition.notice()) {
-      throw new BadInput("Edition " + edition.version() + " is out of order");
+  static Rulebook extend(Rulebook book, Message.Version version) {
+    if (version.number() != book.version() + 1
+        || version.notice() <= book.versions().getLast().start()
+        || version.start() < version.notice()) {
+      throw new BadInput("Version " + version.number() + " is out of order");
     }
-    return book.extend(edition.notice(), edition.start(), RuleSetBytes.read(edition.text()));
+    return book.extend(version.notice(), version.start(), RuleSetBytes.read(version.text()));
   }
 
-  private boolean add(Message.Edition edition) {
+  private boolean add(Message.Version version) {
     try {
-      rulebook = extend(rulebook, edition);
+      rulebook = extend(rulebook, version);
     } catch (BadInput _) {
       return false;
     }
-    editions.add(edition);
+    versions.add(version);
     return true;
   }
 }

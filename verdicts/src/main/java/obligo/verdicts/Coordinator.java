@@ -10,7 +10,7 @@ import obligo.verdicts.Message.Stance;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds an edition to every partition or to none, by a commit in two phases. It runs at the hub of
+ * Adds a version to every partition or to none, by a commit in two phases. It runs at the hub of
  * partition 0, whose register is the authority: the others are only ever told to take its stance.
  * So it keeps nothing that matters. A successor ends an attempt that it finds open, and spreads
  * whatever was enacted.
@@ -25,7 +25,7 @@ final class Coordinator {
   private record Attempt(
       int number, Proposal proposal, long deadlineMs, Consumer<Proposal.Outcome> done) {}
 
-  private final List<Message.Edition> editions;
+  private final List<Message.Version> versions;
   private final BiConsumer<Integer, Message.Motion> toPartition;
   private final Stance[] stances;
   private final Backoff backoff = new Backoff();
@@ -37,12 +37,12 @@ final class Coordinator {
 
   private long dueMs = Long.MAX_VALUE;
 
-  /** The list holds partition 0's editions after the first, and grows. */
+  /** The list holds partition 0's versions after the first, and grows. */
   Coordinator(
       int partitions,
-      List<Message.Edition> editions,
+      List<Message.Version> versions,
       BiConsumer<Integer, Message.Motion> toPartition) {
-    this.editions = editions;
+    this.versions = versions;
     this.toPartition = toPartition;
     stances = new Stance[partitions];
     Arrays.fill(stances, UNTOUCHED);
@@ -101,7 +101,7 @@ final class Coordinator {
     Attempt mine = attempt != null && attempt.number == own.attempt() ? attempt : null;
     if (mine != null && behind().isEmpty()) {
       ending = true;
-      toPartition.accept(0, new Message.Enact(mine.number, edition(mine.proposal)));
+      toPartition.accept(0, new Message.Enact(mine.number, version(mine.proposal)));
     } else if (mine == null || nowMs >= mine.deadlineMs) {
       ending = true;
       if (mine != null) {
@@ -114,10 +114,10 @@ final class Coordinator {
     }
   }
 
-  private Message.Edition edition(Proposal proposal) {
-    long earliest = (editions.isEmpty() ? 0 : editions.getLast().start()) + 1;
+  private Message.Version version(Proposal proposal) {
+    long earliest = (versions.isEmpty() ? 0 : versions.getLast().start()) + 1;
     long notice = Arrays.stream(stances).mapToLong(Stance::limit).reduce(earliest, Math::max);
-    return new Message.Edition(
+    return new Message.Version(
         proposal.base() + 1, notice, proposal.startAfter(notice), proposal.text());
   }
 
@@ -136,17 +136,17 @@ final class Coordinator {
       return new Proposal.Failed("another change got in the way");
     }
     return base >= 1
-            && base <= editions.size()
-            && Arrays.equals(editions.get(base - 1).text(), proposal.text())
-        ? new Proposal.Enacted(base + 1, editions.get(base - 1).start())
+            && base <= versions.size()
+            && Arrays.equals(versions.get(base - 1).text(), proposal.text())
+        ? new Proposal.Enacted(base + 1, versions.get(base - 1).start())
         : new Proposal.Stale(stances[0].version());
   }
 
-  /** A partition that lacks an edition is still in the attempt that made it. */
+  /** A partition that lacks a version is still in the attempt that made it. */
   private void bringUpToDate(int partition, long nowMs) {
     Stance stance = stances[partition];
-    if (stance.isOpen() && stance.version() >= 1 && stance.version() <= editions.size()) {
-      Message.Edition next = editions.get(stance.version() - 1);
+    if (stance.isOpen() && stance.version() >= 1 && stance.version() <= versions.size()) {
+      Message.Version next = versions.get(stance.version() - 1);
       if (backoff.allows(partition, stance.attempt(), next.text().length, nowMs)) {
         toPartition.accept(partition, new Message.Enact(stance.attempt(), next));
       }

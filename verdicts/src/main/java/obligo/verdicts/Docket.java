@@ -84,7 +84,7 @@ public final class Docket {
 
   /**
    * Declares a hub's next epoch: its rules of {@code on epoch}, and those of {@code on start} that
-   * a later edition brings. Returns null if there are none.
+   * a later version brings. Returns null if there are none.
    */
   public @Nullable Page declareGlobal(long epoch) {
     if (epoch != next || !isHub()) {
@@ -170,7 +170,7 @@ public final class Docket {
     return rulebook;
   }
 
-  /** Takes a longer book. Nothing that its new editions govern may have been declared. */
+  /** Takes a longer book. Nothing that its new versions govern may have been declared. */
   void learn(Rulebook longer) {
     rulebook = longer;
   }
@@ -180,11 +180,11 @@ public final class Docket {
   }
 
   Triggers triggersAt(long epoch) {
-    Rulebook.Edition edition = rulebook.inForceAt(Math.max(epoch, 0));
-    Triggers triggers = triggersByVersion.get(edition.version());
+    Rulebook.Version version = rulebook.inForceAt(Math.max(epoch, 0));
+    Triggers triggers = triggersByVersion.get(version.number());
     if (triggers == null) {
-      triggers = new Triggers(layout, owner, rulebook, edition);
-      triggersByVersion.put(edition.version(), triggers);
+      triggers = new Triggers(layout, owner, rulebook, version);
+      triggersByVersion.put(version.number(), triggers);
     }
     triggers.expect(openEntries);
     return triggers;

@@ -34,7 +34,7 @@ final class DocketImage {
     List<Page> pages = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
       long key = in.readAtMost(next) + Page.START;
-      int ruleCount = docket.triggersAt(key).edition().ruleSet().rules().size();
+      int ruleCount = docket.triggersAt(key).version().ruleSet().rules().size();
       pages.add(new Page(key, Fold.read(in, ruleCount)));
     }
     docket.adopt(next, started, pages);

@@ -7,7 +7,7 @@ import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 
 /**
- * The entries of a node's new pages, under one edition. An entry travels as its event's cells, not
+ * The entries of a node's new pages, under one version. An entry travels as its event's cells, not
  * as its rules: the reader has the same index, and looks them up.
  */
 final class EntryCodec {

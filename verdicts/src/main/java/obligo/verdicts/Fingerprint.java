@@ -23,10 +23,10 @@ final class Fingerprint {
 
   private Fingerprint() {}
 
-  /** What a monitor and its partition must agree on. Later editions come from the log. */
+  /** What a monitor and its partition must agree on. Later versions come from the log. */
   static long of(Layout layout, Rulebook rulebook) {
     var print = new Fingerprint();
-    print.hash.putLong(Catalog.of(rulebook.editions().getFirst().ruleSet()).fingerprint());
+    print.hash.putLong(Catalog.of(rulebook.versions().getFirst().ruleSet()).fingerprint());
     layout.partitionOfNode().forEach(print.hash::putInt);
     return print.hash.putInt(layout.partitions()).getAsLong();
   }

@@ -51,14 +51,14 @@ final class Fold {
     return fold;
   }
 
-  /** Reads and checks the page of an edition with this many rules. */
+  /** Reads and checks the page of a version with this many rules. */
   static Fold read(ByteReader in, int ruleCount) {
     Fold fold = new Fold(in.readBytes());
     fold.forEach(
         (_, _, _, slots) -> {
           int open = Arrays.stream(slots).map(slot -> slot & 1).sum();
           if (open == 0 || slots[slots.length - 1] / 2 >= ruleCount) {
-            throw in.bad("an entry is closed, or has a rule that its edition lacks");
+            throw in.bad("an entry is closed, or has a rule that its version lacks");
           }
           fold.openEntries++;
           fold.openInstances += open;

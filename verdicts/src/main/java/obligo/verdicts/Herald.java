@@ -5,21 +5,21 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Sees to it that each owner of a partition has every edition. It asks those that may lack one
- * until they say otherwise, and sends an edition only to an owner that has just answered.
+ * Sees to it that each owner of a partition has every version. It asks those that may lack one
+ * until they say otherwise, and sends a version only to an owner that has just answered.
  */
 final class Herald {
   private record Holder(int seat, int incarnation, int version) {}
 
-  private final List<Message.Edition> editions;
+  private final List<Message.Version> versions;
   private final Registrar.Listener listener;
   private final Map<Integer, Holder> holders = new TreeMap<>();
   private final Backoff backoff = new Backoff();
   private long dueMs = Long.MAX_VALUE;
 
-  /** The list holds the editions after the first, and grows. */
-  Herald(List<Message.Edition> editions, Registrar.Listener listener) {
-    this.editions = editions;
+  /** The list holds the versions after the first, and grows. */
+  Herald(List<Message.Version> versions, Registrar.Listener listener) {
+    this.versions = versions;
     this.listener = listener;
   }
 
@@ -42,9 +42,9 @@ final class Herald {
             holder.incarnation == knows.incarnation() && holder.version < knows.version()
                 ? new Holder(holder.seat, holder.incarnation, knows.version())
                 : holder);
-    if (knows.version() >= 1 && knows.version() <= editions.size()) {
-      Message.Edition next = editions.get(knows.version() - 1);
-      long what = (long) knows.incarnation() << 32 | next.version();
+    if (knows.version() >= 1 && knows.version() <= versions.size()) {
+      Message.Version next = versions.get(knows.version() - 1);
+      long what = (long) knows.incarnation() << 32 | next.number();
       if (backoff.allows(owner, what, next.text().length, nowMs)) {
         listener.send(owner, seat, next.toBytes(), true);
       }
@@ -57,7 +57,7 @@ final class Herald {
       dueMs = Long.MAX_VALUE;
       holders.forEach(
           (owner, holder) -> {
-            if (holder.version <= editions.size()) {
+            if (holder.version <= versions.size()) {
               listener.send(owner, holder.seat, new Message.Inquiry().toBytes(), true);
               dueMs = nowMs + Outbox.RESEND_MS;
             }

@@ -36,14 +36,14 @@ sealed interface Message {
 
   record Holder(int incarnation) implements Message {}
 
-  /** Asks an owner which editions it has. */
+  /** Asks an owner which versions it has. */
   record Inquiry() implements Message {}
 
-  /** The holder of this lease has the editions up to this version. */
+  /** The holder of this lease has the versions up to this one. */
   record Knows(int incarnation, int version) implements FromOwner {}
 
-  /** An edition that is in the log, with its rule set as {@code RuleSetBytes} writes it. */
-  record Edition(int version, long notice, long start, byte[] text) implements Message {}
+  /** A version that is in the log, with its rule set as {@code RuleSetBytes} writes it. */
+  record Version(int number, long notice, long start, byte[] text) implements Message {}
 
   /** What the {@link Coordinator} asks of a partition, which answers with its {@link Stance}. */
   sealed interface Motion extends Message {
@@ -57,8 +57,8 @@ sealed interface Message {
    */
   record Prepare(int attempt, int version, int margin) implements Motion {}
 
-  /** The attempt has made this edition. */
-  record Enact(int attempt, Edition edition) implements Motion {}
+  /** The attempt has made this version. */
+  record Enact(int attempt, Version version) implements Motion {}
 
   /** The attempt is over, and the log is at this version. */
   record Conclude(int attempt, int version) implements Motion {}
@@ -151,15 +151,15 @@ sealed interface Message {
       }
       case Inquiry() -> out.writeByte(9);
       case Knows(int incarnation, int version) -> write(out, 10, incarnation, version);
-      case Edition(int version, long notice, long start, byte[] text) -> {
+      case Version(int version, long notice, long start, byte[] text) -> {
         write(out, 11, version, notice, start);
         out.writeBytes(text);
       }
       case Prepare(int attempt, int version, int margin) ->
           write(out, 12, attempt, version, margin);
-      case Enact(int attempt, Edition edition) -> {
-        write(out, 13, attempt, edition.version, edition.notice, edition.start);
-        out.writeBytes(edition.text);
+      case Enact(int attempt, Version version) -> {
+        write(out, 13, attempt, version.number, version.notice, version.start);
+        out.writeBytes(version.text);
       }
       case Conclude(int attempt, int version) -> write(out, 14, attempt, version);
       case Stance(int attempt, int version, long limit) -> write(out, 15, attempt, version, limit);
@@ -177,8 +177,8 @@ sealed interface Message {
     return in.readAtMost(Epochs.FOREVER);
   }
 
-  private static Edition readEdition(ByteReader in) {
-    return new Edition(in.readInt(), readEpoch(in), readEpoch(in), in.readBytes());
+  private static Version readVersion(ByteReader in) {
+    return new Version(in.readInt(), readEpoch(in), readEpoch(in), in.readBytes());
   }
 
   private static Message read(ByteReader in) {
@@ -201,9 +201,9 @@ sealed interface Message {
       case 8 -> new Holder(in.readInt());
       case 9 -> new Inquiry();
       case 10 -> new Knows(in.readInt(), in.readInt());
-      case 11 -> readEdition(in);
+      case 11 -> readVersion(in);
       case 12 -> new Prepare(in.readInt(), in.readInt(), in.readInt());
-      case 13 -> new Enact(in.readInt(), readEdition(in));
+      case 13 -> new Enact(in.readInt(), readVersion(in));
       case 14 -> new Conclude(in.readInt(), in.readInt());
       case 15 -> new Stance(in.readInt(), in.readInt(), readEpoch(in));
       default -> throw in.bad("no message about verdicts is of this kind");

@@ -74,7 +74,7 @@ public final class Page {
   }
 
   /**
-   * An open entry's rules, by ascending number in the edition in force at the epoch. Shared: never
+   * An open entry's rules, by ascending number in the version in force at the epoch. Shared: never
    * change them.
    */
   public int[] rules(int entry) {

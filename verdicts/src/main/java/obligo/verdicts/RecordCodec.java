@@ -35,7 +35,7 @@ final class RecordCodec {
   private enum Count {
     EPOCHS,
     STARTED,
-    EDITION,
+    VERSION,
     DECLARED,
     DECLARED_STEP,
     DECIDED,
@@ -132,7 +132,7 @@ final class RecordCodec {
   }
 
   void save(ByteWriter out) {
-    out.writeVarint(entryCodec.triggers().edition().start());
+    out.writeVarint(entryCodec.triggers().version().start());
     entryCodec.save(out);
     counts.save(out);
     checkpointBytes.save(out);
@@ -154,11 +154,11 @@ final class RecordCodec {
     decisionCodec.beginRecord();
     next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
     Rulebook book = docket.rulebook();
-    int known = (int) count(coder, Count.EDITION, Integer.MAX_VALUE, book.version());
+    int known = (int) count(coder, Count.VERSION, Integer.MAX_VALUE, book.version());
     if (known < 1
         || known > book.version()
-        || (known < book.version() && next > book.edition(known + 1).notice())) {
-      throw new BadInput("it was made without an edition of the rules that it needs");
+        || (known < book.version() && next > book.version(known + 1).notice())) {
+      throw new BadInput("it was made without a version of the rules that it needs");
     }
     return count(coder, Count.STARTED, 1, started ? 1 : 0) == 1;
   }

@@ -19,7 +19,7 @@ import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
 
 /**
- * The replicated state of one partition: the editions, and each owner's lease and docket. It is
+ * The replicated state of one partition: the versions, and each owner's lease and docket. It is
  * deterministic, and lets each instance's verdict through once.
  */
 public final class Register {
@@ -52,7 +52,7 @@ public final class Register {
     return reply.toByteArray();
   }
 
-  /** The editions that this partition knows. */
+  /** The versions that this partition knows. */
   public Rulebook rulebook() {
     return amendments.rulebook();
   }
@@ -115,7 +115,7 @@ public final class Register {
         tellStance(0, reply);
       }
       case Message.Motion motion -> {
-        int known = amendments.editions().size();
+        int known = amendments.versions().size();
         amendments.apply(
             motion, accounts.values().stream().mapToLong(Account::next).max().orElse(0));
         tellStance(known, reply);
@@ -143,10 +143,10 @@ public final class Register {
     return owner < layout.participants() && layout.partitionOf(owner) == partition;
   }
 
-  /** Tells the registrar of the editions that it lacks, and then where this partition stands. */
+  /** Tells the registrar of the versions that it lacks, and then where this partition stands. */
   private void tellStance(int known, Consumer<Envelope> reply) {
     int hub = layout.hub(partition);
-    amendments.editions().stream()
+    amendments.versions().stream()
         .skip(known)
         .forEach(each -> reply.accept(new Envelope(hub, 0, each)));
     reply.accept(new Envelope(hub, 0, amendments.stance()));

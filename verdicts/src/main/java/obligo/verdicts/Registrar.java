@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The hub's end: it gathers what owners send into commands for the {@link Register}, and passes on
- * the replies. It spreads new editions too. It keeps nothing that matters, so owners keep their
+ * the replies. It spreads new versions too. It keeps nothing that matters, so owners keep their
  * leases when the hub moves.
  */
 public final class Registrar {
@@ -54,7 +54,7 @@ public final class Registrar {
   private final int marginEpochs;
 
   /** Those after the first, as the register has told of them. */
-  private final List<Message.Edition> editions = new ArrayList<>();
+  private final List<Message.Version> versions = new ArrayList<>();
 
   private final Herald herald;
   private final Coordinator coordinator;
@@ -83,8 +83,8 @@ public final class Registrar {
     this.log = log;
     this.listener = listener;
     marginEpochs = Math.ceilDiv(MARGIN_MS, epochMs);
-    herald = new Herald(editions, listener);
-    coordinator = new Coordinator(layout.partitions(), editions, this::move);
+    herald = new Herald(versions, listener);
+    coordinator = new Coordinator(layout.partitions(), versions, this::move);
     new Envelope(0, 0, new Message.RollCall()).write(command);
   }
 
@@ -137,7 +137,7 @@ public final class Registrar {
     coordinator.propose(proposal, nowMs, done);
   }
 
-  /** Whether no edition after this version exists, or can come without this partition's word. */
+  /** Whether no version after this version exists, or can come without this partition's word. */
   public boolean isSettledAt(int version) {
     return stance != null && !stance.isOpen() && stance.version() == version;
   }
@@ -227,9 +227,9 @@ public final class Registrar {
     switch (message) {
       case Message.Holder(int incarnation) -> leased(owner, seat, incarnation);
       case Message.Stance taken -> stand(taken);
-      case Message.Edition edition -> {
-        if (edition.version() == editions.size() + 2) {
-          editions.add(edition);
+      case Message.Version version -> {
+        if (version.number() == versions.size() + 2) {
+          versions.add(version);
           herald.announce();
         }
       }

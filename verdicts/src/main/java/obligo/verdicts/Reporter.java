@@ -82,9 +82,9 @@ public final class Reporter {
         }
       }
       case Message.Inquiry _ -> owesVersion = true;
-      case Message.Edition edition -> {
-        if (edition.version() == rulebook.version() + 1 && !stopped()) {
-          learn(edition);
+      case Message.Version version -> {
+        if (version.number() == rulebook.version() + 1 && !stopped()) {
+          learn(version);
         }
       }
       default -> throw new BadInput("A hub sent what only an owner may say");
@@ -158,7 +158,7 @@ public final class Reporter {
     return lease.docket;
   }
 
-  /** The editions that the log has told of. With the lease come all that its docket needs. */
+  /** The versions that the log has told of. With the lease come all that its docket needs. */
   public Rulebook rulebook() {
     return rulebook;
   }
@@ -206,12 +206,12 @@ public final class Reporter {
     return deposedBecause != null || refusal != null;
   }
 
-  private void learn(Message.Edition edition) {
-    if (lease != null && lease.docket.next() > edition.notice()) {
-      deposedBecause = "it learnt of edition " + edition.version() + " of the rules too late";
+  private void learn(Message.Version version) {
+    if (lease != null && lease.docket.next() > version.notice()) {
+      deposedBecause = "it learnt of version " + version.number() + " of the rules too late";
       return;
     }
-    rulebook = Amendments.extend(rulebook, edition);
+    rulebook = Amendments.extend(rulebook, version);
     owesVersion = true;
     if (lease != null) {
       lease.docket.learn(rulebook);
@@ -234,7 +234,7 @@ public final class Reporter {
       return;
     }
     if (rulebook.version() < grant.version()) {
-      return; // The editions are on their way, and the next request will be answered with no bytes.
+      return; // The versions are on their way, and the next request will be answered with no bytes.
     }
     var in = new ByteReader(image.toByteArray());
     image = new ByteWriter();

@@ -14,13 +14,13 @@ import obligo.language.Trigger;
 import obligo.model.Event;
 import obligo.model.Layout;
 
-/** What starts the instances of one owner, under one edition. */
+/** What starts the instances of one owner, under one version. */
 final class Triggers {
   static final int[] NO_RULES = {};
   private static final int FEW = 24;
   private static final int MAX_SHARED = 1 << 20;
 
-  private final Rulebook.Edition edition;
+  private final Rulebook.Version version;
   private final Catalog catalog;
   private final Axis[][] axes;
   private final Sieve[][] sieves;
@@ -36,16 +36,16 @@ final class Triggers {
    */
   private int[][] shared = new int[256][];
 
-  Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Edition edition) {
-    this.edition = edition;
-    catalog = Catalog.of(edition.ruleSet());
+  Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Version version) {
+    this.version = version;
+    catalog = Catalog.of(version.ruleSet());
     axes = catalog.indexes().stream().map(TriggerIndex::axes).toArray(Axis[][]::new);
     sieves = catalog.indexes().stream().map(each -> each.sievesAt(owner)).toArray(Sieve[][]::new);
     cells = new int[Arrays.stream(axes).mapToInt(each -> each.length).max().orElse(0)];
     floors = new int[cells.length];
     Map<String, Rule> before = new HashMap<>();
-    if (layout.isHub(owner) && edition.start() > 0) {
-      for (Rule rule : rulebook.inForceAt(edition.start() - 1).ruleSet().rules()) {
+    if (layout.isHub(owner) && version.start() > 0) {
+      for (Rule rule : rulebook.inForceAt(version.start() - 1).ruleSet().rules()) {
         before.put(rule.name(), rule);
       }
     }
@@ -59,8 +59,8 @@ final class Triggers {
             rule -> rule.trigger() instanceof Trigger.OnStart && !carriedOver.test(rule));
   }
 
-  Rulebook.Edition edition() {
-    return edition;
+  Rulebook.Version version() {
+    return version;
   }
 
   Catalog catalog() {
@@ -79,14 +79,14 @@ final class Triggers {
     return axes[type];
   }
 
-  /** The rules of {@code on start} that begin with this edition. */
+  /** The rules of {@code on start} that begin with this version. */
   int[] onStart() {
     return onStart;
   }
 
   /** The rules of a hub's page. Those that start at epoch 0 have a page of their own. */
   int[] globalAt(long epoch) {
-    if (epoch == 0 || epoch != edition.start()) {
+    if (epoch == 0 || epoch != version.start()) {
       return onEpoch;
     }
     return IntStream.concat(Arrays.stream(onEpoch), Arrays.stream(onStart)).sorted().toArray();
@@ -159,7 +159,7 @@ final class Triggers {
   }
 
   private int[] owned(Layout layout, int owner, Predicate<Rule> wanted) {
-    List<Rule> rules = layout.isHub(owner) ? edition.ruleSet().rules() : List.of();
+    List<Rule> rules = layout.isHub(owner) ? version.ruleSet().rules() : List.of();
     return IntStream.range(0, rules.size())
         .filter(rule -> wanted.test(rules.get(rule)))
         .filter(rule -> layout.ownerOfGlobalRule(rules.get(rule).name()) == owner)

@@ -60,7 +60,7 @@ class LeaseTest {
   }
 
   @Test
-  void anEpochDeclaredUnderTheWrongEditionIsRefused() {
+  void anEpochDeclaredUnderTheWrongVersionIsRefused() {
     Reporter behind = log.lease(0, 1, 1);
     declareOne(behind);
     assertThat(log.serve(0, behind).deposed()).isFalse();
@@ -68,7 +68,7 @@ class LeaseTest {
     Page wrong = declareOne(behind);
     behind.docket().decide(wrong, 0, 0, Verdict.MET, null);
 
-    assertThat(log.serve(0, behind).deposedBecause().orElseThrow()).contains("refused", "edition");
+    assertThat(log.serve(0, behind).deposedBecause().orElseThrow()).contains("refused", "version");
     assertThat(log.verdicts).isEmpty();
     Reporter next = log.lease(0, 1, 2);
     assertThat(next.docket().next()).isEqualTo(1);
@@ -76,7 +76,7 @@ class LeaseTest {
   }
 
   @Test
-  void anOwnerThatHearsOfAnEditionInTimeKeepsItsLease() {
+  void anOwnerThatHearsOfAVersionInTimeKeepsItsLease() {
     Reporter reporter = log.lease(0, 1, 1);
     log.amend(1, Samples.compile(RULE.formatted(6)));
     declareOne(reporter);

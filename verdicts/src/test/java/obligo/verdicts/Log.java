@@ -99,12 +99,12 @@ final class Log {
     return reporter;
   }
 
-  /** Adds an edition, of which no owner hears. */
+  /** Adds a version, of which no owner hears. */
   void amend(long start, RuleSet next) {
     int version = register.rulebook().version();
-    var edition = new Message.Edition(version + 1, start, start, RuleSetBytes.write(next));
+    var enacted = new Message.Version(version + 1, start, start, RuleSetBytes.write(next));
     apply(new Message.Prepare(version, version, 0));
-    apply(new Message.Enact(version, edition));
+    apply(new Message.Enact(version, enacted));
     assertThat(register.rulebook().version()).isEqualTo(version + 1);
   }
 

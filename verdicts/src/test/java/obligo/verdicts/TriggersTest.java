@@ -44,7 +44,7 @@ class TriggersTest {
   }
 
   @Test
-  void aRuleOfOnStartBeginsAgainOnlyIfANewEditionChangesIt() {
+  void aRuleOfOnStartBeginsAgainOnlyIfANewVersionChangesIt() {
     String rules =
         """
         rule kept on start expect always ping at a

@@ -15,7 +15,7 @@ import obligo.client.Unavailable;
 import obligo.formats.VerdictQuery;
 import obligo.model.Verdict;
 import obligo.node.report.ReportJson;
-import obligo.node.watch.Catalog;
+import obligo.node.watch.RuleCatalog;
 
 /** Reads broken verdicts, delivers them and looks for stalls, none waiting for another. */
 final class Alerter {
@@ -35,7 +35,7 @@ final class Alerter {
   private final Operator operator;
   private final Alertmanagers alertmanagers;
   private final Timing timing;
-  private final Map<String, Catalog.Entry> rules = new HashMap<>();
+  private final Map<String, RuleCatalog.Entry> rules = new HashMap<>();
   private int rulesVersion;
   private String trouble = "";
 
@@ -125,14 +125,14 @@ final class Alerter {
     }
   }
 
-  private Catalog.Entry ruleOf(Episode episode) {
+  private RuleCatalog.Entry ruleOf(Episode episode) {
     if (rulesVersion < episode.version()) {
-      Catalog catalog = ReportJson.read(operator.get("/v1/catalog"), Catalog.class);
+      RuleCatalog catalog = ReportJson.read(operator.get("/v1/catalog"), RuleCatalog.class);
       catalog.rules().forEach(rule -> rules.put(rule.name(), rule));
       rulesVersion = catalog.version();
     }
-    Catalog.Entry rule = rules.get(episode.rule());
-    return rule != null ? rule : new Catalog.Entry(episode.rule(), "", Map.of(), false);
+    RuleCatalog.Entry rule = rules.get(episode.rule());
+    return rule != null ? rule : new RuleCatalog.Entry(episode.rule(), "", Map.of(), false);
   }
 
   /** Says when delivery stops and when it goes on, and not at every try. */

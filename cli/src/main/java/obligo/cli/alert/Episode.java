@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import obligo.client.LoggedVerdict;
-import obligo.node.watch.Catalog;
+import obligo.node.watch.RuleCatalog;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A rule's broken verdicts since it was last quiet. They are one alert.
  *
- * @param version the newest edition of the rules that any of them belongs to
+ * @param version the newest version of the rules that any of them belongs to
  * @param latest a line for each of the last few, newest first
  * @param endsMs absent until Alertmanager has heard of them all, so that none expires unheard
  */
@@ -53,7 +53,7 @@ record Episode(
   }
 
   /** The end is for an episode that has none yet. */
-  Alert alert(Catalog.Entry entry, long orEndsMs) {
+  Alert alert(RuleCatalog.Entry entry, long orEndsMs) {
     Map<String, String> labels = new HashMap<>(entry.labels());
     labels.put("alertname", "ObligoRuleBroken");
     labels.put("rule", rule);

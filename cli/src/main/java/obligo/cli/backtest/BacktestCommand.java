@@ -6,9 +6,9 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.cli.Subcommand;
-import obligo.formats.Editions;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictJson;
+import obligo.formats.Versions;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
@@ -44,7 +44,7 @@ public final class BacktestCommand implements Subcommand {
     var lines =
         new VerdictJson(
             vocabulary,
-            Editions.of(new VerdictFrame.Edition(1, 0, names)),
+            Versions.of(new VerdictFrame.Version(1, 0, names)),
             new BufferedOutputStream(out, 1 << 16));
     try (var files = new TraceFiles(folder, vocabulary)) {
       Backtest.run(rules, files.ledgers(), lines);

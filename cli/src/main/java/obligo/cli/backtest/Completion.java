@@ -58,15 +58,15 @@ public final class Completion {
             .mapToLong(node -> cluster.journal(node).position().epoch() - 1)
             .max()
             .orElse(-1);
-    return cluster.rulebook(0).editions().stream()
-        .filter(edition -> edition.start() <= lastEnded)
-        .mapToLong(edition -> lastEpochUnder(edition, participant, lastEnded))
+    return cluster.rulebook(0).versions().stream()
+        .filter(version -> version.start() <= lastEnded)
+        .mapToLong(version -> lastEpochUnder(version, participant, lastEnded))
         .max()
         .orElse(-1);
   }
 
-  private long lastEpochUnder(Rulebook.Edition edition, int hub, long lastEnded) {
-    return edition.ruleSet().rules().stream()
+  private long lastEpochUnder(Rulebook.Version version, int hub, long lastEnded) {
+    return version.ruleSet().rules().stream()
         .filter(rule -> layout.ownerOfGlobalRule(rule.name()) == hub)
         .map(Rule::trigger)
         .mapToLong(
@@ -74,8 +74,8 @@ public final class Completion {
                 switch (trigger) {
                   case Trigger.OnEvent _ -> -1;
                   case Trigger.OnEpoch _ -> lastEnded;
-                  // Those of the first edition are open before any epoch has ended.
-                  case Trigger.OnStart _ -> edition.version() == 1 ? -1 : edition.start();
+                  // Those of the first version are open before any epoch has ended.
+                  case Trigger.OnStart _ -> version.number() == 1 ? -1 : version.start();
                 })
         .max()
         .orElse(-1);

@@ -153,7 +153,7 @@ public final class VirtualCluster {
     leader(node).ifPresent(leader -> time.after(0, leader::wake));
   }
 
-  /** The editions that a partition has logged. */
+  /** The versions that a partition has logged. */
   public Rulebook rulebook(int partition) {
     return partitions.get(partition).register().rulebook();
   }

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import obligo.formats.TopologyJson;
+import obligo.language.RuleFile;
 import obligo.language.RuleSet;
-import obligo.language.Source;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
@@ -148,7 +148,8 @@ public record DataFolder(Path path) {
   private void copy(WorkloadFolder workload) throws IOException {
     Path copy = Files.createDirectories(path.resolve(WORKLOAD));
     Files.writeString(copy.resolve("topology.json"), TopologyJson.toText(workload.topology()));
-    Files.write(copy.resolve("rules.obl"), workload.sources().stream().map(Source::text).toList());
+    Files.write(
+        copy.resolve("rules.obl"), workload.sources().stream().map(RuleFile::text).toList());
   }
 
   private void requireSameCluster(RuleSet given, Settings settings) {

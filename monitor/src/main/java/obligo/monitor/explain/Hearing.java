@@ -42,7 +42,7 @@ public final class Hearing {
   private final List<Span> gaps = new ArrayList<>();
 
   /**
-   * Any edition will do as {@code declared}. {@code mayGoOn} is asked before each epoch is read.
+   * Any version will do as {@code declared}. {@code mayGoOn} is asked before each epoch is read.
    */
   public Hearing(
       RuleSet declared, List<Lookup> lookups, SavedEpochs journal, BooleanSupplier mayGoOn) {

@@ -22,7 +22,7 @@ import obligo.monitor.plan.Probe;
 
 /**
  * An obligation, spelt out. It names no rule and no trigger, so a process can answer it from the
- * declarations alone, whichever editions it has heard of.
+ * declarations alone, whichever versions it has heard of.
  *
  * @param probe the number under which its sightings come back
  * @param name an event's or a state's
@@ -37,12 +37,12 @@ public record Lookup(int probe, String name, List<Test> tests, long from, long t
     }
   }
 
-  static Lookup of(Subject subject, Probe probe) {
+  static Lookup of(Inquest subject, Probe probe) {
     List<Test> tests = Wording.testsOf(probe).stream().map(test -> spelt(test, subject)).toList();
     return new Lookup(probe.id(), probe.name(), tests, subject.first(probe), subject.last(probe));
   }
 
-  private static Test spelt(FieldTest test, Subject subject) {
+  private static Test spelt(FieldTest test, Inquest subject) {
     return switch (test) {
       case FieldTest.Constant(var field, var comparison, var value) ->
           spelt(field, comparison, List.of(value), subject.topology());

@@ -84,7 +84,7 @@ public record Outline(
         .collect(groupingBy(Probe::strand, LinkedHashMap::new, toList()))
         .values()
         .stream()
-        .map(probes -> new Question(plan.version(), probes))
+        .map(probes -> new Question(plan.version().number(), probes))
         .toList();
   }
 

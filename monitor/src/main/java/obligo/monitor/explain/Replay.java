@@ -24,9 +24,9 @@ final class Replay {
 
   private record Step(long from, long epoch, List<String> news, Term residual) {}
 
-  private final Subject subject;
-  private final Account[][] byProbe;
-  private final List<Account> accounts;
+  private final Inquest subject;
+  private final Recollection[][] byProbe;
+  private final List<Recollection> accounts;
   private final Progression progression = new Progression();
   private final List<Step> steps = new ArrayList<>();
   private long stepsLeftOut;
@@ -37,20 +37,22 @@ final class Replay {
   /**
    * The testimonies are by node, and begin at {@code from}. It goes no further than {@code last}.
    */
-  Replay(Subject subject, Map<Integer, Testimony> testimonies, long from, long last) {
+  Replay(Inquest subject, Map<Integer, Testimony> testimonies, long from, long last) {
     this.subject = subject;
     byProbe =
         subject.rule().probes().stream()
             .map(
                 probe ->
                     subject.nodesOf(probe).stream()
-                        .map(node -> new Account(subject, probe, node, from, testimonies.get(node)))
-                        .toArray(Account[]::new))
-            .toArray(Account[][]::new);
+                        .map(
+                            node ->
+                                new Recollection(subject, probe, node, from, testimonies.get(node)))
+                        .toArray(Recollection[]::new))
+            .toArray(Recollection[][]::new);
     accounts = Arrays.stream(byProbe).flatMap(Arrays::stream).toList();
     residual = subject.rule().compiled.term();
     now = subject.epoch() - 1;
-    run(Math.min(last, accounts.stream().mapToLong(Account::end).max().orElse(-1)));
+    run(Math.min(last, accounts.stream().mapToLong(Recollection::end).max().orElse(-1)));
   }
 
   Term residual() {
@@ -72,7 +74,7 @@ final class Replay {
     return new Story(
         outcome,
         decided ? now : null,
-        accounts.stream().map(Account::obligation).toList(),
+        accounts.stream().map(Recollection::obligation).toList(),
         steps.stream()
             .map(
                 step -> new Story.Step(step.from, step.epoch, step.news, wording.of(step.residual)))

@@ -28,7 +28,7 @@ public final class Storyteller {
   private static final int NAMES_SHOWN = 5;
   private static final int WIDENING = 16;
 
-  private final Subject subject;
+  private final Inquest subject;
   private final Nodes nodes;
   private final long lastChance;
   private Map<Integer, Testimony> testimonies = new HashMap<>();
@@ -37,7 +37,7 @@ public final class Storyteller {
   /**
    * {@code changedAt} is the epoch from which its rule is changed or removed, or {@code FOREVER}.
    */
-  public Storyteller(Subject subject, Nodes nodes, long changedAt) {
+  public Storyteller(Inquest subject, Nodes nodes, long changedAt) {
     this.subject = subject;
     this.nodes = nodes;
     this.lastChance = subject.last() < FOREVER ? FOREVER : Epochs.plus(changedAt, -1);

@@ -190,7 +190,7 @@ public final class Wording {
   }
 
   private String literal(Literal value, FieldType type) {
-    String text = Literals.write(value, type, plan.edition().ruleSet().topology());
+    String text = Literals.write(value, type, plan.version().ruleSet().topology());
     return type == FieldType.INT || type == FieldType.BOOL
         ? text
         : Json.write(out -> out.writeString(text));

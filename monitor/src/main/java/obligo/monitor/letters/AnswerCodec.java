@@ -8,7 +8,7 @@ import java.util.List;
 import obligo.model.Epochs;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
-import obligo.monitor.bits.Gaps;
+import obligo.monitor.bits.Deltas;
 import obligo.monitor.logic.EpochSet;
 
 /**
@@ -51,9 +51,9 @@ final class AnswerCodec {
       int cellBits =
           Integer.SIZE - Integer.numberOfLeadingZeros(Arrays.stream(run.cells()).max().orElse(0));
       out.writeSmall(cellBits);
-      Gaps gaps = new Gaps(8);
+      Deltas deltas = new Deltas(8);
       for (int i = 0; i < run.ages().length; i++) {
-        gaps.write(run.ages()[i] - (i == 0 ? 0 : run.ages()[i - 1]), out);
+        deltas.write(run.ages()[i] - (i == 0 ? 0 : run.ages()[i - 1]), out);
         out.write(run.cells()[i], cellBits);
       }
     }
@@ -93,9 +93,9 @@ final class AnswerCodec {
     long[] ages = new long[in.readCount() + 1];
     int[] cells = new int[ages.length];
     int cellBits = in.readAtMost(Integer.SIZE - 1);
-    Gaps gaps = new Gaps(8);
+    Deltas deltas = new Deltas(8);
     for (int i = 0; i < ages.length; i++) {
-      ages[i] = (i == 0 ? 0 : ages[i - 1]) + gaps.read(in);
+      ages[i] = (i == 0 ? 0 : ages[i - 1]) + deltas.read(in);
       cells[i] = (int) in.read(cellBits);
     }
     return new Answers.Run(epoch, slot, (int) amount, ages, cells);

@@ -8,7 +8,7 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
-import obligo.monitor.bits.Gaps;
+import obligo.monitor.bits.Deltas;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Probe;
@@ -21,7 +21,7 @@ import obligo.monitor.settler.Watch;
  * <pre>
  * asks     = groups, group*, withdrawals, serial gap*, wish? [from, length]
  * group    = question, anchor, resume? [resume], fingerprint bits, items, item*
- * question = its place among those used before; or else its edition and probes
+ * question = its place among those used before; or else its version and probes
  * item     = (gap between sorted fingerprints | whole key), parameters
  * </pre>
  */
@@ -41,10 +41,10 @@ final class AskCodec {
     out.writeSmall(asks.groups().size());
     asks.groups().forEach(group -> write(group, out));
     out.writeSmall(asks.withdrawn().length);
-    Gaps gaps = new Gaps(4);
+    Deltas deltas = new Deltas(4);
     long serial = serials;
     for (long withdrawn : asks.withdrawn()) {
-      gaps.write(serial - withdrawn - 1, out);
+      deltas.write(serial - withdrawn - 1, out);
       serial = withdrawn;
     }
     Asks.Wish wish = asks.wish();
@@ -62,10 +62,10 @@ final class AskCodec {
       groups.add(readGroup(plans, (int) (limit - serials), in));
     }
     long[] withdrawn = new long[in.readCount()];
-    Gaps gaps = new Gaps(4);
+    Deltas deltas = new Deltas(4);
     long serial = serials;
     for (int i = 0; i < withdrawn.length; i++) {
-      serial -= gaps.read(in) + 1;
+      serial -= deltas.read(in) + 1;
       withdrawn[i] = serial;
     }
     if (!in.readBit()) {
@@ -168,7 +168,7 @@ final class AskCodec {
       probes.add(plan.probes().get(id));
       in.require(probes.getLast().strand().equals(probes.getFirst().strand()));
     }
-    return use(plans.shared(new Question(plan.version(), probes)), -1);
+    return use(plans.shared(new Question(plan.version().number(), probes)), -1);
   }
 
   private Question use(Question question, int place) {
@@ -179,7 +179,7 @@ final class AskCodec {
     return question;
   }
 
-  /** Sorted hashes have geometric gaps, for which the Rice code is within 0.1 bit of the best. */
+  /** Sorted hashes have geometric deltas, for which the Rice code is within 0.1 bit of the best. */
   private int gapBits(int count) {
     double meanGapBits = fingerprintBits - StrictMath.log(count + 1) / StrictMath.log(2);
     return (int) Math.max(0, meanGapBits - 0.05);

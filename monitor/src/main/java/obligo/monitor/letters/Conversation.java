@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * All that one monitor says to one peer, as an owner, as a settler, or in passing.
  *
  * <pre>
- * letter = asks? [newest edition] answers? notices? notes? | answers | notices | notes | asks
+ * letter = asks? [newest version] answers? notices? notes? | answers | notices | notes | asks
  * </pre>
  */
 public final class Conversation implements Correspondent {
@@ -39,7 +39,7 @@ public final class Conversation implements Correspondent {
   private @Nullable Asks held;
 
   private boolean heldIsAdmitted;
-  private boolean awaitsEdition;
+  private boolean awaitsVersion;
 
   Conversation(Conversations all, Line line) {
     this.all = all;
@@ -146,8 +146,8 @@ public final class Conversation implements Correspondent {
     }
     BitReader in = new BitReader(letter);
     boolean asks = in.readBit();
-    awaitsEdition = asks && in.readSmall() >= all.plans().latestVersion();
-    if (awaitsEdition) {
+    awaitsVersion = asks && in.readSmall() >= all.plans().latestVersion();
+    if (awaitsVersion) {
       all.activate(this);
       return false;
     }
@@ -187,8 +187,8 @@ public final class Conversation implements Correspondent {
     return line.peer();
   }
 
-  boolean awaitsEdition() {
-    return awaitsEdition;
+  boolean awaitsVersion() {
+    return awaitsVersion;
   }
 
   boolean isCongested() {

@@ -72,7 +72,7 @@ public final class Conversations {
     pace.preferOddEpochs(answering > 0);
     for (Conversation each : List.copyOf(active)) {
       each.review(post.isResponsive(each.peer()));
-      if (each.awaitsEdition()) {
+      if (each.awaitsVersion()) {
         post.redeliver(each.peer());
       }
     }

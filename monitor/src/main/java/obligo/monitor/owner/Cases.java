@@ -41,7 +41,7 @@ final class Cases {
   private final Plans plans;
   private final Docket docket;
   private final IntFunction<Source> sources;
-  private final Shortcuts shortcuts;
+  private final StandIns standIns;
   private final Progression progression;
   private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
   private final List<Case> woken = new ArrayList<>();
@@ -55,9 +55,9 @@ final class Cases {
       Plans plans,
       Docket docket,
       IntFunction<Source> sources,
-      Shortcuts shortcuts,
+      StandIns standIns,
       long stride) {
-    this.shortcuts = shortcuts;
+    this.standIns = standIns;
     this.progression = new Progression(stride);
     this.self = self;
     this.plans = plans;
@@ -94,7 +94,7 @@ final class Cases {
 
   /** Takes up residuals that read nothing before {@code resume}. */
   Case open(Case.Sheet sheet, int entry, Event trigger, @Nullable Term[] residuals, long resume) {
-    if (questions.plan().version() != sheet.plan.version()) {
+    if (questions.plan().version().number() != sheet.plan.version().number()) {
       questions = new Questions(plans, sheet.plan);
     }
     int[] rules = sheet.page.rules(entry);
@@ -117,7 +117,7 @@ final class Cases {
 
   /** Asks the members of groups whatever was left with stand-ins that are gone. */
   void replaceDissolved() {
-    if (shortcuts.takeDissolved()) {
+    if (standIns.takeDissolved()) {
       visitBefore(
           FOREVER,
           each -> {
@@ -212,7 +212,7 @@ final class Cases {
     }
     if (!undecided) {
       close(open);
-    } else if (plan.version() == plans.latestVersion()) {
+    } else if (plan.version().number() == plans.latestVersion()) {
       open.await(progression, FOREVER);
     } else {
       retireOrAwait(open, newsEpoch);
@@ -269,7 +269,7 @@ final class Cases {
           };
       case Place.Named named -> {
         long first = Math.max(resume, asking.anchor() + question.first());
-        Source standIn = shortcuts.standIn(question, asking.trigger, first);
+        Source standIn = standIns.standIn(question, asking.trigger, first);
         Stream<Source> asked =
             standIn == null ? named.members().stream().map(sources::apply) : Stream.of(standIn);
         yield asked.map(source -> ask(source, question, asking, resume)).toArray(Obligation[]::new);

@@ -56,7 +56,7 @@ public final class EventOwner {
   public EventOwner(
       LocalSource local,
       IntFunction<Source> remote,
-      Shortcuts shortcuts,
+      StandIns standIns,
       SavedEpochs journal,
       Plans plans,
       Docket docket,
@@ -72,10 +72,10 @@ public final class EventOwner {
             plans,
             docket,
             node -> node == local.node() ? local : remote.apply(node),
-            shortcuts,
+            standIns,
             limits.overdueEpochs);
     docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
-    int nodes = plans.rulebook().editions().getFirst().ruleSet().topology().nodes().size();
+    int nodes = plans.rulebook().versions().getFirst().ruleSet().topology().nodes().size();
     this.events = new BatchBytes(plans.rulebook().schema(), nodes);
   }
 

@@ -39,7 +39,7 @@ public final class GlobalOwner {
 
   private static final int MOST_EPOCHS_A_STEP = 256;
 
-  /** A rule or a probe, by its edition and its number there. */
+  /** A rule or a probe, by its version and its number there. */
   private record Numbered(int version, int number) {}
 
   private final Plans plans;
@@ -53,7 +53,7 @@ public final class GlobalOwner {
   private long lowestMark = -1;
   private int versionsSeen;
 
-  /** The start of the first edition that gives this hub rules, once there is one. */
+  /** The start of the first version that gives this hub rules, once there is one. */
   private long firstOwnEpoch;
 
   private int versionsStarted;
@@ -130,7 +130,7 @@ public final class GlobalOwner {
    * @return the first epoch that an owner recovering from this could ask any node about
    */
   public long save(ByteWriter out) {
-    int version = plans.rulebook().inForceAt(docket.next()).version();
+    int version = plans.rulebook().inForceAt(docket.next()).number();
     rules
         .values()
         .removeIf(
@@ -138,13 +138,13 @@ public final class GlobalOwner {
                 each.open().isEmpty()
                     && (each.rule.rule().trigger() instanceof Trigger.OnStart
                         ? hasBegun(each.plan)
-                        : each.plan.version() < version));
+                        : each.plan.version().number() < version));
     Map<Numbered, Long> firstReads = firstReads();
     standing.entrySet().removeIf(entry -> trim(entry.getValue(), firstReads.get(entry.getKey())));
     for (GlobalRule each : rules.values()) {
       Term residual = each instanceof GlobalRule.OnStart start ? start.residual() : null;
       if (residual != null) {
-        out.writeVarint(each.plan.version());
+        out.writeVarint(each.plan.version().number());
         out.writeVarint(each.number);
         Residuals.save(residual, each.plan, out);
       }
@@ -176,10 +176,10 @@ public final class GlobalOwner {
   /** An epoch exists as soon as any node has ended it, so the owner must hear from them all. */
   private void followNodesIfNeeded() {
     for (; versionsSeen < plans.latestVersion() && followed.isEmpty(); versionsSeen++) {
-      var ruleSet = plans.rulebook().editions().get(versionsSeen).ruleSet();
+      var ruleSet = plans.rulebook().versions().get(versionsSeen).ruleSet();
       if (ruleSet.rules().stream()
           .anyMatch(rule -> !(rule.trigger() instanceof Trigger.OnEvent) && isMine.test(rule))) {
-        firstOwnEpoch = plans.rulebook().editions().get(versionsSeen).start();
+        firstOwnEpoch = plans.rulebook().versions().get(versionsSeen).start();
         for (int node = 0; node < ruleSet.topology().nodes().size(); node++) {
           followed.add(sourceOf.apply(node));
           followed.getLast().follow();
@@ -189,12 +189,12 @@ public final class GlobalOwner {
   }
 
   /**
-   * Rules share probes, and a probe is asked from one epoch on. So all the rules of an edition must
+   * Rules share probes, and a probe is asked from one epoch on. So all the rules of a version must
    * be known before the first of them asks, even those that have nothing open after a restart. A
    * rule of {@code on start} that is still to come gets a stand-in, so that it has asked by then.
    */
   private void startOnEpochRules() {
-    int inForce = plans.rulebook().inForceAt(docket.next()).version();
+    int inForce = plans.rulebook().inForceAt(docket.next()).number();
     for (int version = Math.max(versionsStarted + 1, inForce);
         version <= plans.latestVersion();
         version++) {
@@ -212,7 +212,7 @@ public final class GlobalOwner {
   }
 
   private boolean hasBegun(Plan plan) {
-    return docket.next() > plan.edition().start();
+    return docket.next() > plan.version().start();
   }
 
   private void open(Page page) {
@@ -232,19 +232,21 @@ public final class GlobalOwner {
   }
 
   private GlobalRule.OnEpoch onEpoch(Plan plan, int number) {
-    return rules.get(new Numbered(plan.version(), number)) instanceof GlobalRule.OnEpoch known
+    return rules.get(new Numbered(plan.version().number(), number))
+            instanceof GlobalRule.OnEpoch known
         ? known
         : add(new GlobalRule.OnEpoch(plan, number, knowledge(plan), docket));
   }
 
   private <T extends GlobalRule> T add(T rule) {
-    rules.put(new Numbered(rule.plan.version(), rule.number), rule);
+    rules.put(new Numbered(rule.plan.version().number(), rule.number), rule);
     unasked = true;
     return rule;
   }
 
   private Knowledge knowledge(Plan plan) {
-    return probe -> Objects.requireNonNull(standing.get(new Numbered(plan.version(), probe)));
+    return probe ->
+        Objects.requireNonNull(standing.get(new Numbered(plan.version().number(), probe)));
   }
 
   private void askForNewRules() {
@@ -278,10 +280,10 @@ public final class GlobalOwner {
   private Map<Numbered, Long> firstReads() {
     Map<Numbered, Long> firstReads = new LinkedHashMap<>();
     for (GlobalRule each : rules.values()) {
-      long toCome = plans.firstReadFrom(Math.max(docket.next(), each.plan.edition().start()));
+      long toCome = plans.firstReadFrom(Math.max(docket.next(), each.plan.version().start()));
       long first = Math.max(0, Math.min(each.firstRead(), toCome));
       for (int probe : each.rule.probes()) {
-        firstReads.merge(new Numbered(each.plan.version(), probe), first, Math::min);
+        firstReads.merge(new Numbered(each.plan.version().number(), probe), first, Math::min);
       }
     }
     return firstReads;

@@ -20,7 +20,7 @@ import obligo.verdicts.Docket;
 import obligo.verdicts.Page;
 import org.jspecify.annotations.Nullable;
 
-/** The open instances of one rule that no event triggers, in one edition. */
+/** The open instances of one rule that no event triggers, in one version. */
 abstract sealed class GlobalRule {
   final Plan plan;
   final int number;

@@ -38,7 +38,7 @@ final class Reasons {
   static String of(Plan plan, RulePlan rule, Knowledge knowledge, long anchor, boolean undecided) {
     long first = anchor + rule.reach().first();
     long last = Epochs.plus(anchor, rule.reach().last());
-    List<String> nodes = plan.edition().ruleSet().topology().nodes();
+    List<String> nodes = plan.version().ruleSet().topology().nodes();
     Set<String> parts = new LinkedHashSet<>();
     for (int id : rule.probes()) {
       Probe probe = plan.probes().get(id);

@@ -6,6 +6,6 @@ import obligo.model.Field;
 /**
  * A way in which a settler finds events: those of one type, by the values of some fields.
  *
- * @param id small, and the same in all editions of one monitor; it never travels
+ * @param id small, and the same in all versions of one monitor; it never travels
  */
 public record KeyIndex(int id, int eventType, List<Field> fields) {}

@@ -3,25 +3,21 @@ package obligo.monitor.plan;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import obligo.language.Rulebook.Edition;
+import obligo.language.Rulebook.Version;
 import obligo.monitor.logic.Operands;
 
 /**
- * One edition, compiled. Rules, probes and operands each sit at the place of their number.
+ * One version, compiled. Rules, probes and operands each sit at the place of their number.
  *
  * @param strands that of each probe, close together because progression looks them up all the time
  */
 public record Plan(
-    Edition edition,
+    Version version,
     List<RulePlan> rules,
     List<Probe> probes,
     Strand[] strands,
     List<Operands> operands,
     Map<Operands, Integer> operandIds) {
-
-  public int version() {
-    return edition.version();
-  }
 
   public int numberOf(Operands sides) {
     return Objects.requireNonNull(operandIds.get(sides));

@@ -15,7 +15,7 @@ import obligo.language.Comparison;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Rule;
-import obligo.language.Rulebook.Edition;
+import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
 import obligo.model.EventType;
 import obligo.model.Field;
@@ -27,7 +27,7 @@ import obligo.monitor.plan.Need.Order;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles one edition. Rules that ask the same thing get the same probe, whatever their deadlines.
+ * Compiles one version. Rules that ask the same thing get the same probe, whatever their deadlines.
  */
 final class Planner {
   private record Identity(Strand strand, Probe.Target target, Need.Family family) {}
@@ -65,11 +65,11 @@ final class Planner {
     this.indexes = indexes;
   }
 
-  Plan plan(Edition edition) {
-    List<RulePlan> rules = edition.ruleSet().rules().stream().map(this::compile).toList();
+  Plan plan(Version version) {
+    List<RulePlan> rules = version.ruleSet().rules().stream().map(this::compile).toList();
     Broadening.addTo(probes);
     Strand[] byProbe = probes.stream().map(Probe::strand).toArray(Strand[]::new);
-    return new Plan(edition, rules, probes, byProbe, operands, operandIds);
+    return new Plan(version, rules, probes, byProbe, operands, operandIds);
   }
 
   private RulePlan compile(Rule rule) {

@@ -18,7 +18,7 @@ import obligo.model.Field;
 import obligo.verdicts.Proposal;
 import org.jspecify.annotations.Nullable;
 
-/** The plans of a rulebook's editions. Each is compiled when it is first needed. */
+/** The plans of a rulebook's versions. Each is compiled when it is first needed. */
 public final class Plans {
   private record IndexKey(int eventType, List<Field> fields) {}
 
@@ -40,9 +40,9 @@ public final class Plans {
   }
 
   /** Prepares the change to a rule set. This takes a while, so keep it off a monitor's thread. */
-  public static Proposal propose(Rulebook.Edition base, RuleSet next) {
+  public static Proposal propose(Rulebook.Version base, RuleSet next) {
     return new Proposal(
-        base.version(),
+        base.number(),
         RuleSetBytes.write(next),
         new Plans(Rulebook.of(base.ruleSet())).lookBack(),
         new Plans(Rulebook.of(next)).lookBack());
@@ -52,24 +52,24 @@ public final class Plans {
     return rulebook;
   }
 
-  /** Learns of the editions that the log has added. */
+  /** Learns of the versions that the log has added. */
   public void follow(Rulebook longer) {
     rulebook = longer;
     version(latestVersion());
   }
 
   public int latestVersion() {
-    return rulebook.editions().size();
+    return rulebook.versions().size();
   }
 
   public Plan inForceAt(long epoch) {
-    return version(rulebook.inForceAt(epoch).version());
+    return version(rulebook.inForceAt(epoch).number());
   }
 
   public Plan version(int version) {
     Plan plan = byVersion.get(version);
     if (plan == null) {
-      plan = new Planner(this::index).plan(rulebook.editions().get(version - 1));
+      plan = new Planner(this::index).plan(rulebook.versions().get(version - 1));
       byVersion.put(version, plan);
       compiled.add(plan);
       lookBack = Math.max(lookBack, plan.lookBack());
@@ -100,7 +100,7 @@ public final class Plans {
 
   /** The earliest epoch that an instance of this epoch, or of a later one, can read. */
   public long firstReadFrom(long epoch) {
-    for (int version = rulebook.inForceAt(epoch).version(); version <= latestVersion(); version++) {
+    for (int version = rulebook.inForceAt(epoch).number(); version <= latestVersion(); version++) {
       version(version);
     }
     return Math.max(0, epoch - lookBack);
@@ -111,13 +111,14 @@ public final class Plans {
    * An instance that the epochs up to this one do not decide is undecided.
    */
   public long lastChance(Plan plan, RulePlan planned) {
-    if (plan.version() == latestVersion() || planned.reach().bounded()) {
+    if (plan.version().number() == latestVersion() || planned.reach().bounded()) {
       return FOREVER;
     }
     Rule rule = planned.rule();
-    for (Rulebook.Edition later : rulebook.editions().subList(plan.version(), latestVersion())) {
+    for (Rulebook.Version later :
+        rulebook.versions().subList(plan.version().number(), latestVersion())) {
       Rule successor =
-          rulesByName.computeIfAbsent(later.version(), _ -> byName(later)).get(rule.name());
+          rulesByName.computeIfAbsent(later.number(), _ -> byName(later)).get(rule.name());
       if (successor == null || !successor.meansTheSameAs(rule)) {
         return later.start() - 1;
       }
@@ -125,19 +126,19 @@ public final class Plans {
     return FOREVER;
   }
 
-  /** The names of the rules that no event triggers, in any edition. */
+  /** The names of the rules that no event triggers, in any version. */
   public Set<String> globalRules() {
     while (versionsScanned < latestVersion()) {
-      rulebook.edition(++versionsScanned).ruleSet().rules().stream()
+      rulebook.version(++versionsScanned).ruleSet().rules().stream()
           .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
           .forEach(rule -> globalRules.add(rule.name()));
     }
     return globalRules;
   }
 
-  private static Map<String, Rule> byName(Rulebook.Edition edition) {
+  private static Map<String, Rule> byName(Rulebook.Version version) {
     Map<String, Rule> rules = new HashMap<>();
-    edition.ruleSet().rules().forEach(rule -> rules.put(rule.name(), rule));
+    version.ruleSet().rules().forEach(rule -> rules.put(rule.name(), rule));
     return rules;
   }
 

@@ -22,7 +22,7 @@ public final class Question {
   private final int hash;
   private @Nullable Question travelling;
 
-  /** Takes probes of one strand in the edition {@code version}, in ascending order. */
+  /** Takes probes of one strand in the version {@code version}, in ascending order. */
   public Question(int version, List<Probe> probes) {
     this.version = version;
     this.strand = probes.getFirst().strand();

@@ -84,7 +84,7 @@ public final class Questions {
           alike.add(plan.probes().get(probes[i]));
         }
       }
-      questions.add(plans.shared(new Question(plan.version(), alike)));
+      questions.add(plans.shared(new Question(plan.version().number(), alike)));
       alike.clear();
     }
     return new Gathered(probes, questions.toArray(Question[]::new));

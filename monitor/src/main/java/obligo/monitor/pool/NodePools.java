@@ -13,15 +13,15 @@ import obligo.monitor.bits.BitReader;
 import obligo.monitor.letters.Asker;
 import obligo.monitor.letters.Conversation;
 import obligo.monitor.letters.Conversations;
-import obligo.monitor.owner.Shortcuts;
 import obligo.monitor.owner.Source;
+import obligo.monitor.owner.StandIns;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Question;
 import obligo.monitor.time.Pace;
 import org.jspecify.annotations.Nullable;
 
 /** A node's dealings with pools: as an owner that asks them, and as a member that feeds them. */
-public final class NodePools implements Shortcuts {
+public final class NodePools implements StandIns {
   /** A pool has forgotten older epochs, so an owner that is catching up asks the members. */
   private static final int RECENT_EPOCHS = 16;
 

@@ -42,7 +42,7 @@ final class Subject {
   private final Map<Integer, Kind> byType = new HashMap<>();
 
   Subject(Plan plan, List<Probe> probes, List<Integer> members) {
-    this.version = plan.version();
+    this.version = plan.version().number();
     this.probe = probes.getFirst().id();
     this.members = members;
     this.strand = probes.getFirst().strand();
@@ -58,7 +58,7 @@ final class Subject {
           ofType.stream().flatMap(target -> target.otherTests().stream()).map(FieldTest::field);
       kinds.add(
           new Kind(
-              plan.edition().ruleSet().schema().type(type),
+              plan.version().ruleSet().schema().type(type),
               key,
               Stream.concat(key.stream(), tested).distinct().toList(),
               ofType.stream().map(Subject::withoutTrigger).toList()));

@@ -19,7 +19,7 @@ import obligo.monitor.plan.Question;
 import obligo.monitor.plan.Strand;
 import org.jspecify.annotations.Nullable;
 
-/** Which strands of each edition can be pooled. */
+/** Which strands of each version can be pooled. */
 public final class Subjects {
   private static final int LEAST_MEMBERS = 3;
 
@@ -41,7 +41,7 @@ public final class Subjects {
     return of(question.version()).get(question.strand());
   }
 
-  /** Null if the name is of an edition that has not reached us. */
+  /** Null if the name is of a version that has not reached us. */
   @Nullable Subject readName(BitReader in) {
     long version = in.readSmall() + 1;
     long probe = in.readSmall();

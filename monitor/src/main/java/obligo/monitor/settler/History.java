@@ -46,7 +46,7 @@ final class History {
    * about far back have long segments, and are kept apart so that the others need not.
    */
   static List<History> allFor(SavedEpochs journal, List<Plan> plans, int segmentEpochs, long next) {
-    int types = plans.getFirst().edition().ruleSet().schema().types().size();
+    int types = plans.getFirst().version().ruleSet().schema().types().size();
     long[] lookBack = new long[types];
     Arrays.fill(lookBack, NOT_PROBED);
     for (Plan plan : plans) {

@@ -55,7 +55,7 @@ public final class Settler {
         journal,
         plans,
         segmentEpochs,
-        plans.rulebook().editions().getFirst().ruleSet().states(),
+        plans.rulebook().versions().getFirst().ruleSet().states(),
         0);
   }
 

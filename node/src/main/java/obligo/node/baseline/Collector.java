@@ -24,7 +24,7 @@ public final class Collector {
   /** Writes the fields of an event that no rule sees. */
   @FunctionalInterface
   public interface Payload {
-    void write(Message event, int firstField);
+    void write(Protobuf event, int firstField);
   }
 
   /** With the payload, or with only what the rules can see. */
@@ -42,9 +42,9 @@ public final class Collector {
   private final Outlet outlet;
   private final Schema schema;
   private final BitSet mentioned;
-  private final Message whole = new Message();
-  private final Message lean = new Message();
-  private final Message current = new Message();
+  private final Protobuf whole = new Protobuf();
+  private final Protobuf lean = new Protobuf();
+  private final Protobuf current = new Protobuf();
   private byte[] compressed = new byte[0];
   private long events;
 
@@ -95,7 +95,7 @@ public final class Collector {
   }
 
   private long send(Form form, int node, long epoch) {
-    Message message = form == Form.WHOLE ? whole : lean;
+    Protobuf message = form == Form.WHOLE ? whole : lean;
     if (message.length() == 0) {
       return 0;
     }

@@ -37,7 +37,7 @@ public final class TraceBaseline {
   /** For each event type or nested object, its members' numbers. */
   private final Map<String, Map<String, Integer>> numbers = new HashMap<>();
 
-  private final List<Message> nested = new ArrayList<>();
+  private final List<Protobuf> nested = new ArrayList<>();
 
   private TraceBaseline(RuleSet rules) {
     this.rules = rules;
@@ -95,7 +95,7 @@ public final class TraceBaseline {
     }
   }
 
-  private void writePayload(Event event, JsonParser raw, Message message, int firstField) {
+  private void writePayload(Event event, JsonParser raw, Protobuf message, int firstField) {
     for (String name = raw.nextName(); name != null; name = raw.nextName()) {
       raw.nextToken();
       if (!isDeclared(event, name)) {
@@ -109,7 +109,7 @@ public final class TraceBaseline {
         && (name.equals("type") || rules.schema().type(event.type()).field(name).isPresent());
   }
 
-  private void writeValue(JsonParser raw, Message message, int field, int depth) {
+  private void writeValue(JsonParser raw, Protobuf message, int field, int depth) {
     switch (raw.currentToken()) {
       case VALUE_STRING -> writeText(raw.getString(), message, field);
       case VALUE_TRUE -> message.integer(field, 1);
@@ -125,11 +125,11 @@ public final class TraceBaseline {
     }
   }
 
-  private Message readObject(JsonParser raw, int field, int depth) {
+  private Protobuf readObject(JsonParser raw, int field, int depth) {
     if (nested.size() == depth) {
-      nested.add(new Message());
+      nested.add(new Protobuf());
     }
-    Message object = nested.get(depth);
+    Protobuf object = nested.get(depth);
     object.clear();
     for (String name = raw.nextName(); name != null; name = raw.nextName()) {
       raw.nextToken();
@@ -138,7 +138,7 @@ public final class TraceBaseline {
     return object;
   }
 
-  private static void writeText(String text, Message message, int field) {
+  private static void writeText(String text, Protobuf message, int field) {
     if (SIXTEEN_BYTES.matcher(text).matches()) {
       String digits = text.replace("-", "");
       message.sixteenBytes(

@@ -18,7 +18,7 @@ import obligo.model.Layout;
 /**
  * What is fixed when a cluster is born, and the same at all its processes.
  *
- * @param rulebook holds the first edition only; later ones are in the log
+ * @param rulebook holds the first version only; later ones are in the log
  * @param digest of the rest. Nodes, seats and rules travel and are stored as numbers, so a process
  *     with another digest would misread them
  */

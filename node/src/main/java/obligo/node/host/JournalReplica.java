@@ -48,7 +48,7 @@ public final class JournalReplica extends Replica {
   JournalReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
     super(cluster, address, tuning);
     epochMs = tuning.epochMs();
-    lean = new LeanEstimate(cluster.rulebook().editions().getFirst().ruleSet());
+    lean = new LeanEstimate(cluster.rulebook().versions().getFirst().ruleSet());
     journal = store.openJournal(group(), cluster.vocabulary().schema(), monitors);
     monitors.start(
         (term, inbox) -> {

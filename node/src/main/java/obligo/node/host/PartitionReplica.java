@@ -27,14 +27,14 @@ public final class PartitionReplica extends Replica {
   private static final Duration AMENDING = Duration.ofSeconds(8);
 
   private final LogPartition log;
-  private final Tally tally;
+  private final VerdictCounter tally;
 
   PartitionReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
     super(cluster, address, tuning);
     log =
         store.openPartition(
             group(), () -> new Register(cluster.layout(), number(), cluster.rulebook()), monitors);
-    tally = new Tally(log, new Stopwatch(tuning.epochMs()));
+    tally = new VerdictCounter(log, new Stopwatch(tuning.epochMs()));
     monitors.start(
         (term, inbox) -> {
           tally.resume();
@@ -113,8 +113,8 @@ public final class PartitionReplica extends Replica {
 
   @Override
   boolean judgesEpochs() {
-    return log.rulebook().editions().stream()
-        .flatMap(edition -> edition.ruleSet().rules().stream())
+    return log.rulebook().versions().stream()
+        .flatMap(version -> version.ruleSet().rules().stream())
         .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
         .anyMatch(rule -> cluster.layout().ownerOfGlobalRule(rule.name()) == address.participant());
   }

@@ -1,11 +1,11 @@
 package obligo.node.http;
 
-import static obligo.node.http.Route.Access.ANYONE;
-import static obligo.node.http.Route.Access.ANY_TOKEN;
-import static obligo.node.http.Route.Access.OPERATOR;
-import static obligo.node.http.Route.Access.READER;
-import static obligo.node.http.Route.get;
-import static obligo.node.http.Route.post;
+import static obligo.node.http.Operation.Access.ANYONE;
+import static obligo.node.http.Operation.Access.ANY_TOKEN;
+import static obligo.node.http.Operation.Access.OPERATOR;
+import static obligo.node.http.Operation.Access.READER;
+import static obligo.node.http.Operation.get;
+import static obligo.node.http.Operation.post;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -29,7 +29,7 @@ public final class Api implements HttpHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
 
   private final Tokens tokens;
-  private final List<Route> routes;
+  private final List<Operation> routes;
 
   public Api(Host host, Directory directory, Identity identity, Tokens tokens) {
     this.tokens = tokens;
@@ -130,7 +130,7 @@ public final class Api implements HttpHandler {
   private void route(Request request) throws IOException, InterruptedException {
     String method = request.method();
     Problem problem = Problem.notFound("nothing is served at this path");
-    for (Route route : routes) {
+    for (Operation route : routes) {
       Matcher path = route.path().matcher(request.path());
       if (path.matches() && route.method().equals(method)) {
         route.access().check(request);

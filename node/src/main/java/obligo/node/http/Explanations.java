@@ -11,7 +11,7 @@ import obligo.storage.LogPartition;
 
 /**
  * Answers {@code GET /v1/explain}. The leader of the instance's partition does the work, because it
- * has the rule's edition and the logged verdict at hand; any other process passes the request on.
+ * has the rule's version and the logged verdict at hand; any other process passes the request on.
  */
 final class Explanations {
   private static final int AT_ONCE = 4;

@@ -13,16 +13,16 @@ import obligo.formats.Json;
 import obligo.formats.VerdictJson;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
-import obligo.language.Rulebook.Edition;
+import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
+import obligo.monitor.explain.Inquest;
 import obligo.monitor.explain.LoneRule;
 import obligo.monitor.explain.Search;
 import obligo.monitor.explain.Story;
 import obligo.monitor.explain.Storyteller;
-import obligo.monitor.explain.Subject;
 import obligo.monitor.explain.Testimony;
 import obligo.node.deployment.Cluster;
 import obligo.node.inquiry.Explanation;
@@ -46,7 +46,7 @@ final class Investigation {
   private final Wanted wanted;
   private final EventJson events;
   private final Rulebook rulebook;
-  private final Edition edition;
+  private final Version version;
   private final LoneRule rule;
   private final long epoch;
 
@@ -65,14 +65,14 @@ final class Investigation {
     this.wanted = wanted;
     events = new EventJson(cluster.vocabulary());
     rulebook = log.rulebook();
-    Edition asked = rulebook.inForceAt(wanted.epoch.orElse(Epochs.MAX));
+    Version asked = rulebook.inForceAt(wanted.epoch.orElse(Epochs.MAX));
     Rule named =
         ruleIn(asked)
             .orElseThrow(
                 () ->
                     Problem.notFound(
                         "there is no rule %s in version %d of the rules"
-                            .formatted(Json.quote(wanted.rule), asked.version())));
+                            .formatted(Json.quote(wanted.rule), asked.number())));
     if (named.trigger() instanceof Trigger.OnEvent == (wanted.node == NONE)) {
       throw Problem.badRequest(
           wanted.node == NONE
@@ -80,9 +80,9 @@ final class Investigation {
               : "no event triggers " + named.name() + ", so give no node and no index");
     }
     boolean once = named.trigger() instanceof Trigger.OnStart;
-    edition = once ? firstWith(named, asked) : asked;
-    epoch = once ? edition.start() : wanted.epoch.orElseThrow(() -> Query.missing("epoch"));
-    rule = new LoneRule(edition.ruleSet(), named);
+    version = once ? firstWith(named, asked) : asked;
+    epoch = once ? version.start() : wanted.epoch.orElseThrow(() -> Query.missing("epoch"));
+    rule = new LoneRule(version.ruleSet(), named);
   }
 
   Explanation explain() {
@@ -132,13 +132,13 @@ final class Investigation {
   }
 
   private Story storyOf(Event trigger) {
-    Subject subject = new Subject(rule, wanted.node, epoch, trigger);
+    Inquest subject = new Inquest(rule, wanted.node, epoch, trigger);
     Storyteller.Nodes nodes =
         (asked, epochs) -> leaders.askEach(asked, node -> hear(subject, node, epochs));
     return new Storyteller(subject, nodes, changedAt()).tell(NEAR_EPOCHS);
   }
 
-  private Optional<Testimony> hear(Subject subject, int node, Testimony.Span epochs) {
+  private Optional<Testimony> hear(Inquest subject, int node, Testimony.Span epochs) {
     var inquiry =
         new Inquiry.Sightings(
             cluster.nameOf(node), subject.lookupsAt(node), epochs.from(), epochs.to());
@@ -146,7 +146,7 @@ final class Investigation {
   }
 
   private LogSearch.@Nullable Entry logged(long decidedFrom) {
-    int number = edition.ruleSet().rules().indexOf(ruleIn(edition).orElseThrow());
+    int number = version.ruleSet().rules().indexOf(ruleIn(version).orElseThrow());
     return records
         .read(
             mayGoOn ->
@@ -167,7 +167,7 @@ final class Investigation {
     return new Explanation(
         wanted.rule,
         rule.rule().description(),
-        edition.version(),
+        version.number(),
         wanted.node == NONE ? null : cluster.nameOf(wanted.node),
         epoch,
         wanted.node == NONE ? null : wanted.index,
@@ -204,28 +204,28 @@ final class Investigation {
     return event == null || event.type() < 0 ? null : events.members(event);
   }
 
-  private Optional<Rule> ruleIn(Edition among) {
+  private Optional<Rule> ruleIn(Version among) {
     return among.ruleSet().rules().stream()
         .filter(each -> each.name().equals(wanted.rule))
         .findFirst();
   }
 
-  private boolean isUnchangedIn(Edition other, Rule named) {
+  private boolean isUnchangedIn(Version other, Rule named) {
     return ruleIn(other).filter(named::meansTheSameAs).isPresent();
   }
 
-  private Edition firstWith(Rule named, Edition asked) {
-    return rulebook.editions().subList(0, asked.version()).reversed().stream()
+  private Version firstWith(Rule named, Version asked) {
+    return rulebook.versions().subList(0, asked.number()).reversed().stream()
         .takeWhile(each -> isUnchangedIn(each, named))
         .toList()
         .getLast();
   }
 
   private long changedAt() {
-    return rulebook.editions().stream()
-        .skip(edition.version())
+    return rulebook.versions().stream()
+        .skip(version.number())
         .filter(later -> !isUnchangedIn(later, rule.rule()))
-        .mapToLong(Edition::start)
+        .mapToLong(Version::start)
         .findFirst()
         .orElse(Epochs.FOREVER);
   }

@@ -17,10 +17,10 @@ import obligo.node.host.PartitionReplica;
 import obligo.node.report.Counts;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
-import obligo.node.watch.Catalog;
-import obligo.node.watch.History;
 import obligo.node.watch.Look;
+import obligo.node.watch.RuleCatalog;
 import obligo.node.watch.RuleCounts;
+import obligo.node.watch.Trends;
 
 /** What the console and the alerts ask. However many ask, the cluster is asked only so often. */
 final class Overviews {
@@ -30,7 +30,7 @@ final class Overviews {
   private final Directory directory;
   private final Peers peers;
   private final Status status;
-  private final History history = new History();
+  private final Trends history = new Trends();
   private final Recent overview = new Recent();
   private final Recent counts = new Recent();
 
@@ -52,20 +52,22 @@ final class Overviews {
             : counts.get(() -> allCounts(request.token())));
   }
 
-  /** Only the log knows the later editions. */
+  /** Only the log knows the later versions. */
   void catalog(Request request) throws IOException {
-    Stream<Catalog> elsewhere =
+    Stream<RuleCatalog> elsewhere =
         request.relayed()
             ? Stream.empty()
             : logProcesses()
                 .flatMap(
                     process ->
-                        peers.ask(process, "/v1/catalog", request.token(), Catalog.class).stream());
-    Optional<Catalog> own =
+                        peers
+                            .ask(process, "/v1/catalog", request.token(), RuleCatalog.class)
+                            .stream());
+    Optional<RuleCatalog> own =
         partitions()
             .filter(PartitionReplica::leading)
-            .map(partition -> Catalog.of(partition.log().rulebook()))
-            .max(Comparator.comparingInt(Catalog::version));
+            .map(partition -> RuleCatalog.of(partition.log().rulebook()))
+            .max(Comparator.comparingInt(RuleCatalog::version));
     request.json(
         ReportJson.write(
             own.or(elsewhere::findFirst)
@@ -97,7 +99,7 @@ final class Overviews {
   private RuleCounts ownCounts() {
     return new RuleCounts(
         partitions()
-            .mapToInt(partition -> partition.log().rulebook().editions().size())
+            .mapToInt(partition -> partition.log().rulebook().versions().size())
             .max()
             .orElse(0),
         partitions()

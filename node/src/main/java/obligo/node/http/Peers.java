@@ -17,7 +17,7 @@ import obligo.node.deployment.Directory;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
-import obligo.node.subscription.Source;
+import obligo.node.subscription.Tap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -89,7 +89,7 @@ final class Peers {
   }
 
   /** A process's replicas, as a source of verdicts. */
-  Source source(String process, String token) {
+  Tap source(String process, String token) {
     return query -> {
       HttpURLConnection connection =
           connect(process, "/v1/verdicts?" + query.toQueryString(), token, SILENCE_MS);
@@ -113,7 +113,7 @@ final class Peers {
   }
 
   private record RemoteFrames(HttpURLConnection connection, InputStream body)
-      implements Source.Frames {
+      implements Tap.Frames {
     @Override
     public VerdictFrame next() throws IOException {
       return VerdictFrame.read(body);

@@ -90,7 +90,7 @@ final class Records {
     if (asked.lookups().size() > MOST_LOOKUPS) {
       throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
     }
-    RuleSet declared = cluster.rulebook().editions().getFirst().ruleSet();
+    RuleSet declared = cluster.rulebook().versions().getFirst().ruleSet();
     Span epochs = new Span(asked.from(), asked.to());
     fromJournal(
         request,

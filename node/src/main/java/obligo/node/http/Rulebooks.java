@@ -91,17 +91,17 @@ final class Rulebooks {
     }
   }
 
-  private static String textOf(Rulebook rulebook, int version) {
-    if (version < 1 || version > rulebook.version()) {
+  private static String textOf(Rulebook rulebook, int number) {
+    if (number < 1 || number > rulebook.version()) {
       throw Problem.notFound("the rules have the versions 1 to " + rulebook.version());
     }
-    Rulebook.Edition edition = rulebook.edition(version);
+    Rulebook.Version version = rulebook.version(number);
     return Json.write(
         out -> {
           out.writeStartObject()
-              .writeNumberProperty("version", version)
-              .writeNumberProperty("start", edition.start());
-          RuleSetJson.write(edition.ruleSet(), out);
+              .writeNumberProperty("version", number)
+              .writeNumberProperty("start", version.start());
+          RuleSetJson.write(version.ruleSet(), out);
           out.writeEndObject();
         });
   }
@@ -112,15 +112,15 @@ final class Rulebooks {
     if (wanted < 1 || wanted > rulebook.version()) {
       throw stale(rulebook.version());
     }
-    Rulebook.Edition base = rulebook.edition((int) wanted);
+    Rulebook.Version base = rulebook.version((int) wanted);
     RuleSet next = RuleSetJson.read(body);
     Difference difference = Difference.between(base.ruleSet(), next);
     Proposal proposal = Plans.propose(base, next);
     if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
-      if (base.version() != rulebook.version()) {
+      if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());
       }
-      return new RuleChange(base.version(), null, proposal.extraLookBack(), difference);
+      return new RuleChange(base.number(), null, proposal.extraLookBack(), difference);
     }
     return switch (leader.amend(proposal).orElseThrow(Rulebooks::unknown)) {
       case Proposal.Enacted(int version, long start) -> {

@@ -10,15 +10,15 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import obligo.formats.Cursor;
-import obligo.formats.Editions;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictJson;
 import obligo.formats.VerdictQuery;
+import obligo.formats.Versions;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
-import obligo.node.subscription.LocalSource;
-import obligo.node.subscription.Source;
+import obligo.node.subscription.LocalTap;
 import obligo.node.subscription.Subscription;
+import obligo.node.subscription.Tap;
 
 /** Answers {@code GET /v1/verdicts}. */
 final class Verdicts {
@@ -49,7 +49,7 @@ final class Verdicts {
   void read(Request request) throws IOException, InterruptedException {
     VerdictQuery query = VerdictQuery.parse(request.parameters());
     Cursor start = query.start(cluster.layout().partitions());
-    var _ = query.filter(cluster.vocabulary().topology(), new Editions());
+    var _ = query.filter(cluster.vocabulary().topology(), new Versions());
     if (!reads.tryAcquire()) {
       throw Problem.busy(
           "this process has " + MAX_READS + " subscribers; any other will do as well");
@@ -85,8 +85,8 @@ final class Verdicts {
     }
   }
 
-  private Source local(int partition) {
-    return new LocalSource(
+  private Tap local(int partition) {
+    return new LocalTap(
         cluster,
         host.partition(partition)
             .orElseThrow(
@@ -94,14 +94,14 @@ final class Verdicts {
   }
 
   /** A partition's replicas, the likely leader first. */
-  private List<Source> replicas(int partition, String token) {
-    List<Source> replicas = new ArrayList<>();
+  private List<Tap> replicas(int partition, String token) {
+    List<Tap> replicas = new ArrayList<>();
     for (String process : cluster.seats().of(cluster.layout().hub(partition))) {
       int seat = replicas.size();
-      Source source = process.equals(host.name()) ? local(partition) : peers.source(process, token);
+      Tap source = process.equals(host.name()) ? local(partition) : peers.source(process, token);
       replicas.add(
           query -> {
-            Source.Frames frames = source.open(query);
+            Tap.Frames frames = source.open(query);
             leaders.set(partition, seat);
             return frames;
           });
@@ -127,16 +127,16 @@ final class Verdicts {
   @SuppressWarnings("ThreadPriorityCheck")
   private void sendLines(Subscription subscription, Cursor start, OutputStream out)
       throws IOException, InterruptedException {
-    Editions editions = new Editions();
-    VerdictJson lines = new VerdictJson(cluster.vocabulary(), editions, out);
+    Versions versions = new Versions();
+    VerdictJson lines = new VerdictJson(cluster.vocabulary(), versions, out);
     Cursor cursor = start;
     long wroteNanos = System.nanoTime();
     out.flush();
     for (var frame = subscription.next();
         !(frame instanceof VerdictFrame.End);
         frame = subscription.next()) {
-      if (frame instanceof VerdictFrame.Edition edition) {
-        editions.add(edition);
+      if (frame instanceof VerdictFrame.Version version) {
+        versions.add(version);
       } else if (frame instanceof VerdictFrame.Verdicts verdicts) {
         cursor = lines.write(verdicts, cursor);
         wroteNanos = verdicts.block().count() > 0 ? System.nanoTime() : wroteNanos;

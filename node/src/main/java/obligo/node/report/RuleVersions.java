@@ -8,15 +8,15 @@ import obligo.language.Rulebook;
  *
  * @param version the newest, which a change must name as its base
  */
-public record RuleVersions(int version, List<Edition> editions) {
+public record RuleVersions(int version, List<Version> versions) {
   /** A version, the first epoch whose instances it starts, and how many rules it has. */
-  public record Edition(int version, long start, int rules) {}
+  public record Version(int version, long start, int rules) {}
 
   public static RuleVersions of(Rulebook rulebook) {
     return new RuleVersions(
         rulebook.version(),
-        rulebook.editions().stream()
-            .map(each -> new Edition(each.version(), each.start(), each.ruleSet().rules().size()))
+        rulebook.versions().stream()
+            .map(each -> new Version(each.number(), each.start(), each.ruleSet().rules().size()))
             .toList());
   }
 }

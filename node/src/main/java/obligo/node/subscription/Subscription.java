@@ -28,7 +28,7 @@ public final class Subscription implements AutoCloseable {
   private final int partitions;
   private final BlockingQueue<VerdictFrame> queue = new ArrayBlockingQueue<>(QUEUED_FRAMES);
   private final List<Tail> tails = new ArrayList<>();
-  private final Set<VerdictFrame.Edition> editions = new HashSet<>();
+  private final Set<VerdictFrame.Version> versions = new HashSet<>();
   private volatile @Nullable Exception failure;
   private volatile boolean closed;
   private int ended;
@@ -44,7 +44,7 @@ public final class Subscription implements AutoCloseable {
    * @param query names the partition. With no cursor, it begins at the oldest verdict that is kept
    * @param replicas tried in turn, for as long as {@code patience} after the last sign of life
    */
-  public void add(VerdictQuery query, List<Source> replicas, Duration patience) {
+  public void add(VerdictQuery query, List<Tap> replicas, Duration patience) {
     Tail tail = new Tail(this, query, replicas, patience);
     tails.add(tail);
     Thread.startVirtualThread(tail);
@@ -71,7 +71,7 @@ public final class Subscription implements AutoCloseable {
               .orElseGet(VerdictFrame.KeepAlive::new);
       if (frame instanceof VerdictFrame.End) {
         ended++;
-      } else if (!(frame instanceof VerdictFrame.Edition edition) || editions.add(edition)) {
+      } else if (!(frame instanceof VerdictFrame.Version version) || versions.add(version)) {
         return frame;
       }
     }

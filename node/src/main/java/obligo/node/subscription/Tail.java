@@ -14,7 +14,7 @@ final class Tail implements Runnable {
 
   private final Subscription subscription;
   private final int partition;
-  private final List<Source> replicas;
+  private final List<Tap> replicas;
   private final Duration patience;
   private final Cursor start;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
@@ -25,7 +25,7 @@ final class Tail implements Runnable {
   private long heardNanos = System.nanoTime();
 
   /** Gives up when no replica has served it for as long as its patience. */
-  Tail(Subscription subscription, VerdictQuery query, List<Source> replicas, Duration patience) {
+  Tail(Subscription subscription, VerdictQuery query, List<Tap> replicas, Duration patience) {
     this.subscription = subscription;
     this.query = query;
     this.partition = query.partition().orElseThrow();
@@ -57,8 +57,8 @@ final class Tail implements Runnable {
   }
 
   /** Returns whether there is no more to do. */
-  private boolean copyFrom(Source replica) throws IOException, InterruptedException {
-    try (Source.Frames frames = replica.open(query)) {
+  private boolean copyFrom(Tap replica) throws IOException, InterruptedException {
+    try (Tap.Frames frames = replica.open(query)) {
       opened.complete(null);
       while (!subscription.closed()) {
         VerdictFrame frame = frames.next();

@@ -9,7 +9,7 @@ import obligo.node.report.Counts;
  * The answer to {@code GET /v1/counts}: verdicts by rule, as each process of the log has counted
  * them since it started.
  *
- * @param version of the newest edition that any of them knows
+ * @param version the newest that any of them knows
  * @param missing the processes that did not answer, whose counts are left out
  */
 public record RuleCounts(int version, Map<String, Counts> rules, List<String> missing) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class SubscriptionTest {
   private static final Duration LONG = Duration.ofMinutes(1);
-  private static final Source DOWN =
+  private static final Tap DOWN =
       _ -> {
         throw new IOException("down");
       };
@@ -47,8 +47,7 @@ class SubscriptionTest {
 
   @Test
   void withNoCursorItBeginsAtTheOldestThatIsKept() throws Exception {
-    Source trimmed =
-        query -> replica(9, 1).open(query.after(query.after().orElse(Cursor.of(7, 0))));
+    Tap trimmed = query -> replica(9, 1).open(query.after(query.after().orElse(Cursor.of(7, 0))));
     subscription.add(VerdictQuery.ALL.withPartition(0), List.of(trimmed), LONG);
 
     assertThat(numbersByPartition().getFirst()).containsExactly(7L, 8L);
@@ -108,7 +107,7 @@ class SubscriptionTest {
   }
 
   /** Holds that many verdicts, one to a frame, and fails after serving so many at one go. */
-  private Source replica(long verdicts, int failsAfter) {
+  private Tap replica(long verdicts, int failsAfter) {
     return query -> {
       reader.complete(Thread.currentThread());
       int partition = query.partition().orElseThrow();

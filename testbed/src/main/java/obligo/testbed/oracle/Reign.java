@@ -7,20 +7,20 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
-import obligo.language.Rulebook.Edition;
+import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
 
-/** What changes of rules mean for the instances of one edition. */
-public record Reign(Rulebook rulebook, Edition edition) {
+/** What changes of rules mean for the instances of one version. */
+public record Reign(Rulebook rulebook, Version version) {
   public boolean covers(long epoch) {
-    return rulebook.inForceAt(epoch).version() == edition.version();
+    return rulebook.inForceAt(epoch).number() == version.number();
   }
 
   /**
-   * Those that the edition starts, of all that its rules would start if they were always in force.
+   * Those that the version starts, of all that its rules would start if they were always in force.
    */
   public List<Instance> instances(List<Instance> always, Trace trace) {
-    long start = edition.start();
+    long start = version.start();
     boolean begun =
         start == 0
             || IntStream.range(0, trace.nodes()).anyMatch(node -> trace.at(node, start).ended());
@@ -28,7 +28,7 @@ public record Reign(Rulebook rulebook, Edition edition) {
         .filter(
             each ->
                 isOnStart(each)
-                    ? begun && !has(edition.version() - 1, ruleOf(each))
+                    ? begun && !has(version.number() - 1, ruleOf(each))
                     : covers(each.epoch()))
         .map(each -> isOnStart(each) ? new Instance(each.rule(), NONE, start, NONE) : each)
         .toList();
@@ -40,15 +40,15 @@ public record Reign(Rulebook rulebook, Edition edition) {
     if (Reach.of(rule.formula()).ahead() < FOREVER) {
       return FOREVER;
     }
-    return IntStream.rangeClosed(edition.version() + 1, rulebook.version())
+    return IntStream.rangeClosed(version.number() + 1, rulebook.version())
         .filter(version -> !has(version, rule))
-        .mapToLong(version -> rulebook.edition(version).start() - 1)
+        .mapToLong(version -> rulebook.version(version).start() - 1)
         .findFirst()
         .orElse(FOREVER);
   }
 
   private boolean has(int version, Rule rule) {
-    return version > 0 && rulebook.edition(version).ruleSet().rules().contains(rule);
+    return version > 0 && rulebook.version(version).ruleSet().rules().contains(rule);
   }
 
   private boolean isOnStart(Instance instance) {
@@ -56,6 +56,6 @@ public record Reign(Rulebook rulebook, Edition edition) {
   }
 
   private Rule ruleOf(Instance instance) {
-    return edition.ruleSet().rules().get(instance.rule());
+    return version.ruleSet().rules().get(instance.rule());
   }
 }

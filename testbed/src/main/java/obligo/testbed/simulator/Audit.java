@@ -20,7 +20,7 @@ import obligo.testbed.oracle.Reign;
 import obligo.testbed.oracle.Trace;
 import org.jspecify.annotations.Nullable;
 
-/** Holds what a run logged under one edition, and when, against each {@link Invariant}. */
+/** Holds what a run logged under one version, and when, against each {@link Invariant}. */
 final class Audit {
   private static final long PROMISED_MS = 5L * Ledger.EPOCH_MS;
 
@@ -48,7 +48,7 @@ final class Audit {
   Audit(Scenario scenario, Reign reign, List<Ledger> ledgers) {
     this.scenario = scenario;
     this.reign = reign;
-    this.ruleSet = reign.edition().ruleSet();
+    this.ruleSet = reign.version().ruleSet();
     this.ledgers = ledgers;
     this.trace = new Trace(scenario.workload().batches());
     this.asSaved = new Oracle(ruleSet, trace, (node, epoch) -> ledgers.get(node).savedAtMs(epoch));
@@ -215,8 +215,8 @@ final class Audit {
                     right.verdict(),
                     when,
                     textOf(instance),
-                    reign.edition().version(),
-                    reign.edition().start())));
+                    reign.version().number(),
+                    reign.version().start())));
   }
 
   private String textOf(Instance instance) {

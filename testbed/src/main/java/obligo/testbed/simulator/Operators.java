@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.cli.backtest.VirtualCluster;
 import obligo.cli.backtest.VirtualTime;
+import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
-import obligo.language.Source;
 import obligo.monitor.plan.Plans;
 import obligo.testbed.oracle.RandomCase;
 import obligo.verdicts.Proposal;
@@ -40,7 +40,7 @@ final class Operators {
     time.at(change.atMs(), operator::attempt);
   }
 
-  /** Whether nobody will try again, and all partitions have the same editions. */
+  /** Whether nobody will try again, and all partitions have the same versions. */
   boolean atRest() {
     return operators.stream().allMatch(each -> each.over)
         && IntStream.range(0, cluster.plan().layout().partitions())
@@ -64,8 +64,8 @@ final class Operators {
   }
 
   private List<String> summary(int partition) {
-    return cluster.rulebook(partition).editions().stream()
-        .map(edition -> edition.start() + ": " + nameOf(edition.ruleSet()))
+    return cluster.rulebook(partition).versions().stream()
+        .map(version -> version.start() + ": " + nameOf(version.ruleSet()))
         .toList();
   }
 
@@ -82,7 +82,7 @@ final class Operators {
 
     Operator(Change change) {
       this.change = change;
-      var source = new Source("change-" + operators.size(), change.rules().rulesText());
+      var source = new RuleFile("change-" + operators.size(), change.rules().rulesText());
       rules = Rules.compile(List.of(source), change.rules().topology());
     }
 
@@ -92,7 +92,7 @@ final class Operators {
         return;
       }
       if (proposal == null || outcome instanceof Proposal.Stale) {
-        proposal = Plans.propose(cluster.rulebook(0).editions().getLast(), rules);
+        proposal = Plans.propose(cluster.rulebook(0).versions().getLast(), rules);
       }
       outcome = null;
       cluster.amend(
@@ -101,15 +101,15 @@ final class Operators {
     }
 
     boolean wasToldTheTruth() {
-      List<Rulebook.Edition> own =
-          cluster.rulebook(0).editions().stream()
-              .filter(edition -> nameOf(edition.ruleSet()).equals(nameOf(rules)))
+      List<Rulebook.Version> own =
+          cluster.rulebook(0).versions().stream()
+              .filter(version -> nameOf(version.ruleSet()).equals(nameOf(rules)))
               .toList();
       return switch (outcome) {
         case null -> own.size() <= 1;
         case Proposal.Enacted(int version, long start) ->
             own.size() == 1
-                && own.getFirst().version() == version
+                && own.getFirst().number() == version
                 && own.getFirst().start() == start;
         case Proposal.Stale _, Proposal.Failed _ -> own.isEmpty();
       };

@@ -106,9 +106,9 @@ final class Run {
     long forgotten =
         IntStream.range(0, ledgers.size()).mapToLong(node -> cluster.journal(node).first()).sum();
     long changes =
-        cluster.rulebook(0).editions().stream()
+        cluster.rulebook(0).versions().stream()
             .skip(1)
-            .filter(edition -> edition.start() < traceEpochs)
+            .filter(version -> version.start() < traceEpochs)
             .count();
     return new Result(violations, trouble.faults().size(), log.size(), forgotten, changes);
   }

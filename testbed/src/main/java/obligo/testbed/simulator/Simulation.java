@@ -30,10 +30,10 @@ final class Simulation {
         .changing(scenario.changes())
         .run(
             (log, ledgers, rulebook) ->
-                rulebook.editions().stream()
+                rulebook.versions().stream()
                     .flatMap(
-                        edition ->
-                            new Audit(scenario, new Reign(rulebook, edition), ledgers)
+                        version ->
+                            new Audit(scenario, new Reign(rulebook, version), ledgers)
                                 .check(log).stream())
                     .sorted(Comparator.comparing(Violation::invariant))
                     .toList());

@@ -3,9 +3,9 @@ package obligo.testbed.workload;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
-import obligo.language.Source;
 import obligo.language.WorkloadFolder;
 import obligo.model.Topology;
 
@@ -59,7 +59,7 @@ public final class Meridian {
   /** The topology and the rules, as a cluster is started from them. Nothing is on disk. */
   public WorkloadFolder asFolder() {
     Path name = Path.of(sizing.variant().toString());
-    return new WorkloadFolder(name, List.of(new Source("rules.obl", rulesText)), rules);
+    return new WorkloadFolder(name, List.of(new RuleFile("rules.obl", rulesText)), rules);
   }
 
   /** A new stream of one node's events. It costs in proportion to that node's events alone. */

@@ -6,7 +6,7 @@ import obligo.formats.EventJson;
 import obligo.model.Batch;
 import obligo.node.baseline.Baseline;
 import obligo.node.baseline.Collector;
-import obligo.node.baseline.Message;
+import obligo.node.baseline.Protobuf;
 import tools.jackson.core.JsonGenerator;
 
 /** One node's events of one epoch, with their payload. */
@@ -65,7 +65,7 @@ public final class Sheet {
     out.writeEndArray().writeEndObject();
   }
 
-  private static void writePayload(Entry entry, Message event, int firstField) {
+  private static void writePayload(Entry entry, Protobuf event, int firstField) {
     Entry.Payload payload = entry.payload();
     if (payload != null) {
       event.integer(firstField, time(entry));

@@ -23,10 +23,10 @@ import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
 import obligo.monitor.explain.Hearing;
+import obligo.monitor.explain.Inquest;
 import obligo.monitor.explain.LoneRule;
 import obligo.monitor.explain.Story;
 import obligo.monitor.explain.Storyteller;
-import obligo.monitor.explain.Subject;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.settler.Settler;
 import obligo.storage.Batches;
@@ -148,7 +148,7 @@ class StoryTest {
     Story tell(
         Instance instance, List<Journal> journals, IntPredicate answers, BooleanSupplier mayGoOn) {
       var subject =
-          new Subject(
+          new Inquest(
               rule(instance), instance.node(), instance.epoch(), oracle.triggerOf(instance));
       Storyteller.Nodes nodes =
           (asked, epochs) ->

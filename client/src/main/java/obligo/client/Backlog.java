@@ -12,7 +12,7 @@ import obligo.model.Position;
  * A ledger's batches in order: those that wait for an acknowledgement, and before them the newest
  * that have one, in case the node loses its disk. The ledger's lock guards it.
  */
-final class Outbox {
+final class Backlog {
   static final Comparator<Position> ORDER =
       Comparator.comparingLong(Position::epoch).thenComparingInt(Position::offset);
 
@@ -37,7 +37,7 @@ final class Outbox {
   private long keptBytes;
   private long waitingBytes;
 
-  Outbox(long keepBytes) {
+  Backlog(long keepBytes) {
     this.keepBytes = keepBytes;
   }
 

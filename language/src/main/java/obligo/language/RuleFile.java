@@ -5,4 +5,4 @@ package obligo.language;
  *
  * @param name what a diagnostic calls it
  */
-public record Source(String name, String text) {}
+public record RuleFile(String name, String text) {}

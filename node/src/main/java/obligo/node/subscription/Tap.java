@@ -6,7 +6,7 @@ import obligo.formats.VerdictQuery;
 
 /** One replica, as a place to read a partition from. */
 @FunctionalInterface
-public interface Source {
+public interface Tap {
   /**
    * Starts reading the query's partition.
    *

@@ -23,7 +23,7 @@ import obligo.model.BadInput;
  * Finds the process that will answer, and stays with it. It follows redirects, moves on from a
  * process that is dead, silent or not ready, and backs off. One thread calls, and any may close.
  */
-final class Route {
+final class Seeker {
   static final Duration FOREVER = Duration.ofDays(36_500);
 
   /** A pause is never longer than this, or it would be felt in the time of a failover. */
@@ -46,7 +46,7 @@ final class Route {
   private volatile boolean closed;
   private volatile Runnable abandon = () -> {};
 
-  Route(Endpoints endpoints) {
+  Seeker(Endpoints endpoints) {
     this.endpoints = endpoints;
     this.processes = new ArrayList<>(endpoints.urls());
   }

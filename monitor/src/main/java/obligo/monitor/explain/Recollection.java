@@ -14,11 +14,11 @@ import obligo.monitor.plan.Probe;
 import org.jspecify.annotations.Nullable;
 
 /** One node's testimony on one probe, as an owner would have learnt it: epoch by epoch. */
-final class Account implements Witness {
+final class Recollection implements Witness {
   private static final List<String> STATE_WORDS = List.of("off", "on", "unknown");
   private static final int SIGHTINGS_SHOWN = 100;
 
-  private final Subject subject;
+  private final Inquest subject;
   private final Probe probe;
   private final String node;
   private final boolean silent;
@@ -32,7 +32,7 @@ final class Account implements Witness {
   private long now = -1;
 
   /** The epochs before {@code from} were not asked about. A null testimony never came. */
-  Account(Subject subject, Probe probe, int node, long from, @Nullable Testimony testimony) {
+  Recollection(Inquest subject, Probe probe, int node, long from, @Nullable Testimony testimony) {
     this.subject = subject;
     this.probe = probe;
     this.node = subject.nameOf(node);

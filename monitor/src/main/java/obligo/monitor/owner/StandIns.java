@@ -5,7 +5,7 @@ import obligo.monitor.plan.Question;
 import org.jspecify.annotations.Nullable;
 
 /** Sources that stand in for all the members of a group, for as long as they last. */
-public interface Shortcuts {
+public interface StandIns {
   /** One that can answer this question from the epoch {@code first} on, if there is one. */
   @Nullable Source standIn(Question question, Event trigger, long first);
 

@@ -16,7 +16,7 @@ import obligo.monitor.plan.Probe;
  * @param node {@link VerdictSink#NONE} if no event triggered it
  * @param trigger {@link Event#UNDECLARED} if no event triggered it
  */
-public record Subject(LoneRule rule, int node, long epoch, Event trigger) {
+public record Inquest(LoneRule rule, int node, long epoch, Event trigger) {
   /** The first epoch that it can read, and not a later one than its own. */
   long first() {
     return Math.max(0, epoch + Math.min(0, rule.compiled.reach().first()));
@@ -64,7 +64,7 @@ public record Subject(LoneRule rule, int node, long epoch, Event trigger) {
   }
 
   Topology topology() {
-    return rule.plan.edition().ruleSet().topology();
+    return rule.plan.version().ruleSet().topology();
   }
 
   String nameOf(int number) {

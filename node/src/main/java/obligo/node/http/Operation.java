@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 import obligo.node.security.Grant;
 
 /** One request of the API. */
-record Route(String method, Pattern path, Access access, Handler handler) {
+record Operation(String method, Pattern path, Access access, Handler handler) {
   /** Who gets as far as the handler. */
   enum Access {
     ANYONE,
@@ -31,11 +31,11 @@ record Route(String method, Pattern path, Access access, Handler handler) {
     void handle(Request request, MatchResult path) throws IOException, InterruptedException;
   }
 
-  static Route get(String path, Access access, Handler handler) {
-    return new Route("GET", Pattern.compile(path), access, handler);
+  static Operation get(String path, Access access, Handler handler) {
+    return new Operation("GET", Pattern.compile(path), access, handler);
   }
 
-  static Route post(String path, Access access, Handler handler) {
-    return new Route("POST", Pattern.compile(path), access, handler);
+  static Operation post(String path, Access access, Handler handler) {
+    return new Operation("POST", Pattern.compile(path), access, handler);
   }
 }

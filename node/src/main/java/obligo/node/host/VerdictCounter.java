@@ -23,7 +23,7 @@ import obligo.storage.StoredBlock;
  * Counts and times a partition's verdicts by reading behind it, so that logging them waits for
  * nothing.
  */
-final class Tally {
+final class VerdictCounter {
   private static final int KINDS = Verdict.values().length;
   private static final int READ_BYTES = 1 << 20;
   private static final long SUSPENDED = -1;
@@ -32,13 +32,13 @@ final class Tally {
   private final Stopwatch stopwatch;
   private final AtomicLong next = new AtomicLong(SUSPENDED);
 
-  /** By edition, then at {@code rule * KINDS + verdict}. */
+  /** By version, then at {@code rule * KINDS + verdict}. */
   private final Map<Integer, long[]> counts = new HashMap<>();
 
   /** Laid out like the counts. */
   private final Map<Integer, long[]> decidableAfter = new HashMap<>();
 
-  Tally(LogPartition log, Stopwatch stopwatch) {
+  VerdictCounter(LogPartition log, Stopwatch stopwatch) {
     this.log = log;
     this.stopwatch = stopwatch;
   }
@@ -83,33 +83,33 @@ final class Tally {
   }
 
   private VerdictSink counter(Rulebook rulebook) {
-    long[][] byEdition = rulebook.editions().stream().map(this::countsOf).toArray(long[][]::new);
-    long[][] after = rulebook.editions().stream().map(this::decidableAfter).toArray(long[][]::new);
+    long[][] byVersion = rulebook.versions().stream().map(this::countsOf).toArray(long[][]::new);
+    long[][] after = rulebook.versions().stream().map(this::decidableAfter).toArray(long[][]::new);
     return (rule, _, epoch, _, verdict, _) -> {
-      int edition = rulebook.inForceAt(epoch).version() - 1;
+      int version = rulebook.inForceAt(epoch).number() - 1;
       int at = rule * KINDS + verdict.ordinal();
-      byEdition[edition][at]++;
-      if (after[edition][at] != Stopwatch.UNKNOWN) {
-        stopwatch.verdict(epoch + after[edition][at]);
+      byVersion[version][at]++;
+      if (after[version][at] != Stopwatch.UNKNOWN) {
+        stopwatch.verdict(epoch + after[version][at]);
       }
     };
   }
 
-  private long[] decidableAfter(Rulebook.Edition edition) {
+  private long[] decidableAfter(Rulebook.Version version) {
     return decidableAfter.computeIfAbsent(
-        edition.version(), _ -> Stopwatch.decidableAfter(edition.ruleSet().rules()));
+        version.number(), _ -> Stopwatch.decidableAfter(version.ruleSet().rules()));
   }
 
-  private long[] countsOf(Rulebook.Edition edition) {
+  private long[] countsOf(Rulebook.Version version) {
     return counts.computeIfAbsent(
-        edition.version(), _ -> new long[edition.ruleSet().rules().size() * KINDS]);
+        version.number(), _ -> new long[version.ruleSet().rules().size() * KINDS]);
   }
 
   synchronized Map<String, long[]> byRule() {
     Map<String, long[]> byRule = new TreeMap<>();
-    for (Rulebook.Edition edition : log.rulebook().editions()) {
-      List<Rule> rules = edition.ruleSet().rules();
-      long[] counted = countsOf(edition);
+    for (Rulebook.Version version : log.rulebook().versions()) {
+      List<Rule> rules = version.ruleSet().rules();
+      long[] counted = countsOf(version);
       for (int at = 0; at < counted.length; at++) {
         if (counted[at] > 0) {
           byRule.computeIfAbsent(rules.get(at / KINDS).name(), _ -> new long[KINDS])[at % KINDS] +=

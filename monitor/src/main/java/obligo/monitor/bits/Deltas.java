@@ -4,11 +4,11 @@ package obligo.monitor.bits;
  * Codes the differences in a sorted run of numbers. It follows their recent size, so a run may be
  * dense in one part and sparse in another. The writer and the reader each use one, begun alike.
  */
-public final class Gaps {
+public final class Deltas {
   /** Four times a running mean. */
   private long scaledMean;
 
-  public Gaps(long expected) {
+  public Deltas(long expected) {
     scaledMean = 4 * Math.min(expected, 1L << 56);
   }
 

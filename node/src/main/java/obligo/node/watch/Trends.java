@@ -15,7 +15,7 @@ import obligo.node.report.ClusterStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one look at the cluster after another into overviews. For one thread at a time. */
-public final class History {
+public final class Trends {
   private static final long KEPT_MS = 15 * 60_000;
   private static final int KEPT_SAMPLES = 600;
   private static final int RULES_NAMED = 5;
@@ -39,7 +39,7 @@ public final class History {
     return new Overview(
         deployment.settings().journal().name().toLowerCase(Locale.ROOT),
         deployment.settings().tuning().epochMs(),
-        nodes.stream().map(Overview.Node::savedThrough).mapToLong(History::orNone).max().orElse(-1),
+        nodes.stream().map(Overview.Node::savedThrough).mapToLong(Trends::orNone).max().orElse(-1),
         status.processes().size(),
         status.processes().stream().filter(p -> !p.up()).map(ClusterStatus.Member::name).toList(),
         nodes,

@@ -7,12 +7,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /** A protobuf message whose fields are known only as it is written. It can be used again. */
-public final class Message {
+public final class Protobuf {
   private final FastByteArrayOutputStream bytes = new FastByteArrayOutputStream();
   private final CodedOutputStream out = CodedOutputStream.newInstance(bytes, 256);
   private final ByteBuffer wide = ByteBuffer.allocate(16);
 
-  Message() {}
+  Protobuf() {}
 
   /** Zero takes no room, as in proto3. */
   public void integer(int field, long value) {
@@ -36,7 +36,7 @@ public final class Message {
     write(() -> out.writeDouble(field, value));
   }
 
-  void message(int field, Message inner) {
+  void message(int field, Protobuf inner) {
     write(() -> out.writeByteArray(field, inner.array(), 0, inner.length()));
   }
 

@@ -8,11 +8,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import obligo.formats.Editions;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
+import obligo.formats.Versions;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -25,7 +25,7 @@ import obligo.storage.StoredBlock;
  * A replica in this process. It serves only while it leads: a follower hears of a commit a message
  * later, and one that is cut off would look just like a log with nothing new.
  */
-public record LocalSource(Cluster cluster, PartitionReplica replica) implements Source {
+public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap {
   private static final int READ_BYTES = 128 << 10;
 
   @Override
@@ -61,15 +61,15 @@ public record LocalSource(Cluster cluster, PartitionReplica replica) implements 
 
   private final class Reader implements Frames {
     private final LogPartition log = replica.log();
-    private final Editions editions = new Editions();
+    private final Versions versions = new Versions();
     private final Queue<VerdictFrame> ready = new ArrayDeque<>();
     private final VerdictFilter filter;
     private final long end;
     private long next;
-    private int editionsSent;
+    private int versionsSent;
 
     Reader(VerdictQuery query, long from, long end) {
-      this.filter = query.filter(cluster.vocabulary().topology(), editions);
+      this.filter = query.filter(cluster.vocabulary().topology(), versions);
       this.next = from;
       this.end = end;
     }
@@ -99,12 +99,12 @@ public record LocalSource(Cluster cluster, PartitionReplica replica) implements 
 
     private void read() throws IOException {
       List<StoredBlock> blocks = log.read(next, READ_BYTES);
-      // Taken after the blocks, the rulebook has the edition of every verdict in them.
-      List<Rulebook.Edition> known = log.rulebook().editions();
-      for (; editionsSent < known.size(); editionsSent++) {
-        VerdictFrame.Edition edition = frameOf(known.get(editionsSent));
-        editions.add(edition);
-        ready.add(edition);
+      // Taken after the blocks, the rulebook has the version of every verdict in them.
+      List<Rulebook.Version> known = log.rulebook().versions();
+      for (; versionsSent < known.size(); versionsSent++) {
+        VerdictFrame.Version version = frameOf(known.get(versionsSent));
+        versions.add(version);
+        ready.add(version);
       }
       for (StoredBlock block : blocks) {
         var all =
@@ -116,8 +116,8 @@ public record LocalSource(Cluster cluster, PartitionReplica replica) implements 
     }
   }
 
-  private static VerdictFrame.Edition frameOf(Rulebook.Edition edition) {
-    List<String> names = edition.ruleSet().rules().stream().map(Rule::name).toList();
-    return new VerdictFrame.Edition(edition.version(), edition.start(), names);
+  private static VerdictFrame.Version frameOf(Rulebook.Version version) {
+    List<String> names = version.ruleSet().rules().stream().map(Rule::name).toList();
+    return new VerdictFrame.Version(version.number(), version.start(), names);
   }
 }
