@@ -15,6 +15,7 @@
     <module>verdicts</module>
     <module>monitor</module>
     <module>storage</module>
+    <module>backtest</module>
     <module>client</module>
     <module>node</module>
     <module>cli</module>
@@ -56,6 +57,11 @@
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-backtest</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,7 +7,7 @@ import static obligo.cli.Words.counted;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import obligo.cli.backtest.Backtest;
+import obligo.backtest.Backtest;
 import obligo.formats.VerdictJson;
 import obligo.language.RuleSet;
 import obligo.language.Scenario;

@@ -23,6 +23,7 @@ class LayeringTest {
           "verdicts",
           "monitor",
           "storage",
+          "backtest",
           "client",
           "node",
           "cli",
@@ -80,7 +81,8 @@ class LayeringTest {
         .resideInAPackage("obligo.client..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(packages(List.of("language", "verdicts", "monitor", "storage")))
+        .resideInAnyPackage(
+            packages(List.of("language", "verdicts", "monitor", "storage", "backtest")))
         .check(CLASSES);
   }
 

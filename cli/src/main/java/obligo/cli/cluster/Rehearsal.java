@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import obligo.cli.backtest.Backtest;
+import obligo.backtest.Backtest;
 import obligo.formats.BatchBytes;
 import obligo.formats.TopologyJson;
 import obligo.language.RuleSet;

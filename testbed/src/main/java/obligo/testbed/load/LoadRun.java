@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import obligo.cli.backtest.Completion;
-import obligo.cli.backtest.Replica;
-import obligo.cli.backtest.VirtualCluster;
-import obligo.cli.backtest.VirtualTime;
+import obligo.backtest.Completion;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualMonitor;
+import obligo.backtest.VirtualTime;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
@@ -158,7 +158,7 @@ final class LoadRun {
   }
 
   private long busyNanos(int participant) {
-    return cluster.leader(participant).map(Replica::busyNanos).orElse(0L);
+    return cluster.leader(participant).map(VirtualMonitor::busyNanos).orElse(0L);
   }
 
   private IntStream nodes() {

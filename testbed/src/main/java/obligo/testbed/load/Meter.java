@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import obligo.cli.backtest.Conditions;
+import obligo.backtest.Conditions;
 import obligo.model.Layout;
 import obligo.monitor.Address;
 

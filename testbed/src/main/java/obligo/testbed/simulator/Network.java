@@ -3,7 +3,7 @@ package obligo.testbed.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import obligo.cli.backtest.Conditions;
+import obligo.backtest.Conditions;
 import obligo.monitor.Address;
 import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;

@@ -2,10 +2,10 @@ package obligo.testbed.simulator;
 
 import java.util.List;
 import java.util.Optional;
-import obligo.cli.backtest.MemoryPartition;
-import obligo.cli.backtest.Replica;
-import obligo.cli.backtest.VirtualCluster;
-import obligo.cli.backtest.VirtualTime;
+import obligo.backtest.MemoryPartition;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualMonitor;
+import obligo.backtest.VirtualTime;
 import obligo.model.Layout;
 import obligo.monitor.Address;
 import obligo.testbed.oracle.Dice;
@@ -73,7 +73,7 @@ final class Saboteur {
   }
 
   private void crash(int participant, long restartAtMs) {
-    cluster.leader(participant).ifPresent(Replica::stop);
+    cluster.leader(participant).ifPresent(VirtualMonitor::stop);
     endTerm(participant);
     time.at(
         restartAtMs,
@@ -85,8 +85,8 @@ final class Saboteur {
   }
 
   /** Returns the deposed leader. */
-  private Optional<Replica> takeOver(int participant) {
-    Optional<Replica> leader = cluster.leader(participant);
+  private Optional<VirtualMonitor> takeOver(int participant) {
+    Optional<VirtualMonitor> leader = cluster.leader(participant);
     if (leader.isPresent()) {
       endTerm(participant);
       int seat = leader.get().address().seat() + dice.between(1, Address.SEATS - 1);

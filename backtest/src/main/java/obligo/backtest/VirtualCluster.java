@@ -1,4 +1,4 @@
-package obligo.cli.backtest;
+package obligo.backtest;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -48,8 +48,8 @@ public final class VirtualCluster {
   private final SplittableRandom nonces;
   private final List<MemoryJournal> journals = new ArrayList<>();
   private final List<MemoryPartition> partitions = new ArrayList<>();
-  private final @Nullable Replica[][] seats;
-  private final SequencedSet<Replica> ready = new LinkedHashSet<>();
+  private final @Nullable VirtualMonitor[][] seats;
+  private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
   private boolean localJournals;
   private long checkpoints;
 
@@ -60,7 +60,7 @@ public final class VirtualCluster {
     this.time = time;
     this.conditions = conditions;
     this.nonces = new SplittableRandom(plan.seed());
-    this.seats = new Replica[layout.participants()][Address.SEATS];
+    this.seats = new VirtualMonitor[layout.participants()][Address.SEATS];
     for (int node = 0; node < layout.nodes(); node++) {
       journals.add(new MemoryJournal());
     }
@@ -82,8 +82,8 @@ public final class VirtualCluster {
     return partitions.get(layout.partitionOf(participant));
   }
 
-  public Optional<Replica> leader(int participant) {
-    for (Replica replica : seats[participant]) {
+  public Optional<VirtualMonitor> leader(int participant) {
+    for (VirtualMonitor replica : seats[participant]) {
       if (replica != null && replica.leading()) {
         return Optional.of(replica);
       }
@@ -109,29 +109,30 @@ public final class VirtualCluster {
    */
   public void lead(Address seat, long term) {
     depose(seat.participant());
-    Replica previous = seats[seat.participant()][seat.seat()];
+    VirtualMonitor previous = seats[seat.participant()][seat.seat()];
     if (previous != null) {
       previous.stop();
     }
-    Replica replica =
-        new Replica(seat, term, time, conditions.clockOf(seat), ready::add, this::newMonitor);
+    VirtualMonitor replica =
+        new VirtualMonitor(
+            seat, term, time, conditions.clockOf(seat), ready::add, this::newMonitor);
     seats[seat.participant()][seat.seat()] = replica;
     time.after(0, replica::wake);
   }
 
   /** Takes the lead from a participant's leader, which runs on without knowing. */
   public void depose(int participant) {
-    Optional<Replica> leader = leader(participant);
+    Optional<VirtualMonitor> leader = leader(participant);
     if (leader.isPresent() && !layout.isHub(participant)) {
       // The deposed monitor keeps the journal as it stood, and its successor goes on with a copy.
       journals.set(participant, journal(participant).copy());
     }
-    leader.ifPresent(Replica::loseLead);
+    leader.ifPresent(VirtualMonitor::loseLead);
   }
 
   /** Stops a node, and leaves it an empty journal. */
   public void loseDisk(int node) {
-    leader(node).ifPresent(Replica::stop);
+    leader(node).ifPresent(VirtualMonitor::stop);
     journals.set(node, new MemoryJournal());
   }
 
@@ -178,9 +179,9 @@ public final class VirtualCluster {
   public void runFor(long durationMs) {
     long limitMs = time.nowMs() + durationMs;
     while (time.runNext(limitMs)) {
-      List<Replica> turns = List.copyOf(ready);
+      List<VirtualMonitor> turns = List.copyOf(ready);
       ready.clear();
-      (plan.parallel() ? turns.parallelStream() : turns.stream()).forEach(Replica::takeTurn);
+      (plan.parallel() ? turns.parallelStream() : turns.stream()).forEach(VirtualMonitor::takeTurn);
       turns.forEach(this::finishTurn);
     }
   }
@@ -192,7 +193,7 @@ public final class VirtualCluster {
         : plan.ruleSet().topology().nodes().get(participant);
   }
 
-  private void finishTurn(Replica replica) {
+  private void finishTurn(VirtualMonitor replica) {
     RuntimeException thrown = replica.finishTurn();
     if (thrown == null) {
       return;
@@ -214,7 +215,7 @@ public final class VirtualCluster {
     }
   }
 
-  private Monitor newMonitor(Replica replica) {
+  private Monitor newMonitor(VirtualMonitor replica) {
     Address self = replica.address();
     int participant = self.participant();
     Wire wire = (to, packet) -> replica.afterTurn(() -> send(self, to, packet));
@@ -262,13 +263,13 @@ public final class VirtualCluster {
   }
 
   private void deliver(Address from, Address to, byte[] packet) {
-    Replica receiver = seats[to.participant()][to.seat()];
+    VirtualMonitor receiver = seats[to.participant()][to.seat()];
     if (receiver != null) {
       receiver.post(() -> receiver.monitor().receive(from, packet));
     }
   }
 
-  private void propose(Replica hub, byte[] command, Consumer<byte[]> onReply) {
+  private void propose(VirtualMonitor hub, byte[] command, Consumer<byte[]> onReply) {
     int participant = hub.address().participant();
     if (hub.leading()) {
       partitionOf(participant)
@@ -279,7 +280,7 @@ public final class VirtualCluster {
     }
   }
 
-  private void saveCheckpoint(Replica replica, byte[] checkpoint, Runnable whenSaved) {
+  private void saveCheckpoint(VirtualMonitor replica, byte[] checkpoint, Runnable whenSaved) {
     int node = replica.address().participant();
     long serial = ++checkpoints;
     long delayMs = conditions.checkpointMs(node, checkpoint);

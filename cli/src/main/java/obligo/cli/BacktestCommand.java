@@ -1,17 +1,18 @@
-package obligo.cli.backtest;
+package obligo.cli;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
-import obligo.cli.Subcommand;
+import obligo.backtest.Backtest;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictJson;
 import obligo.formats.Versions;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
+import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

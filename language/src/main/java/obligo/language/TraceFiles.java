@@ -1,4 +1,4 @@
-package obligo.cli.backtest;
+package obligo.language;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import obligo.formats.BatchJson;
 import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
-import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 

@@ -1,4 +1,4 @@
-package obligo.cli.backtest;
+package obligo.backtest;
 
 import java.util.function.LongConsumer;
 import obligo.monitor.Address;

@@ -2,4 +2,4 @@
  * A whole cluster in one process and in virtual time: the production monitors and registers, with
  * no disks, sockets or sleeping. Backtests run it without faults, and the simulator with them.
  */
-package obligo.cli.backtest;
+package obligo.backtest;

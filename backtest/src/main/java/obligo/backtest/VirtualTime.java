@@ -1,4 +1,4 @@
-package obligo.cli.backtest;
+package obligo.backtest;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package obligo.cli.backtest;
+package obligo.backtest;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * does to the world is held back until all turns of that moment are over. So turns may run in
  * parallel, and a run is the same whether they do or not.
  */
-public final class Replica {
+public final class VirtualMonitor {
   /** A monitor that always has work left must not stop time. */
   private static final int MOST_TURNS_A_MILLISECOND = 200;
 
@@ -26,7 +26,7 @@ public final class Replica {
   private final long term;
   private final VirtualTime time;
   private final Conditions.Clock clock;
-  private final Consumer<Replica> whenReady;
+  private final Consumer<VirtualMonitor> whenReady;
   private final Queue<Runnable> inbox = new ArrayDeque<>();
   private final List<Runnable> effects = new ArrayList<>();
   private final Monitor monitor;
@@ -40,13 +40,13 @@ public final class Replica {
   private long busyNanos;
   private @Nullable RuntimeException thrown;
 
-  Replica(
+  VirtualMonitor(
       Address address,
       long term,
       VirtualTime time,
       Conditions.Clock clock,
-      Consumer<Replica> whenReady,
-      Function<Replica, Monitor> newMonitor) {
+      Consumer<VirtualMonitor> whenReady,
+      Function<VirtualMonitor, Monitor> newMonitor) {
     this.address = address;
     this.term = term;
     this.time = time;

@@ -1,4 +1,4 @@
-package obligo.cli.backtest;
+package obligo.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package obligo.cli.backtest;
+package obligo.backtest;
 
 import java.util.Optional;
 import java.util.stream.Collectors;
