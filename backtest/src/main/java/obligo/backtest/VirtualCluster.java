@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Conditions}, it does the same every time.
  */
 public final class VirtualCluster {
+  /** How long a monitor's spare thread takes over a task. */
+  private static final int COMPILING_MS = 300;
+
   /**
    * What a cluster is made of.
    *
@@ -232,7 +235,8 @@ public final class VirtualCluster {
             replica.term(),
             nonces.nextLong(),
             known,
-            plan.tuning());
+            plan.tuning(),
+            task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)));
     if (layout.isHub(participant)) {
       return new HubMonitor(
           seating,

@@ -5,10 +5,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import obligo.language.syntax.OblParser.DeclarationContext;
 import obligo.language.syntax.OblParser.RuleDeclarationContext;
 import obligo.language.syntax.OblParser.StateDeclarationContext;
-import obligo.model.Topology;
 import org.antlr.v4.runtime.Token;
 
 /**
@@ -24,19 +24,25 @@ final class Compilation {
 
   private record Postponed(RuleDeclarationContext declaration, Family family) {}
 
+  /** One declaration: its characters in one of the files, and the rules that it makes. */
+  record Passage(int file, int from, int to, List<Rule> rules) {}
+
   private final Declarations declared;
+  private final List<Passage> passages = new ArrayList<>();
   private final List<Family> families = new ArrayList<>();
   private final List<StateDeclarationContext> postponedStates = new ArrayList<>();
   private final List<Postponed> postponedRules = new ArrayList<>();
   private final List<Diagnostic> diagnostics = new ArrayList<>();
   private long expansion;
 
-  Compilation(Topology topology) {
-    declared = new Declarations(topology);
+  Compilation(Declarations declared) {
+    this.declared = declared;
   }
 
   RuleSet compile(List<RuleFile> sources) {
-    sources.forEach(source -> diagnostics.addAll(DeclarationReader.readRules(source, this::take)));
+    for (int file = 0; file < sources.size(); file++) {
+      read(file, sources.get(file));
+    }
     // A stage runs only if the last was clean, or one mistake would show again in all its uses.
     if (diagnostics.isEmpty()) {
       postponedStates.forEach(state -> report(() -> declared.declare(state)));
@@ -57,7 +63,33 @@ final class Compilation {
         families.stream().flatMap(family -> family.rules().stream()).toList(), sources);
   }
 
-  private void take(DeclarationContext declaration) {
+  /** Those of the sources that were compiled, in order. */
+  List<Passage> passages() {
+    return passages;
+  }
+
+  private void read(int file, RuleFile source) {
+    // The parser counts code points, and a string counts characters.
+    int[] codePoints = {0};
+    int[] offset = {0};
+    IntUnaryOperator advanceTo =
+        codePoint -> {
+          offset[0] = source.text().offsetByCodePoints(offset[0], codePoint - codePoints[0]);
+          codePoints[0] = codePoint;
+          return offset[0];
+        };
+    diagnostics.addAll(
+        DeclarationReader.readRules(
+            source,
+            declaration -> {
+              int from = advanceTo.applyAsInt(declaration.getStart().getStartIndex());
+              int to = advanceTo.applyAsInt(declaration.getStop().getStopIndex() + 1);
+              passages.add(new Passage(file, from, to, take(declaration)));
+            }));
+  }
+
+  /** Returns the list that will hold its rules. */
+  private List<Rule> take(DeclarationContext declaration) {
     if (declaration.eventDeclaration() != null) {
       report(() -> declared.declare(declaration.eventDeclaration()));
     } else if (declaration.stateDeclaration() != null) {
@@ -73,7 +105,9 @@ final class Compilation {
       if (!succeeds(() -> check(rule, family))) {
         postponedRules.add(new Postponed(rule, family));
       }
+      return family.rules();
     }
+    return List.of();
   }
 
   private void check(RuleDeclarationContext rule, Family family) {

@@ -1,5 +1,6 @@
 package obligo.language;
 
+import static java.util.Comparator.comparingInt;
 import static obligo.language.Tokens.word;
 
 import java.util.ArrayList;
@@ -36,6 +37,9 @@ final class Declarations {
   private final Map<String, State> states = new LinkedHashMap<>();
   private final Map<String, Place.Named> places = new HashMap<>();
 
+  private final Map<String, Integer> eventNumbers = new HashMap<>();
+  private final Map<String, Integer> stateNumbers = new HashMap<>();
+
   Declarations(Topology topology) {
     this.topology = topology;
   }
@@ -47,13 +51,25 @@ final class Declarations {
     return declared;
   }
 
+  /** With nothing declared yet, but what these rules declare will get its number again. */
+  static Declarations after(RuleSet base, Topology topology) {
+    var declared = new Declarations(topology);
+    base.schema().types().forEach(event -> declared.eventNumbers.put(event.name(), event.id()));
+    base.states().forEach(state -> declared.stateNumbers.put(state.name(), state.id()));
+    return declared;
+  }
+
   Topology topology() {
     return topology;
   }
 
   RuleSet with(List<Rule> rules, List<RuleFile> sources) {
-    var schema = new Schema(List.copyOf(events.values()));
-    return new RuleSet(topology, schema, List.copyOf(states.values()), rules, List.copyOf(sources));
+    return new RuleSet(
+        topology,
+        new Schema(events.values().stream().sorted(comparingInt(EventType::id)).toList()),
+        states.values().stream().sorted(comparingInt(State::id)).toList(),
+        rules,
+        List.copyOf(sources));
   }
 
   void declare(EventDeclarationContext event) {
@@ -68,7 +84,7 @@ final class Declarations {
         throw new Mistake(field, name + " already has a field '" + fieldName + "'; rename one");
       }
     }
-    events.put(name, EventType.of(events.size(), name, fields));
+    events.put(name, EventType.of(number(name, eventNumbers), name, fields));
   }
 
   void declare(StateDeclarationContext state) {
@@ -96,7 +112,9 @@ final class Declarations {
       toKey.add(off);
     }
     states.put(
-        name, new State(states.size(), name, from, List.copyOf(fromKey), to, List.copyOf(toKey)));
+        name,
+        new State(
+            number(name, stateNumbers), name, from, List.copyOf(fromKey), to, List.copyOf(toKey)));
   }
 
   @Nullable State state(ParserRuleContext name) {
@@ -147,6 +165,10 @@ final class Declarations {
 
   static String spell(FieldType type) {
     return type.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static int number(String name, Map<String, Integer> numbers) {
+    return numbers.computeIfAbsent(name, _ -> numbers.size());
   }
 
   private String freshName(NameContext at) {

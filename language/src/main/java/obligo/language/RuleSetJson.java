@@ -21,9 +21,9 @@ public final class RuleSetJson {
     out.writeEndArray();
   }
 
-  /** Compiles the rules, or throws {@link obligo.model.BadInput}. */
-  public static RuleSet read(Json object) {
-    return Rules.compile(sources(object), TopologyJson.from(object.get("topology")));
+  /** The change from a rule set to this one, or else {@link obligo.model.BadInput}. */
+  public static Amendment readAmendment(RuleSet base, Json object) {
+    return Amendment.of(base, sources(object), TopologyJson.from(object.get("topology")));
   }
 
   public static List<RuleFile> sources(Json object) {

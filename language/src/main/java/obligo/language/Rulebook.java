@@ -2,6 +2,7 @@ package obligo.language;
 
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.model.Deferred;
 import obligo.model.Schema;
 
 /**
@@ -16,14 +17,25 @@ public record Rulebook(List<Version> versions) {
    * @param notice no owner gets to this epoch without knowing the version. It is before {@code
    *     start} if journals must begin to keep more
    */
-  public record Version(int number, long notice, long start, RuleSet ruleSet) {}
-
-  public static Rulebook of(RuleSet first) {
-    return new Rulebook(List.of(new Version(1, 0, 0, first)));
+  public record Version(int number, long notice, long start, Deferred<RuleSet> compilation) {
+    /** This may take a while before the start, so only a spare thread should ask then. */
+    public RuleSet ruleSet() {
+      return compilation.get();
+    }
   }
 
-  /** This book with one more version, which must start after the last one does. */
-  public Rulebook extend(long notice, long start, RuleSet next) {
+  public static Rulebook of(RuleSet first) {
+    return new Rulebook(List.of(new Version(1, 0, 0, Deferred.of(first))));
+  }
+
+  /**
+   * This book with one more version, which must start after the last one does.
+   *
+   * @param change the bytes of an {@link Amendment} from the last one
+   * @throws obligo.model.BadInput if they are damaged
+   */
+  public Rulebook extend(long notice, long start, byte[] change) {
+    Deferred<RuleSet> next = Amendment.read(change, this::compileAll);
     Version version = new Version(version() + 1, notice, start, next);
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
@@ -43,6 +55,12 @@ public record Rulebook(List<Version> versions) {
       last--;
     }
     return versions.get(last);
+  }
+
+  /** Oldest first, so that a long history needs no deep recursion. Returns the newest. */
+  private RuleSet compileAll() {
+    versions.forEach(Version::ruleSet);
+    return versions.getLast().ruleSet();
   }
 
   public Schema schema() {

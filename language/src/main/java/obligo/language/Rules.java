@@ -14,7 +14,7 @@ public final class Rules {
    * @throws BadRules with the first mistake of each declaration that has one
    */
   public static RuleSet compile(List<RuleFile> sources, Topology topology) {
-    return new Compilation(topology).compile(sources);
+    return new Compilation(new Declarations(topology)).compile(sources);
   }
 
   public static RuleSet compile(String text, Topology topology) {

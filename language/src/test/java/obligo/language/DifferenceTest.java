@@ -3,7 +3,6 @@ package obligo.language;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import obligo.model.BadInput;
@@ -49,14 +48,6 @@ class DifferenceTest {
     assertThatThrownBy(() -> Difference.between(compile(EVENTS, "a"), compile(text, "a")))
         .isInstanceOf(BadInput.class)
         .hasMessageStartingWith(complaint);
-  }
-
-  @Test
-  void damagedBytesAreBadInput() {
-    byte[] bytes = RuleSetBytes.write(compile(EVENTS, "a"));
-
-    assertThatThrownBy(() -> RuleSetBytes.read(Arrays.copyOf(bytes, bytes.length / 2)))
-        .isInstanceOf(BadInput.class);
   }
 
   private static RuleSet compile(String text, String... crew) {

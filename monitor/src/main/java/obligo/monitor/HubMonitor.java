@@ -52,6 +52,7 @@ public final class HubMonitor implements Monitor {
   private @Nullable GlobalOwner owner;
   private @Nullable Saving saving;
   private long progressAtMs = Long.MAX_VALUE;
+  private int versionReady = 1;
 
   public HubMonitor(Seating seating, Partition partition, Wire wire) {
     Tuning tuning = seating.tuning();
@@ -59,7 +60,7 @@ public final class HubMonitor implements Monitor {
     this.seating = seating;
     self = seating.self().participant();
     pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
-    plans = new Plans(seating.rulebook());
+    plans = new Plans(seating.rulebook(), seating.spare());
     reporter = Reports.open(seating);
     registrar =
         new Registrar(
@@ -108,9 +109,8 @@ public final class HubMonitor implements Monitor {
     if (!fromRegistrar.isEmpty()) {
       return nowMs;
     }
-    return Math.min(
-        Math.min(nextMs, poolsAtMs),
-        Math.min(progressAtMs, nowMs + 10L * seating.tuning().epochMs()));
+    long sleepMs = seating.tuning().epochMs() * (versionReady < plans.latestVersion() ? 1L : 10L);
+    return Math.min(Math.min(nextMs, poolsAtMs), Math.min(progressAtMs, nowMs + sleepMs));
   }
 
   @Override
@@ -133,10 +133,12 @@ public final class HubMonitor implements Monitor {
   }
 
   private void work(GlobalOwner owner) {
-    if (reporter.rulebook().versions().size() != plans.latestVersion()) {
+    plans.follow(reporter.rulebook());
+    boolean ready = plans.areReady();
+    if (ready && versionReady != plans.latestVersion()) {
+      versionReady = plans.latestVersion();
       progressAtMs = pace.nowMs();
     }
-    plans.follow(reporter.rulebook());
     if (progressAtMs != Long.MAX_VALUE
         && (pace.nowMs() >= progressAtMs || owner.hasHeardFromAll())) {
       boolean workIsLeft = reporter.congested() || owner.progress();
@@ -145,8 +147,10 @@ public final class HubMonitor implements Monitor {
         pace.follow(reporter.docket().next() - 1);
       }
     }
-    checkpoints.step(
-        () -> true, owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
+    if (ready) {
+      checkpoints.step(
+          () -> true, owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
+    }
     if (saving instanceof Saving(long newsStamp, Runnable whenSaved)
         && reporter.logged(newsStamp)) {
       saving = null;
@@ -162,6 +166,7 @@ public final class HubMonitor implements Monitor {
   /** Whether a hub has no rules, and cannot be given any without this partition's word. */
   private boolean ownsNothing(int hub) {
     return registrar.isSettledAt(plans.latestVersion())
+        && plans.areReady()
         && plans.globalRules().stream()
             .noneMatch(name -> seating.layout().ownerOfGlobalRule(name) == hub);
   }

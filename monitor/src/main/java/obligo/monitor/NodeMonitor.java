@@ -57,7 +57,7 @@ public final class NodeMonitor implements Monitor {
     this.journal = journal;
     hub = seating.layout().hubOf(seating.self().participant());
     pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
-    plans = new Plans(seating.rulebook());
+    plans = new Plans(seating.rulebook(), seating.spare());
     reporter = Reports.open(seating);
     settler = new Settler(journal, plans, tuning.segmentEpochs());
     post =
@@ -153,11 +153,12 @@ public final class NodeMonitor implements Monitor {
       owner.progress();
     }
     isLeft |=
-        checkpoints.step(
-            () -> prepareCheckpoint(owner),
-            out -> takeCheckpoint(owner, out),
-            journal::saveCheckpoint,
-            this::announceFloor);
+        plans.areReady()
+            && checkpoints.step(
+                () -> prepareCheckpoint(owner),
+                out -> takeCheckpoint(owner, out),
+                journal::saveCheckpoint,
+                this::announceFloor);
     long news = owner.takeEarliestNews();
     if (reporter.hasNews()) {
       post.hurryEnclosure(

@@ -1,5 +1,6 @@
 package obligo.monitor;
 
+import java.util.concurrent.Executor;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
 
@@ -11,6 +12,7 @@ import obligo.model.Layout;
  *     back; always 0 for a journal with one replica
  * @param nonce a fresh random number
  * @param rulebook the versions known so far; the log tells it of later ones
+ * @param spare does, on another thread, long work that the monitor would otherwise have to
  */
 public record Seating(
     Layout layout,
@@ -19,4 +21,5 @@ public record Seating(
     long term,
     long nonce,
     Rulebook rulebook,
-    Tuning tuning) {}
+    Tuning tuning,
+    Executor spare) {}

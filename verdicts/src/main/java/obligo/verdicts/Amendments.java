@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.language.RuleSetBytes;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 
@@ -86,7 +85,7 @@ final class Amendments {
   /**
    * A book with one more version.
    *
-   * @throws BadInput unless it compiles, and can follow the book's last
+   * @throws BadInput unless it is whole, and can follow the book's last
    */
   static Rulebook extend(Rulebook book, Message.Version version) {
     if (version.number() != book.version() + 1
@@ -94,7 +93,7 @@ final class Amendments {
         || version.start() < version.notice()) {
       throw new BadInput("Version " + version.number() + " is out of order");
     }
-    return book.extend(version.notice(), version.start(), RuleSetBytes.read(version.text()));
+    return book.extend(version.notice(), version.start(), version.text());
   }
 
   private boolean add(Message.Version version) {

@@ -42,7 +42,7 @@ sealed interface Message {
   /** The holder of this lease has the versions up to this one. */
   record Knows(int incarnation, int version) implements FromOwner {}
 
-  /** A version that is in the log, with its rule set as {@code RuleSetBytes} writes it. */
+  /** A version that is in the log, with the bytes of its {@code Amendment}. */
   record Version(int number, long notice, long start, byte[] text) implements Message {}
 
   /** What the {@link Coordinator} asks of a partition, which answers with its {@link Stance}. */

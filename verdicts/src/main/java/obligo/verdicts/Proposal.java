@@ -6,7 +6,7 @@ import obligo.model.Epochs;
  * A change of rules, as it is put to the hub of partition 0.
  *
  * @param base the version that it is meant to follow
- * @param text the new rule set, as {@code RuleSetBytes} writes it
+ * @param text the bytes of the {@code Amendment}
  * @param lookBackBefore how many epochs before its own an instance of the base version can read
  * @param lookBackAfter the same for the new rule set
  */

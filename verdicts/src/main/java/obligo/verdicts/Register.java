@@ -23,7 +23,7 @@ import obligo.verdicts.Message.Envelope;
  * deterministic, and lets each instance's verdict through once.
  */
 public final class Register {
-  private static final int SNAPSHOT_FORMAT = 3;
+  private static final int SNAPSHOT_FORMAT = 4;
 
   private final Layout layout;
   private final int partition;
@@ -55,6 +55,11 @@ public final class Register {
   /** The versions that this partition knows. */
   public Rulebook rulebook() {
     return amendments.rulebook();
+  }
+
+  /** Works out, on any thread, what registers and dockets will need from a version's start. */
+  public static void prepareFor(Rulebook.Version version) {
+    var _ = Catalog.of(version.ruleSet());
   }
 
   public void save(OutputStream snapshot) throws IOException {

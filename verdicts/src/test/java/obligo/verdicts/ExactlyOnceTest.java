@@ -57,7 +57,7 @@ class ExactlyOnceTest {
       random = new Random(seed);
       var first = Rulebook.of(Samples.rules(random, 1 + random.nextInt(seed % 4 == 0 ? 300 : 30)));
       int start = 1 + random.nextInt(EPOCHS);
-      rulebook = first.extend(start, start, Samples.rules(random, 20));
+      rulebook = first.extend(start, start, Samples.change(first, Samples.rules(random, 20)));
       log = new Log(rulebook);
       twin = new Log(rulebook);
       registrar = newRegistrar();

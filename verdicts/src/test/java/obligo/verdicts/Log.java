@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import obligo.formats.ByteWriter;
 import obligo.language.RuleSet;
-import obligo.language.RuleSetBytes;
 import obligo.language.Rulebook;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
@@ -102,7 +101,8 @@ final class Log {
   /** Adds a version, of which no owner hears. */
   void amend(long start, RuleSet next) {
     int version = register.rulebook().version();
-    var enacted = new Message.Version(version + 1, start, start, RuleSetBytes.write(next));
+    var enacted =
+        new Message.Version(version + 1, start, start, Samples.change(register.rulebook(), next));
     apply(new Message.Prepare(version, version, 0));
     apply(new Message.Enact(version, enacted));
     assertThat(register.rulebook().version()).isEqualTo(version + 1);

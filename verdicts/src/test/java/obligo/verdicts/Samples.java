@@ -6,7 +6,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import obligo.language.Amendment;
 import obligo.language.RuleSet;
+import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -47,6 +49,10 @@ final class Samples {
       text.append("rule r%d on %s expect %s\n".formatted(rule, trigger(random), formula));
     }
     return compile(text.toString());
+  }
+
+  static byte[] change(Rulebook book, RuleSet next) {
+    return Amendment.of(book.versions().getLast().ruleSet(), next.sources(), TOPOLOGY).bytes();
   }
 
   static List<Event> events(Random random, int count) {

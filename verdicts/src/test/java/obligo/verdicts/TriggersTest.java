@@ -51,9 +51,8 @@ class TriggersTest {
         rule changed on start expect always ping at %s
         rule each on epoch expect ping at a
         """;
-    Rulebook book =
-        Rulebook.of(Samples.compile(rules.formatted("a")))
-            .extend(1, 1, Samples.compile(rules.formatted("b")));
+    var first = Rulebook.of(Samples.compile(rules.formatted("a")));
+    var book = first.extend(1, 1, Samples.change(first, Samples.compile(rules.formatted("b"))));
     var docket = new Docket(Samples.LAYOUT, Samples.HUB, book);
     for (int epoch = 0; epoch < 3; epoch++) {
       docket.declareGlobal(epoch);

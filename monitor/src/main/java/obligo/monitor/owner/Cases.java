@@ -212,7 +212,7 @@ final class Cases {
     }
     if (!undecided) {
       close(open);
-    } else if (plan.version().number() == plans.latestVersion()) {
+    } else if (!plans.mayRetire(plan)) {
       open.await(progression, FOREVER);
     } else {
       retireOrAwait(open, newsEpoch);

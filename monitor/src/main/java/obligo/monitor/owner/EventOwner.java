@@ -127,7 +127,9 @@ public final class EventOwner {
     long epoch = docket.next() - 1;
     if (versionSeen != plans.latestVersion()) {
       versionSeen = plans.latestVersion();
-      wakeAll(epoch);
+      if (plans.compiled().stream().anyMatch(plans::mayRetire)) {
+        wakeAll(epoch);
+      }
     }
     cases.replaceDissolved();
     long work = local.settle() + cases.progressWoken();

@@ -39,6 +39,9 @@ public final class GlobalOwner {
 
   private static final int MOST_EPOCHS_A_STEP = 256;
 
+  /** Time enough for a new version's answers. Asking sooner would find nodes still compiling it. */
+  private static final int ASK_AHEAD_EPOCHS = 10;
+
   /** A rule or a probe, by its version and its number there. */
   private record Numbered(int version, int number) {}
 
@@ -175,7 +178,9 @@ public final class GlobalOwner {
 
   /** An epoch exists as soon as any node has ended it, so the owner must hear from them all. */
   private void followNodesIfNeeded() {
-    for (; versionsSeen < plans.latestVersion() && followed.isEmpty(); versionsSeen++) {
+    for (;
+        versionsSeen < plans.latestVersion() && followed.isEmpty() && plans.areReady();
+        versionsSeen++) {
       var ruleSet = plans.rulebook().versions().get(versionsSeen).ruleSet();
       if (ruleSet.rules().stream()
           .anyMatch(rule -> !(rule.trigger() instanceof Trigger.OnEvent) && isMine.test(rule))) {
@@ -195,9 +200,9 @@ public final class GlobalOwner {
    */
   private void startOnEpochRules() {
     int inForce = plans.rulebook().inForceAt(docket.next()).number();
-    for (int version = Math.max(versionsStarted + 1, inForce);
-        version <= plans.latestVersion();
-        version++) {
+    long soon = lastEnded() < 0 ? FOREVER : Math.max(docket.next(), lastEnded()) + ASK_AHEAD_EPOCHS;
+    int newest = plans.rulebook().inForceAt(soon).number();
+    for (int version = Math.max(versionsStarted + 1, inForce); version <= newest; version++) {
       Plan plan = plans.version(version);
       for (int number = 0; number < plan.rules().size(); number++) {
         Rule rule = plan.rules().get(number).rule();
@@ -208,7 +213,7 @@ public final class GlobalOwner {
         }
       }
     }
-    versionsStarted = plans.latestVersion();
+    versionsStarted = Math.max(versionsStarted, newest);
   }
 
   private boolean hasBegun(Plan plan) {

@@ -10,6 +10,7 @@ import obligo.monitor.logic.Operands;
  * One version, compiled. Rules, probes and operands each sit at the place of their number.
  *
  * @param strands that of each probe, close together because progression looks them up all the time
+ * @param bounded whether every rule has a deadline
  */
 public record Plan(
     Version version,
@@ -17,7 +18,8 @@ public record Plan(
     List<Probe> probes,
     Strand[] strands,
     List<Operands> operands,
-    Map<Operands, Integer> operandIds) {
+    Map<Operands, Integer> operandIds,
+    boolean bounded) {
 
   public int numberOf(Operands sides) {
     return Objects.requireNonNull(operandIds.get(sides));

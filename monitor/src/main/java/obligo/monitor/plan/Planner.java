@@ -69,7 +69,14 @@ final class Planner {
     List<RulePlan> rules = version.ruleSet().rules().stream().map(this::compile).toList();
     Broadening.addTo(probes);
     Strand[] byProbe = probes.stream().map(Probe::strand).toArray(Strand[]::new);
-    return new Plan(version, rules, probes, byProbe, operands, operandIds);
+    return new Plan(
+        version,
+        rules,
+        probes,
+        byProbe,
+        operands,
+        operandIds,
+        rules.stream().allMatch(rule -> rule.reach().bounded()));
   }
 
   private RulePlan compile(Rule rule) {

@@ -9,13 +9,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import obligo.language.Amendment;
 import obligo.language.Rule;
-import obligo.language.RuleSet;
-import obligo.language.RuleSetBytes;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
+import obligo.model.Deferred;
 import obligo.model.Field;
 import obligo.verdicts.Proposal;
+import obligo.verdicts.Register;
 import org.jspecify.annotations.Nullable;
 
 /** The plans of a rulebook's versions. Each is compiled when it is first needed. */
@@ -25,6 +27,8 @@ public final class Plans {
   private static final int SHARED_QUESTIONS = 1 << 12;
 
   private final @Nullable Question[] questions = new Question[SHARED_QUESTIONS];
+  private final Executor spare;
+  private final Map<Integer, Deferred<Plan>> plannings = new HashMap<>();
   private final Map<Integer, Plan> byVersion = new HashMap<>();
   private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
   private final Map<IndexKey, KeyIndex> indexes = new HashMap<>();
@@ -32,20 +36,28 @@ public final class Plans {
   private final Set<String> globalRules = new HashSet<>();
   private int versionsScanned;
   private Rulebook rulebook;
+  private Deferred<Plan> newest;
   private long lookBack;
 
   public Plans(Rulebook rulebook) {
-    this.rulebook = rulebook;
-    follow(rulebook);
+    this(rulebook, Runnable::run);
   }
 
-  /** Prepares the change to a rule set. This takes a while, so keep it off a monitor's thread. */
-  public static Proposal propose(Rulebook.Version base, RuleSet next) {
+  /** Versions that it learns of later are compiled by {@code spare}, to be ready at their start. */
+  public Plans(Rulebook rulebook, Executor spare) {
+    this.rulebook = rulebook;
+    this.spare = spare;
+    newest = planning(rulebook.version());
+    version(rulebook.version());
+  }
+
+  /** What to ask of the log for a change. This takes a while, so keep it off a monitor's thread. */
+  public static Proposal propose(Rulebook.Version base, Amendment change) {
     return new Proposal(
         base.number(),
-        RuleSetBytes.write(next),
+        change.bytes(),
         new Plans(Rulebook.of(base.ruleSet())).lookBack(),
-        new Plans(Rulebook.of(next)).lookBack());
+        new Plans(Rulebook.of(change.next())).lookBack());
   }
 
   public Rulebook rulebook() {
@@ -54,8 +66,16 @@ public final class Plans {
 
   /** Learns of the versions that the log has added. */
   public void follow(Rulebook longer) {
-    rulebook = longer;
-    version(latestVersion());
+    if (longer.version() > rulebook.version()) {
+      rulebook = longer;
+      newest = planning(longer.version());
+      spare.execute(newest::get);
+    }
+  }
+
+  /** Whether asking about the newest version takes no time. What can wait for that, should. */
+  public boolean areReady() {
+    return newest.isReady();
   }
 
   public int latestVersion() {
@@ -69,7 +89,7 @@ public final class Plans {
   public Plan version(int version) {
     Plan plan = byVersion.get(version);
     if (plan == null) {
-      plan = new Planner(this::index).plan(rulebook.versions().get(version - 1));
+      plan = planning(version).get();
       byVersion.put(version, plan);
       compiled.add(plan);
       lookBack = Math.max(lookBack, plan.lookBack());
@@ -126,6 +146,11 @@ public final class Plans {
     return FOREVER;
   }
 
+  /** Whether a later version could leave some open instance of this plan undecided. */
+  public boolean mayRetire(Plan plan) {
+    return !plan.bounded() && plan.version().number() < latestVersion();
+  }
+
   /** The names of the rules that no event triggers, in any version. */
   public Set<String> globalRules() {
     while (versionsScanned < latestVersion()) {
@@ -142,7 +167,22 @@ public final class Plans {
     return rules;
   }
 
-  private KeyIndex index(int eventType, List<Field> fields) {
+  private Deferred<Plan> planning(int number) {
+    Rulebook.Version version = rulebook.version(number);
+    return plannings.computeIfAbsent(
+        number,
+        _ ->
+            new Deferred<>(
+                () -> {
+                  if (number > 1) {
+                    Register.prepareFor(version);
+                  }
+                  return new Planner(this::index).plan(version);
+                }));
+  }
+
+  /** The spare thread calls this too. */
+  private synchronized KeyIndex index(int eventType, List<Field> fields) {
     return indexes.computeIfAbsent(
         new IndexKey(eventType, fields), _ -> new KeyIndex(indexes.size(), eventType, fields));
   }

@@ -43,9 +43,11 @@ final class History {
 
   /**
    * The histories, from {@code next} on, that the probes of these plans need. Types that are asked
-   * about far back have long segments, and are kept apart so that the others need not.
+   * about far back have long segments, and are kept apart so that the others need not. Those from
+   * {@code before} that are just what is needed carry on, with what they have in memory.
    */
-  static List<History> allFor(SavedEpochs journal, List<Plan> plans, int segmentEpochs, long next) {
+  static List<History> allFor(
+      SavedEpochs journal, List<Plan> plans, int segmentEpochs, long next, List<History> before) {
     int types = plans.getFirst().version().ruleSet().schema().types().size();
     long[] lookBack = new long[types];
     Arrays.fill(lookBack, NOT_PROBED);
@@ -69,7 +71,15 @@ final class History {
       }
     }
     return keptBySpan.entrySet().stream()
-        .map(kept -> new History(journal, kept.getKey(), kept.getValue(), next))
+        .map(
+            kept ->
+                before.stream()
+                    .filter(
+                        old ->
+                            old.span == kept.getKey()
+                                && Arrays.equals(old.keptEpochs, kept.getValue()))
+                    .findAny()
+                    .orElseGet(() -> new History(journal, kept.getKey(), kept.getValue(), next)))
         .toList();
   }
 

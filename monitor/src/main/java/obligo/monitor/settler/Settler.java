@@ -75,7 +75,7 @@ public final class Settler {
     this.states = new States(declared);
     this.stateWatches = new StateWatches(states);
     plans.rulebook().schema().types().forEach(_ -> watchedIndexes.add(new ArrayList<>()));
-    this.histories = newHistories();
+    this.histories = newHistories(List.of());
   }
 
   /** The last epoch that a batch has ended, or -1. */
@@ -133,7 +133,7 @@ public final class Settler {
   /** Answers these watches for the past, and keeps them for what is to come. Returns its work. */
   public long admit(List<? extends Watch> watches) {
     if (plansInHistory != plans.compiled().size()) {
-      histories = newHistories();
+      histories = newHistories(histories);
     }
     long work = watches.size();
     for (History history : histories) {
@@ -185,12 +185,12 @@ public final class Settler {
     ended = in.readVarint() - 1;
     states.load(in);
     gaps = states.gaps();
-    histories = newHistories();
+    histories = newHistories(List.of());
   }
 
-  private List<History> newHistories() {
+  private List<History> newHistories(List<History> before) {
     plansInHistory = plans.compiled().size();
-    return History.allFor(journal, plans.compiled(), segmentEpochs, next);
+    return History.allFor(journal, plans.compiled(), segmentEpochs, next, before);
   }
 
   private void take(Batch epoch) {

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.monitor.Address;
 import obligo.monitor.HubMonitor;
@@ -27,6 +29,7 @@ public final class PartitionReplica extends Replica {
   private static final Duration AMENDING = Duration.ofSeconds(8);
 
   private final LogPartition log;
+  private final AtomicInteger versionPrepared = new AtomicInteger(1);
   private final VerdictCounter tally;
 
   PartitionReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
@@ -99,6 +102,10 @@ public final class PartitionReplica extends Replica {
 
   @Override
   void tend() {
+    Rulebook.Version newest = log.rulebook().versions().getLast();
+    if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
+      Spare.THREAD.execute(() -> Register.prepareFor(newest));
+    }
     if (monitors.monitor().isPresent()) {
       tally.catchUp();
     } else if (!leading()) {

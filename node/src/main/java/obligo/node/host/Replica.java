@@ -80,7 +80,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     // A lone replica's term starts again when its disk is lost, and it has no rival to fence.
     long rank = group().seats().size() == 1 ? 0 : term;
     boolean alone = cluster.seats().of(address.participant()).size() == 1;
-    return new Seating(cluster.layout(), address, alone, rank, RANDOM.nextLong(), rulebook, tuning);
+    return new Seating(
+        cluster.layout(), address, alone, rank, RANDOM.nextLong(), rulebook, tuning, Spare.THREAD);
   }
 
   ProcessReport.Replica report(Optional<Lead> lead) {

@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import obligo.formats.Json;
+import obligo.language.Amendment;
 import obligo.language.Difference;
-import obligo.language.RuleSet;
 import obligo.language.RuleSetJson;
 import obligo.language.Rulebook;
 import obligo.monitor.plan.Plans;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
+import obligo.node.host.Spare;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
@@ -113,9 +117,9 @@ final class Rulebooks {
       throw stale(rulebook.version());
     }
     Rulebook.Version base = rulebook.version((int) wanted);
-    RuleSet next = RuleSetJson.read(body);
-    Difference difference = Difference.between(base.ruleSet(), next);
-    Proposal proposal = Plans.propose(base, next);
+    Amendment amendment = aside(() -> RuleSetJson.readAmendment(base.ruleSet(), body));
+    Difference difference = amendment.difference();
+    Proposal proposal = aside(() -> Plans.propose(base, amendment));
     if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
       if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());
@@ -131,6 +135,15 @@ final class Rulebooks {
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
+  }
+
+  /** A request's thread is virtual, and would keep its carrier from the ledgers meanwhile. */
+  private static <T> T aside(Supplier<T> work) {
+    try {
+      return CompletableFuture.supplyAsync(work, Spare.THREAD).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
   }
 
   private static Problem stale(int version) {

@@ -16,6 +16,7 @@ import obligo.formats.Versions;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.model.VerdictSink;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.PartitionReplica;
 import obligo.storage.LogPartition;
@@ -101,7 +102,9 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
       List<StoredBlock> blocks = log.read(next, READ_BYTES);
       // Taken after the blocks, the rulebook has the version of every verdict in them.
       List<Rulebook.Version> known = log.rulebook().versions();
-      for (; versionsSent < known.size(); versionsSent++) {
+      for (;
+          versionsSent < known.size() && isDue(known.get(versionsSent), blocks);
+          versionsSent++) {
         VerdictFrame.Version version = frameOf(known.get(versionsSent));
         versions.add(version);
         ready.add(version);
@@ -114,6 +117,17 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
         next = block.end();
       }
     }
+  }
+
+  /** Verdicts of the version before must not wait while a new one is compiled. */
+  private static boolean isDue(Rulebook.Version version, List<StoredBlock> blocks) {
+    if (version.compilation().isReady()) {
+      return true;
+    }
+    long[] newest = {-1};
+    VerdictSink note = (_, _, epoch, _, _, _) -> newest[0] = Math.max(newest[0], epoch);
+    blocks.forEach(block -> new VerdictBlock(block.bytes()).replay(note));
+    return newest[0] >= version.start();
   }
 
   private static VerdictFrame.Version frameOf(Rulebook.Version version) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -92,7 +93,9 @@ final class Operators {
         return;
       }
       if (proposal == null || outcome instanceof Proposal.Stale) {
-        proposal = Plans.propose(cluster.rulebook(0).versions().getLast(), rules);
+        Rulebook.Version base = cluster.rulebook(0).versions().getLast();
+        proposal =
+            Plans.propose(base, Amendment.of(base.ruleSet(), rules.sources(), rules.topology()));
       }
       outcome = null;
       cluster.amend(
