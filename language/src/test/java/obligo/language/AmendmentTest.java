@@ -94,7 +94,7 @@ class AmendmentTest {
         default ->
             rules.add(
                 at,
-                "rule n%d_%d_$k for each k in 1..3 on epoch expect up(id == $k) at a "
+                "rule n%d_%d for each k in 1..3 on epoch expect up(id == $k) at a "
                     .formatted(version, left));
       }
     }
