@@ -33,6 +33,12 @@ final class Bits {
     row[(from >>> 6) + 1] |= bits >>> 1 >>> ~from;
   }
 
+  /** Clears the bits that are set in {@code bits}, of the 64 from {@code from} on. */
+  static void clear(long[] row, int from, long bits) {
+    row[from >>> 6] &= ~(bits << from);
+    row[(from >>> 6) + 1] &= ~(bits >>> 1 >>> ~from);
+  }
+
   static int count(long[] row) {
     return Arrays.stream(row).mapToInt(Long::bitCount).sum();
   }

@@ -146,6 +146,22 @@ public final class Docket {
     }
   }
 
+  /** Gives the verdict met to some of the {@linkplain Page#openSlots open slots} of an entry. */
+  public void meet(Page page, int entry, int from, long slots) {
+    if (slots == 0 || (slots & ~page.openSlots(entry, from)) != 0) {
+      throw new IllegalStateException("An instance of epoch " + page.epoch() + " is decided twice");
+    }
+    int first = page.firstInstance(entry) + from;
+    Decisions decisions = news.about(page);
+    Bits.set(decisions.decided, first, slots);
+    decisions.touched.set(entry);
+    Bits.clear(page.open(), first, slots);
+    openInstances -= Long.bitCount(slots);
+    if (page.retireIfClosed(entry)) {
+      retired(page);
+    }
+  }
+
   public long openInstances() {
     return openInstances;
   }

@@ -85,6 +85,11 @@ public final class Page {
     return Bits.get(open(), instance(entry, slot));
   }
 
+  /** A bit for each of an entry's slots, up to 64 from {@code from} on, set if it is open. */
+  public long openSlots(int entry, int from) {
+    return Bits.read(open(), firstInstance(entry) + from, firstInstance(entry + 1));
+  }
+
   public boolean isOpen(int entry) {
     return entries().isOpen(entry);
   }

@@ -67,7 +67,7 @@ public final class EpochSet {
 
   /** Whether some member lies between these two, both included. */
   public boolean meets(long first, long last) {
-    if (bounds.length == 0) {
+    if (bounds.length == 0 || bounds[bounds.length - 1] <= first) {
       return false;
     }
     long member = ceiling(first);

@@ -4,64 +4,151 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import obligo.monitor.logic.Term.Truth;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers forecasts. One depends only on the claim and on what was sighted how long after the
- * instance began, so a few thousand serve millions of instances, at every turn of their lives.
+ * Remembers forecasts. One depends only on the shape of the claim and on what was sighted how long
+ * after the instance began, so a few thousand serve millions of instances, of any number of rules.
+ *
+ * <pre>
+ * row      = at from to sighting*8 forecast            eight words, the size of a cache line
+ * sighting = epoch:22 probe:4 amount:6                 the probe by its place in the operands
+ * </pre>
  */
 final class Forecasts {
-  private static final int SLOTS = 1 << 15;
-  private static final int MAX_WORDS = 16;
+  private static final int ROW = 8;
+  private static final int KEY = ROW - 1;
+  private static final int WINDOW = 3;
+  private static final int MOST_SIGHTINGS = 2 * (KEY - WINDOW);
+  private static final int EPOCH_BITS = 22;
+  private static final int PROBE_BITS = 4;
+  private static final int AMOUNT_BITS = 6;
+  private static final int FIRST_ROWS = 1 << 4;
+  private static final int MOST_ROWS = 1 << 14;
+  private static final Truth[] TRUTHS = Truth.values();
 
-  private record Entry(Term claim, long[] situation, Forecast forecast) {}
+  private long[] rows = new long[FIRST_ROWS * ROW];
+  private @Nullable String[] shapes = new String[FIRST_ROWS];
+  private int size;
 
-  private final @Nullable Entry[] entries = new Entry[SLOTS];
-  private final long[] situation = new long[MAX_WORDS];
-  private int words;
+  /** What is being looked up. */
+  private final long[] key = new long[KEY];
+
+  private int sightings;
 
   /** Null for the unusual: groups, gaps, many sightings, and windows that epoch 0 cuts short. */
   @Nullable Forecast of(Term.Claim claim, Operands operands, Knowledge knowledge, long anchor) {
     long firstRead = anchor + Reach.first(claim);
-    if (firstRead < 0 || !describe(operands, knowledge, anchor, firstRead)) {
+    describe(claim);
+    for (int place = 0; place < operands.probes.length; place++) {
+      Witness[] witnesses = knowledge.witnesses(operands.probes[place]);
+      if (witnesses.length > 1
+          || witnesses[0].gaps().meets(firstRead, FOREVER)
+          || !describe(witnesses[0].sightings(), operands.probes[place], place, anchor)) {
+        return null;
+      }
+    }
+    if (firstRead < 0) {
       return null;
     }
-    // Mixed first, or a later deadline with an earlier sighting would come to the same sum.
-    long hash = HashCommon.mix((long) claim.hashCode());
-    for (int i = 0; i < words; i++) {
-      hash = HashCommon.mix(hash + situation[i]);
-    }
-    int slot = (int) hash & (SLOTS - 1);
-    Entry entry = entries[slot];
-    if (entry == null
-        || !Arrays.equals(entry.situation, 0, entry.situation.length, situation, 0, words)
-        || !entry.claim.equals(claim)) {
-      Forecast forecast = Forecast.ignoringMarks(claim, operands, knowledge, anchor);
-      entry = new Entry(claim, Arrays.copyOf(situation, words), forecast);
-      entries[slot] = entry;
-    }
-    return entry.forecast;
+    int row = find(operands.shape);
+    return shapes[row] != null
+        ? forecastIn(row)
+        : put(operands.shape, Forecast.ignoringMarks(claim, operands, knowledge, anchor));
   }
 
-  private boolean describe(Operands operands, Knowledge knowledge, long anchor, long firstRead) {
-    words = 0;
-    for (int probe : operands.probes) {
-      Witness[] witnesses = knowledge.witnesses(probe);
-      Witness witness = witnesses[0];
-      Sightings sightings = witness.sightings();
-      if (witnesses.length > 1 || witness.gaps().meets(firstRead, FOREVER)) {
-        return false;
+  /** The same, where all the probes have this one witness, and it has no gaps that they read. */
+  @Nullable Forecast of(Term.Claim claim, Operands operands, Witness witness, long anchor) {
+    if (anchor + Reach.first(claim) < 0) {
+      return null;
+    }
+    describe(claim);
+    Sightings all = witness.sightings();
+    for (int place = 0; place < operands.probes.length && all.size() > 0; place++) {
+      if (!describe(all, operands.probes[place], place, anchor)) {
+        return null;
       }
-      for (int i = 0; i < sightings.size(); i++) {
-        if (sightings.probe(i) == probe) {
-          if (words == MAX_WORDS) {
-            return false;
-          }
-          situation[words++] = sightings.epoch(i) - anchor;
-          situation[words++] = (long) probe << Integer.SIZE | sightings.amount(i);
+    }
+    int row = find(operands.shape);
+    return shapes[row] != null
+        ? forecastIn(row)
+        : of(claim, operands, _ -> new Witness[] {witness}, anchor);
+  }
+
+  private void describe(Term.Claim claim) {
+    if (claim instanceof Term.Until until) {
+      key[0] = 2 * until.at();
+      key[1] = until.from();
+      key[2] = until.to();
+    } else {
+      Term.Since since = (Term.Since) claim;
+      key[0] = 2 * since.at() + 1;
+      key[1] = since.from();
+      key[2] = since.to();
+    }
+    for (int word = WINDOW; word < KEY; word++) {
+      key[word] = 0;
+    }
+    sightings = 0;
+  }
+
+  /** Adds the probe's sightings to the key. False if they do not fit. */
+  private boolean describe(Sightings all, int probe, int place, long anchor) {
+    for (int i = 0; i < all.size(); i++) {
+      if (all.probe(i) == probe) {
+        long epoch = all.epoch(i) - anchor + (1 << EPOCH_BITS - 1);
+        long amount = all.amount(i) + 1L; // So that no sighting looks like none.
+        if (sightings == MOST_SIGHTINGS
+            || (epoch >>> EPOCH_BITS | place >>> PROBE_BITS | amount >>> AMOUNT_BITS) != 0) {
+          return false;
         }
+        long packed = (epoch << PROBE_BITS | place) << AMOUNT_BITS | amount;
+        key[WINDOW + sightings / 2] |= packed << sightings % 2 * Integer.SIZE;
+        sightings++;
       }
     }
     return true;
+  }
+
+  /** The row that has the key, or else the empty one where it belongs. */
+  @SuppressWarnings({"ReferenceEquality", "StringEquality"}) // Shapes are interned.
+  private int find(String shape) {
+    long hash = shape.hashCode();
+    for (int word = 0; word < KEY; word++) {
+      hash = (hash + key[word]) * 0x9e3779b97f4a7c15L;
+    }
+    int row = (int) HashCommon.mix(hash) & (shapes.length - 1);
+    while (shapes[row] != null && (shapes[row] != shape || !hasKey(row))) {
+      row = (row + 1) & (shapes.length - 1);
+    }
+    return row;
+  }
+
+  private boolean hasKey(int row) {
+    long difference = 0;
+    for (int word = 0; word < KEY; word++) {
+      difference |= rows[row * ROW + word] ^ key[word];
+    }
+    return difference == 0;
+  }
+
+  private Forecast forecastIn(int row) {
+    long word = rows[row * ROW + KEY];
+    return new Forecast(TRUTHS[(int) word & 3], word >> 2);
+  }
+
+  /** A table that is half full starts afresh, larger if it may: what matters is soon back. */
+  private Forecast put(String shape, Forecast forecast) {
+    if (++size > shapes.length / 2) {
+      shapes = new String[Math.min(4 * shapes.length, MOST_ROWS)];
+      rows = Arrays.copyOf(rows, shapes.length * ROW);
+      size = 1;
+    }
+    int row = find(shape);
+    shapes[row] = shape;
+    System.arraycopy(key, 0, rows, row * ROW, KEY);
+    rows[row * ROW + KEY] = forecast.due() << 2 | forecast.truth().ordinal();
+    return forecast;
   }
 }

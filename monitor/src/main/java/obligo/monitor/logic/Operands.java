@@ -1,5 +1,6 @@
 package obligo.monitor.logic;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -16,6 +17,9 @@ public final class Operands {
   private final int hash;
   final int[] probes;
 
+  /** Interned, and the same for all operands that differ only in which probes they read. */
+  final String shape;
+
   public Operands(Term hold, Term goal) {
     this.hold = hold;
     this.goal = goal;
@@ -25,6 +29,7 @@ public final class Operands {
     Reach.probes(hold, read);
     Reach.probes(goal, read);
     this.probes = read.build().distinct().toArray();
+    this.shape = shapeOf(List.of(hold, goal)).intern();
   }
 
   public Term hold() {
@@ -41,6 +46,31 @@ public final class Operands {
 
   void forEachProbe(IntConsumer visitor) {
     Arrays.stream(probes).forEach(visitor);
+  }
+
+  private String shapeOf(List<Term> terms) {
+    return terms.stream().map(this::shapeOf).toList().toString();
+  }
+
+  private String shapeOf(Term term) {
+    return switch (term) {
+      case Term.Truth truth -> truth.name();
+      case Term.Count c -> "count" + List.of(placeOf(c.probe()), c.from(), c.to(), c.least());
+      case Term.Nodes n -> "nodes" + List.of(placeOf(n.probe()), n.ofState(), n.at(), n.least());
+      case Term.Until u -> "until" + List.of(u.at(), u.from(), u.to(), shapeOf(u.operands()));
+      case Term.Since s -> "since" + List.of(s.at(), s.from(), s.to(), shapeOf(s.operands()));
+      case Term.Not(var claim) -> "not" + shapeOf(claim);
+      case Term.And(var terms) -> "and" + shapeOf(terms);
+      case Term.Or(var terms) -> "or" + shapeOf(terms);
+    };
+  }
+
+  private String shapeOf(Operands inner) {
+    return shapeOf(List.of(inner.hold, inner.goal));
+  }
+
+  private int placeOf(int probe) {
+    return IntArrayList.wrap(probes).indexOf(probe);
   }
 
   @Override

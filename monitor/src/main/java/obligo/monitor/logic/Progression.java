@@ -80,6 +80,17 @@ public final class Progression {
   }
 
   /**
+   * What a glance at a rule's own term shows: {@link Glance#TRUE}, {@link Glance#UNCLEAR}, or else
+   * that it stays as it is, and the first progress mark that could change that.
+   *
+   * @param witness the only one of all its probes, with no gaps in the epochs that they read
+   * @param through that witness's progress mark
+   */
+  public long glance(Glance glance, Witness witness, long through) {
+    return glance.take(witness, through, anchor, stride, forecasts);
+  }
+
+  /**
    * How many things the residuals since {@link #begin} wait for. None of them can be decided before
    * a new sighting, or before a witness of an {@link #awaitedProbe} reaches its {@link
    * #awaitedEpoch}.
@@ -238,14 +249,7 @@ public final class Progression {
   private static long seen(Witness[] witnesses, int probe, long first, long last) {
     long seen = 0;
     for (Witness witness : witnesses) {
-      Sightings sightings = witness.sightings();
-      for (int i = 0; i < sightings.size(); i++) {
-        if (sightings.probe(i) == probe
-            && sightings.epoch(i) >= first
-            && sightings.epoch(i) <= last) {
-          seen += sightings.amount(i);
-        }
-      }
+      seen += witness.sightings().seen(probe, first, last);
     }
     return seen;
   }

@@ -15,9 +15,13 @@ public final class Sightings {
   /** Shared by the many obligations that never get an answer. */
   public static final Sightings NONE = new Sightings();
 
-  /** Two words each: the epoch, then the probe above the amount. */
-  private long[] words = new long[2];
+  private static final long[] NO_WORDS = {};
 
+  // A sighting is two words: the epoch, then the probe above the amount. Most obligations get just
+  // one, so the first needs no array.
+  private long firstEpoch;
+  private long firstWhat;
+  private long[] others = NO_WORDS;
   private int size;
 
   public int size() {
@@ -25,20 +29,31 @@ public final class Sightings {
   }
 
   public long epoch(int i) {
-    return words[2 * i];
+    return i == 0 ? firstEpoch : others[2 * i - 2];
   }
 
   public int probe(int i) {
-    return (int) (words[2 * i + 1] >>> 32);
+    return (int) (what(i) >>> 32);
   }
 
   public int amount(int i) {
-    return (int) words[2 * i + 1];
+    return (int) what(i);
+  }
+
+  /** How many events were sighted for this probe in these epochs. */
+  long seen(int probe, long first, long last) {
+    long seen = 0;
+    for (int i = 0; i < size; i++) {
+      if (probe(i) == probe && epoch(i) >= first && epoch(i) <= last) {
+        seen += amount(i);
+      }
+    }
+    return seen;
   }
 
   public void addEvents(long epoch, int probe, int count) {
     if (endsWith(epoch, probe)) {
-      words[2 * size - 1] += count;
+      set(size - 1, epoch, what(size - 1) + count);
     } else {
       append(epoch, probe, count);
     }
@@ -60,7 +75,7 @@ public final class Sightings {
     for (int i = 0; i < size; i++) {
       boolean stillInForce = ofState && amount(i) != OFF && (i + 1 == size || epoch(i + 1) > epoch);
       if (epoch(i) >= epoch || stillInForce) {
-        System.arraycopy(words, 2 * i, words, 2 * kept++, 2);
+        set(kept++, epoch(i), what(i));
       }
     }
     size = kept;
@@ -71,10 +86,23 @@ public final class Sightings {
   }
 
   private void append(long epoch, int probe, int amount) {
-    if (2 * size == words.length) {
-      words = Arrays.copyOf(words, 4 * size);
+    if (2 * size > others.length) {
+      others = Arrays.copyOf(others, Math.max(2, 2 * others.length));
     }
-    words[2 * size] = epoch;
-    words[2 * size++ + 1] = (long) probe << 32 | amount;
+    set(size++, epoch, (long) probe << 32 | amount);
+  }
+
+  private long what(int i) {
+    return i == 0 ? firstWhat : others[2 * i - 1];
+  }
+
+  private void set(int i, long epoch, long what) {
+    if (i == 0) {
+      firstEpoch = epoch;
+      firstWhat = what;
+    } else {
+      others[2 * i - 2] = epoch;
+      others[2 * i - 1] = what;
+    }
   }
 }

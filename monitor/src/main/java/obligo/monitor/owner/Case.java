@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The open instances of one triggering event, and the obligations that they share. */
 final class Case implements Knowledge, Obligation.Reader {
-  private static final long NOT_AWAITED = Long.MAX_VALUE;
+  static final long NOT_AWAITED = Long.MAX_VALUE;
 
   /** The cases of one epoch that are in memory, each at the place of its entry in the page. */
   static final class Sheet {
@@ -40,8 +40,8 @@ final class Case implements Knowledge, Obligation.Reader {
   final int entry;
   final Event trigger;
 
-  /** By slot; null once the instance has its verdict. */
-  final @Nullable Term[] residuals;
+  /** By slot, the residuals that are no longer their rule's own term. Most cases have none. */
+  private @Nullable Term @Nullable [] rewritten;
 
   /** For each strand that an open instance reads, one obligation for each node of its place. */
   Obligation[][] obligations;
@@ -54,11 +54,11 @@ final class Case implements Knowledge, Obligation.Reader {
 
   private boolean closed;
 
-  Case(Sheet sheet, int entry, Event trigger, @Nullable Term[] residuals, int strands) {
+  Case(Sheet sheet, int entry, Event trigger, @Nullable Term @Nullable [] residuals, int strands) {
     this.sheet = sheet;
     this.entry = entry;
     this.trigger = trigger;
-    this.residuals = residuals;
+    this.rewritten = residuals;
     this.obligations = new Obligation[strands][];
   }
 
@@ -70,12 +70,57 @@ final class Case implements Knowledge, Obligation.Reader {
     return sheet.plan.rules().get(sheet.page.rules(entry)[slot]);
   }
 
-  /** Mostly it is the term that was there, and storing that would only give the collector work. */
-  @SuppressWarnings("ReferenceEquality")
-  void leave(int slot, Term residual) {
-    if (residuals[slot] != residual) {
-      residuals[slot] = residual;
+  int slots() {
+    return sheet.page.rules(entry).length;
+  }
+
+  boolean isOpen(int slot) {
+    return sheet.page.isOpen(entry, slot);
+  }
+
+  boolean isRewritten(int slot) {
+    return rewritten != null && rewritten[slot] != null;
+  }
+
+  /** What is left of an open instance. */
+  Term residual(int slot) {
+    Term left = rewritten == null ? null : rewritten[slot];
+    return left == null ? rule(slot).term() : left;
+  }
+
+  /** By slot; null where the instance has its verdict. */
+  @Nullable Term[] residuals() {
+    @Nullable Term[] residuals = new Term[slots()];
+    for (int slot = 0; slot < residuals.length; slot++) {
+      residuals[slot] = isOpen(slot) ? residual(slot) : null;
     }
+    return residuals;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Progression returns the very term if it can only wait.
+  void leave(int slot, Term residual) {
+    if (residual != residual(slot)) {
+      if (rewritten == null) {
+        rewritten = new Term[slots()];
+      }
+      rewritten[slot] = residual;
+    }
+  }
+
+  /** The instance has its verdict. */
+  void forget(int slot) {
+    if (rewritten != null) {
+      rewritten[slot] = null;
+    }
+  }
+
+  /** The obligation of a strand, if it has only one, and no gap lies in the epochs asked about. */
+  @Nullable Obligation soleWitness(int place) {
+    Obligation[] strand = obligations[place];
+    Obligation only = strand[0];
+    return strand.length > 1 || only.gaps().meets(only.anchor() + only.question().first(), FOREVER)
+        ? null
+        : only;
   }
 
   @Override
@@ -115,32 +160,27 @@ final class Case implements Knowledge, Obligation.Reader {
   /**
    * Waits for what its residuals need, and lets go of the obligations that they no longer read.
    *
+   * @param awaited for each strand, the first progress mark that is needed, or {@link #NOT_AWAITED}
    * @param lastChance an epoch whose progress marks it needs too, or {@code FOREVER}
    */
-  void await(Progression progression, long lastChance) {
-    for (Obligation[] strand : obligations) {
+  void await(long[] awaited, long lastChance) {
+    int kept = 0;
+    for (int place = 0; place < obligations.length; place++) {
+      Obligation[] strand = obligations[place];
+      boolean needed = awaited[place] != NOT_AWAITED;
       for (Obligation obligation : strand) {
-        obligation.awaited = NOT_AWAITED;
+        await(obligation, awaited[place], lastChance);
+        needed |= !obligation.isReleased();
       }
-    }
-    for (int i = 0; i < progression.awaited(); i++) {
-      for (Obligation obligation : along(progression.awaitedProbe(i))) {
-        obligation.awaited = Math.min(obligation.awaited, progression.awaitedEpoch(i));
-        if (lastChance != FOREVER && obligation.through() < lastChance) {
-          obligation.awaited = Math.min(obligation.awaited, lastChance);
+      if (needed || (mayBeQuoted(strand[0].question().strand()))) {
+        if (kept != place) {
+          obligations[kept] = strand;
         }
+        kept++;
       }
     }
-    for (int i = obligations.length - 1; i >= 0; i--) {
-      boolean needed = false;
-      for (Obligation obligation : obligations[i]) {
-        await(obligation);
-        needed |= obligation.awaited != NOT_AWAITED || !obligation.isReleased();
-      }
-      if (!needed && !mayBeQuoted(obligations[i][0].question().strand())) {
-        obligations[i] = obligations[obligations.length - 1];
-        obligations = Arrays.copyOf(obligations, obligations.length - 1);
-      }
+    if (kept < obligations.length) {
+      obligations = Arrays.copyOf(obligations, kept);
     }
   }
 
@@ -174,7 +214,7 @@ final class Case implements Knowledge, Obligation.Reader {
 
   @Override
   public long firstRead() {
-    return closed ? FOREVER : firstRead(residuals, anchor());
+    return closed ? FOREVER : firstRead(residuals(), anchor());
   }
 
   static long firstRead(@Nullable Term[] residuals, long anchor) {
@@ -207,12 +247,17 @@ final class Case implements Knowledge, Obligation.Reader {
     return found;
   }
 
-  @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   Obligation[] along(int probe) {
+    return obligations[placeOf(probe)];
+  }
+
+  /** Where the probe's strand is among the {@link #obligations}. */
+  @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
+  int placeOf(int probe) {
     Strand strand = sheet.plan.strands()[probe];
-    for (Obligation[] each : obligations) {
-      if (each[0].question().strand() == strand) {
-        return each;
+    for (int place = 0; place < obligations.length; place++) {
+      if (obligations[place][0].question().strand() == strand) {
+        return place;
       }
     }
     throw new IllegalStateException("no obligation for probe " + probe);
@@ -220,26 +265,28 @@ final class Case implements Knowledge, Obligation.Reader {
 
   /** Whether the reason for an open instance's verdict may yet tell what this strand sighted. */
   private boolean mayBeQuoted(Strand strand) {
-    for (int slot = 0; slot < residuals.length; slot++) {
-      if (residuals[slot] != null && rule(slot).reads(strand)) {
+    // A rule's own term awaits every strand that it reads.
+    for (int slot = 0; rewritten != null && slot < rewritten.length; slot++) {
+      if (rewritten[slot] != null && rule(slot).reads(strand)) {
         return true;
       }
     }
     return false;
   }
 
-  private void await(Obligation obligation) {
+  private void await(Obligation obligation, long awaited, long lastChance) {
     if (obligation.isReleased()) {
       return;
     }
     long through = obligation.through();
-    if (obligation.awaited == NOT_AWAITED || through == FOREVER) {
+    if (awaited == NOT_AWAITED || through == FOREVER) {
       if (!obligation.isShared()) {
         obligation.release();
       }
       return;
     }
-    long due = Math.clamp(obligation.awaited, through + 1, obligation.last());
+    long first = through < lastChance ? Math.min(awaited, lastChance) : awaited;
+    long due = Math.clamp(first, through + 1, obligation.last());
     if (obligation.isShared()) {
       due = Math.min(due, obligation.due());
     }

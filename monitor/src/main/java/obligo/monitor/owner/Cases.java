@@ -14,13 +14,9 @@ import java.util.stream.Stream;
 import obligo.language.Literal;
 import obligo.language.Place;
 import obligo.model.Event;
-import obligo.model.Evidence;
 import obligo.model.Field;
-import obligo.model.Verdict;
-import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Keys;
-import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Question;
 import obligo.monitor.plan.Questions;
@@ -34,20 +30,15 @@ final class Cases {
   private record Alike(
       Source source, Question question, long anchor, long resume, List<Literal> values) {}
 
-  /** How long an answer may be on its way. */
-  private static final int ANSWER_EPOCHS = 2;
-
   private final int self;
   private final Plans plans;
-  private final Docket docket;
   private final IntFunction<Source> sources;
   private final StandIns standIns;
-  private final Progression progression;
+  private final Judge judge;
   private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
   private final List<Case> woken = new ArrayList<>();
   private final Map<Alike, Obligation> justAsked = new HashMap<>();
   private Questions questions;
-  private long earliestNews = Long.MAX_VALUE;
   private int size;
 
   Cases(
@@ -58,10 +49,9 @@ final class Cases {
       StandIns standIns,
       long stride) {
     this.standIns = standIns;
-    this.progression = new Progression(stride);
+    this.judge = new Judge(plans, docket, stride);
     this.self = self;
     this.plans = plans;
-    this.docket = docket;
     this.sources = sources;
     this.questions = new Questions(plans, plans.version(plans.latestVersion()));
   }
@@ -82,25 +72,23 @@ final class Cases {
 
   /** Starts on an entry's open instances from the beginning. */
   void open(Case.Sheet sheet, int entry, Event trigger) {
-    int[] rules = sheet.page.rules(entry);
-    @Nullable Term[] residuals = new Term[rules.length];
-    for (int slot = 0; slot < rules.length; slot++) {
-      if (sheet.page.isOpen(entry, slot)) {
-        residuals[slot] = sheet.plan.rules().get(rules[slot]).term();
-      }
-    }
-    open(sheet, entry, trigger, residuals, 0);
+    open(sheet, entry, trigger, null, 0);
   }
 
   /** Takes up residuals that read nothing before {@code resume}. */
-  Case open(Case.Sheet sheet, int entry, Event trigger, @Nullable Term[] residuals, long resume) {
+  Case open(
+      Case.Sheet sheet,
+      int entry,
+      Event trigger,
+      @Nullable Term @Nullable [] residuals,
+      long resume) {
     if (questions.plan().version().number() != sheet.plan.version().number()) {
       questions = new Questions(plans, sheet.plan);
     }
     int[] rules = sheet.page.rules(entry);
-    for (int slot = 0; slot < rules.length; slot++) {
-      if (residuals[slot] != null) {
-        questions.add(sheet.plan.rules().get(rules[slot]));
+    for (int from = 0; from < rules.length; from += Long.SIZE) {
+      for (long slots = sheet.page.openSlots(entry, from); slots != 0; slots &= slots - 1) {
+        questions.add(rules[from + Long.numberOfTrailingZeros(slots)]);
       }
     }
     Question[] asked = questions.take();
@@ -133,8 +121,8 @@ final class Cases {
     int count = woken.size();
     for (int i = 0; i < count; i++) {
       Case each = woken.get(i);
-      if (!each.isClosed()) {
-        progress(each, each.takeNews());
+      if (!each.isClosed() && !judge.progress(each, each.takeNews())) {
+        close(each);
       }
     }
     woken.clear();
@@ -143,9 +131,7 @@ final class Cases {
 
   /** The earliest epoch that the verdicts since the last call were decidable at. */
   long takeEarliestNews() {
-    long news = earliestNews;
-    earliestNews = Long.MAX_VALUE;
-    return news;
+    return judge.takeEarliestNews();
   }
 
   void close(Case done) {
@@ -188,78 +174,6 @@ final class Cases {
     }
   }
 
-  private void progress(Case open, long newsEpoch) {
-    Plan plan = open.sheet.plan;
-    boolean undecided = false;
-    progression.begin(open, open.anchor());
-    for (int slot = 0; slot < open.residuals.length; slot++) {
-      Term residual = open.residuals[slot];
-      if (residual == null) {
-        continue;
-      }
-      Term left = progression.progress(residual);
-      if (left instanceof Term.Truth truth) {
-        String reason =
-            truth == Term.Truth.TRUE
-                ? null
-                : Reasons.of(
-                    plan, open.rule(slot), open, open.anchor(), truth == Term.Truth.UNKNOWN);
-        decide(open, slot, Reasons.verdictOf(truth), reason, earliestProof(open, slot, newsEpoch));
-      } else {
-        open.leave(slot, left);
-        undecided = true;
-      }
-    }
-    if (!undecided) {
-      close(open);
-    } else if (!plans.mayRetire(plan)) {
-      open.await(progression, FOREVER);
-    } else {
-      retireOrAwait(open, newsEpoch);
-    }
-  }
-
-  /** Ends the instances that have had their last chance. A slow node makes even these wait. */
-  private void retireOrAwait(Case open, long newsEpoch) {
-    Plan plan = open.sheet.plan;
-    long answered = open.answeredThrough(progression);
-    long nextChance = FOREVER;
-    for (int slot = 0; slot < open.residuals.length; slot++) {
-      long last = open.residuals[slot] == null ? FOREVER : plans.lastChance(plan, open.rule(slot));
-      if (last != FOREVER && last <= answered) {
-        decide(open, slot, Verdict.UNDECIDED, Reasons.RETIRED, newsEpoch);
-      } else {
-        nextChance = Math.min(nextChance, last);
-      }
-    }
-    if (open.sheet.page.isOpen(open.entry)) {
-      open.await(progression, nextChance);
-    } else {
-      close(open);
-    }
-  }
-
-  /**
-   * An instance may have been decidable before the news that decided it, through an answer that is
-   * still on its way from another node. Its verdict must not then wait as if it were fresh.
-   */
-  private long earliestProof(Case open, int slot, long newsEpoch) {
-    long inFlight = Math.max(open.anchor(), docket.next() - 1 - ANSWER_EPOCHS);
-    return inFlight < newsEpoch && open.hasRivalWitnesses(slot) ? inFlight : newsEpoch;
-  }
-
-  private void decide(
-      Case open, int slot, Verdict verdict, @Nullable String reason, long newsEpoch) {
-    open.residuals[slot] = null;
-    earliestNews = Math.min(earliestNews, newsEpoch);
-    docket.decide(
-        open.sheet.page,
-        open.entry,
-        slot,
-        verdict,
-        reason == null ? null : new Evidence(open.trigger, reason));
-  }
-
   private Obligation[] ask(Question question, Case asking, long resume) {
     return switch (question.strand().place()) {
       case Place.Here() -> new Obligation[] {ask(sources.apply(self), question, asking, resume)};
@@ -280,7 +194,7 @@ final class Cases {
   private Obligation ask(Source source, Question question, Case asking, long resume) {
     Alike alike = null;
     boolean worthSharing = source.node() != self || question.strand().key().isEmpty();
-    if (worthSharing && question.strand().keysRepeat()) {
+    if (worthSharing && question.keysRepeat()) {
       List<Literal> values = new ArrayList<>();
       question.strand().key().forEach(field -> values.add(Keys.valueOf(asking.trigger, field)));
       question.parameters().forEach(field -> values.add(Keys.valueOf(asking.trigger, field)));

@@ -37,7 +37,6 @@ public final class Obligation extends Agenda.Entry implements Witness {
   private final Source source;
   private final Question question;
   private final long anchor;
-  private final long last;
   private final Event trigger;
   private final Reader firstReader;
   private @Nullable List<Reader> moreReaders;
@@ -49,15 +48,11 @@ public final class Obligation extends Agenda.Entry implements Witness {
   /** How far it was answered before its present ticket, if it has one. */
   private long answeredThrough;
 
-  /** Scratch for the one case that is being progressed. */
-  long awaited;
-
   Obligation(
       Source source, Question question, long anchor, long resume, Event trigger, Reader reader) {
     this.source = source;
     this.question = question;
     this.anchor = anchor;
-    this.last = plus(anchor, question.last());
     this.trigger = trigger;
     this.firstReader = reader;
     this.answeredThrough = Math.max(resume, anchor + question.first()) - 1;
@@ -73,7 +68,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
   }
 
   public long last() {
-    return last;
+    return plus(anchor, question.last());
   }
 
   public Event trigger() {
@@ -95,7 +90,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
         ticket != null && ticket.admitted()
             ? Math.max(answeredThrough, source.mark())
             : answeredThrough;
-    return through >= last ? FOREVER : through;
+    return through >= last() ? FOREVER : through;
   }
 
   @Override

@@ -86,8 +86,8 @@ final class SavedCases {
     out.writeVarint(old.anchor());
     out.writeVarint(old.sheet.page.index(old.entry));
     events.writeEvent(old.trigger, out);
-    out.writeVarint(old.residuals.length);
-    for (Term residual : old.residuals) {
+    out.writeVarint(old.slots());
+    for (Term residual : old.residuals()) {
       out.writeBool(residual != null);
       if (residual != null) {
         Residuals.save(residual, old.sheet.plan, out);

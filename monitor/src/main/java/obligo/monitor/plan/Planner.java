@@ -19,6 +19,7 @@ import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
 import obligo.model.EventType;
 import obligo.model.Field;
+import obligo.monitor.logic.Glance;
 import obligo.monitor.logic.Operands;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
@@ -69,9 +70,14 @@ final class Planner {
     List<RulePlan> rules = version.ruleSet().rules().stream().map(this::compile).toList();
     Broadening.addTo(probes);
     Strand[] byProbe = probes.stream().map(Probe::strand).toArray(Strand[]::new);
+    @Nullable Glance[] glances = new Glance[rules.size()];
+    for (int rule = 0; rule < glances.length; rule++) {
+      glances[rule] = rules.get(rule).glance();
+    }
+    int[][] read = rules.stream().map(RulePlan::probes).toArray(int[][]::new);
     return new Plan(
         version,
-        rules,
+        rules, glances, read,
         probes,
         byProbe,
         operands,
@@ -98,9 +104,11 @@ final class Planner {
                       .mapToObj(id -> probes.get(id).strand())
                       .distinct()
                       .toArray(Strand[]::new);
-              return new RulePlan(rule, term, Reach.of(term), ids, along);
+              Glance glance = along.length == 1 ? Glance.at(term, ids[0]) : null;
+              return new RulePlan(rule, term, Reach.of(term), ids, along, glance);
             });
-    return new RulePlan(rule, alike.term(), alike.reach(), alike.probes(), alike.strands());
+    return new RulePlan(
+        rule, alike.term(), alike.reach(), alike.probes(), alike.strands(), alike.glance());
   }
 
   /** Puts a probe in the place of each atom. */

@@ -19,6 +19,7 @@ public final class Question {
   private final long last;
   private final boolean everyMark;
   private final boolean ofState;
+  private final boolean keysRepeat;
   private final int hash;
   private @Nullable Question travelling;
 
@@ -28,6 +29,7 @@ public final class Question {
     this.strand = probes.getFirst().strand();
     this.probes = List.copyOf(probes);
     this.ofState = probes.getFirst().target() instanceof Probe.StateKey;
+    this.keysRepeat = strand.keysRepeat();
     // Plain loops: where rules have many shapes, nearly every event brings a new question.
     List<Field> told = new ArrayList<>(0);
     long from = Long.MAX_VALUE;
@@ -72,6 +74,11 @@ public final class Question {
       travelling = new Question(version, List.copyOf(asked));
     }
     return travelling;
+  }
+
+  /** See {@link Strand#keysRepeat}. */
+  public boolean keysRepeat() {
+    return keysRepeat;
   }
 
   /** A question about a state has just that one probe. */

@@ -33,8 +33,8 @@ public final class Questions {
     return plan;
   }
 
-  public void add(RulePlan rule) {
-    for (int probe : rule.probes()) {
+  public void add(int rule) {
+    for (int probe : plan.probesRead()[rule]) {
       if (!isWanted[probe]) {
         isWanted[probe] = true;
         wanted.add(probe);

@@ -1,8 +1,10 @@
 package obligo.monitor.plan;
 
 import obligo.language.Rule;
+import obligo.monitor.logic.Glance;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One rule, compiled.
@@ -10,8 +12,10 @@ import obligo.monitor.logic.Term;
  * @param term shared by all rules with the same formula
  * @param probes the numbers of the probes that the term reads
  * @param strands those of the probes, each once
+ * @param glance null unless the term is flat and reads one strand
  */
-public record RulePlan(Rule rule, Term term, Reach reach, int[] probes, Strand[] strands) {
+public record RulePlan(
+    Rule rule, Term term, Reach reach, int[] probes, Strand[] strands, @Nullable Glance glance) {
   @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   public boolean reads(Strand strand) {
     for (Strand each : strands) {

@@ -1,7 +1,10 @@
 package obligo.testbed.load;
 
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import obligo.cli.Subcommand;
 import obligo.monitor.Tuning;
@@ -25,6 +28,8 @@ import picocli.CommandLine.Option;
       "  taskset -c 0 ./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 10"
     })
 public final class EngineCommand implements Subcommand {
+  private static final double QUIET_COMPILER_SHARE = 0.1;
+
   @Mixin SizingOptions options = new SizingOptions();
 
   @Option(
@@ -34,14 +39,33 @@ public final class EngineCommand implements Subcommand {
       description = "Any of none, rules, shapes and deadlines. Default: all, in that order.")
   List<Strain> strains = List.of(Strain.values());
 
+  @Option(
+      names = "--warm-ups",
+      paramLabel = "N",
+      description = "The most runs to make first, while the JVM is still compiling. Default: 8.")
+  int mostWarmUps = 8;
+
   private long wrong;
 
   @Override
   public Integer call() {
-    // The first run pays for compiling the engine, which would flatter those after it.
-    measure(Strain.NONE, "(to warm the JVM up)");
+    warmUp();
     strains.forEach(strain -> measure(strain, strain.description));
     return wrong == 0 ? 0 : 1;
+  }
+
+  /** On one core the compiler takes turns with the engine, and needs several runs to finish. */
+  private void warmUp() {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    for (int run = 0; run < mostWarmUps; run++) {
+      long compiledMs = compiler.getTotalCompilationTime();
+      long startNanos = System.nanoTime();
+      measure(Strain.NONE, "(to warm the JVM up)");
+      long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      if (compiler.getTotalCompilationTime() - compiledMs < tookMs * QUIET_COMPILER_SHARE) {
+        return;
+      }
+    }
   }
 
   private void measure(Strain strain, String label) {

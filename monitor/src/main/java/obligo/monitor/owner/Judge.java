@@ -1,0 +1,164 @@
+package obligo.monitor.owner;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.Arrays;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.monitor.logic.Glance;
+import obligo.monitor.logic.Progression;
+import obligo.monitor.logic.Term;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Strand;
+import obligo.verdicts.Docket;
+import obligo.verdicts.Page;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a woken case its turn: decides what can be decided, and has it await the rest. */
+final class Judge {
+  /** How long an answer may be on its way. */
+  private static final int ANSWER_EPOCHS = 2;
+
+  private final Plans plans;
+  private final Docket docket;
+  private final Progression progression;
+  private long earliestNews = Long.MAX_VALUE;
+
+  /** For each strand of the case whose turn it is, the first progress mark that it needs. */
+  private long[] awaited = new long[4];
+
+  Judge(Plans plans, Docket docket, long stride) {
+    this.plans = plans;
+    this.docket = docket;
+    this.progression = new Progression(stride);
+  }
+
+  /** The earliest epoch that the verdicts since the last call were decidable at. */
+  long takeEarliestNews() {
+    long news = earliestNews;
+    earliestNews = Long.MAX_VALUE;
+    return news;
+  }
+
+  /** Returns whether any instance is left open. */
+  boolean progress(Case open, long newsEpoch) {
+    Page page = open.sheet.page;
+    if (awaited.length < open.obligations.length) {
+      awaited = new long[open.obligations.length];
+    }
+    Arrays.fill(awaited, Case.NOT_AWAITED);
+    progression.begin(open, open.anchor());
+    boolean mayRetire = plans.mayRetire(open.sheet.plan);
+    int[] rules = page.rules(open.entry);
+    for (int from = 0; from < rules.length; from += Long.SIZE) {
+      long slots = page.openSlots(open.entry, from);
+      slots = mayRetire ? slots : glanceAt(open, rules, from, slots, newsEpoch);
+      for (; slots != 0; slots &= slots - 1) {
+        progressInFull(open, from + Long.numberOfTrailingZeros(slots), newsEpoch);
+      }
+    }
+    long lastChance = mayRetire ? retire(open, newsEpoch) : FOREVER;
+    if (!page.isOpen(open.entry)) {
+      return false;
+    }
+    for (int i = 0; i < progression.awaited(); i++) {
+      int strand = open.placeOf(progression.awaitedProbe(i));
+      awaited[strand] = Math.min(awaited[strand], progression.awaitedEpoch(i));
+    }
+    open.await(awaited, lastChance);
+    return true;
+  }
+
+  /** Takes the slots from {@code from} on as bits, and returns those that need more than that. */
+  @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
+  private long glanceAt(Case open, int[] rules, int from, long slots, long newsEpoch) {
+    Plan plan = open.sheet.plan;
+    long met = 0;
+    long unclear = 0;
+    // Neighbouring rules mostly read the same strand.
+    Strand strand = null;
+    Obligation witness = null;
+    int place = 0;
+    long through = 0;
+    for (; slots != 0; slots &= slots - 1) {
+      int slot = from + Long.numberOfTrailingZeros(slots);
+      Glance glance = open.isRewritten(slot) ? null : plan.glances()[rules[slot]];
+      if (glance != null && plan.strands()[glance.probe()] != strand) {
+        strand = plan.strands()[glance.probe()];
+        place = open.placeOf(glance.probe());
+        witness = open.soleWitness(place);
+        through = witness == null ? 0 : witness.through();
+      }
+      long outcome =
+          glance == null || witness == null
+              ? Glance.UNCLEAR
+              : progression.glance(glance, witness, through);
+      if (outcome >= 0) {
+        awaited[place] = Math.min(awaited[place], outcome);
+      } else if (outcome == Glance.TRUE) {
+        met |= Long.lowestOneBit(slots);
+      } else {
+        unclear |= Long.lowestOneBit(slots);
+      }
+    }
+    if (met != 0) {
+      earliestNews = Math.min(earliestNews, newsEpoch);
+      docket.meet(open.sheet.page, open.entry, from, met);
+    }
+    return unclear;
+  }
+
+  private void progressInFull(Case open, int slot, long newsEpoch) {
+    Term left = progression.progress(open.residual(slot));
+    if (!(left instanceof Term.Truth truth)) {
+      open.leave(slot, left);
+      return;
+    }
+    String reason =
+        truth == Term.Truth.TRUE
+            ? null
+            : Reasons.of(
+                open.sheet.plan, open.rule(slot), open, open.anchor(), truth == Term.Truth.UNKNOWN);
+    decide(open, slot, Reasons.verdictOf(truth), reason, earliestProof(open, slot, newsEpoch));
+  }
+
+  /**
+   * Ends the instances that have had their last chance, and returns the next such chance. A slow
+   * node makes even these wait.
+   */
+  private long retire(Case open, long newsEpoch) {
+    long answered = open.answeredThrough(progression);
+    long nextChance = FOREVER;
+    for (int slot = 0; slot < open.slots(); slot++) {
+      long last = open.isOpen(slot) ? plans.lastChance(open.sheet.plan, open.rule(slot)) : FOREVER;
+      if (last != FOREVER && last <= answered) {
+        decide(open, slot, Verdict.UNDECIDED, Reasons.RETIRED, newsEpoch);
+      } else {
+        nextChance = Math.min(nextChance, last);
+      }
+    }
+    return nextChance;
+  }
+
+  /**
+   * An instance may have been decidable before the news that decided it, through an answer that is
+   * still on its way from another node. Its verdict must not then wait as if it were fresh.
+   */
+  private long earliestProof(Case open, int slot, long newsEpoch) {
+    long inFlight = Math.max(open.anchor(), docket.next() - 1 - ANSWER_EPOCHS);
+    return inFlight < newsEpoch && open.hasRivalWitnesses(slot) ? inFlight : newsEpoch;
+  }
+
+  private void decide(
+      Case open, int slot, Verdict verdict, @Nullable String reason, long newsEpoch) {
+    open.forget(slot);
+    earliestNews = Math.min(earliestNews, newsEpoch);
+    docket.decide(
+        open.sheet.page,
+        open.entry,
+        slot,
+        verdict,
+        reason == null ? null : new Evidence(open.trigger, reason));
+  }
+}
