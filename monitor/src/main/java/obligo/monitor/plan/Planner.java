@@ -77,7 +77,9 @@ final class Planner {
     int[][] read = rules.stream().map(RulePlan::probes).toArray(int[][]::new);
     return new Plan(
         version,
-        rules, glances, read,
+        rules,
+        glances,
+        read,
         probes,
         byProbe,
         operands,
