@@ -76,13 +76,14 @@ public final class BitReader {
     return zigzag >>> 1 ^ -(zigzag & 1);
   }
 
-  public byte[] readBytes(int count) {
+  public byte[] readBytes(long count) {
     if (count > bytes.length - position) {
       throw malformed();
     }
-    byte[] value = new byte[count];
-    for (int i = 0; i < count; i++) {
-      value[i] = (byte) read(Byte.SIZE);
+    byte[] value = new byte[(int) count];
+    for (int i = 0; i < value.length; i++) {
+      pending = pending << Byte.SIZE | (bytes[position++] & 0xff);
+      value[i] = (byte) (pending >>> pendingBits);
     }
     return value;
   }

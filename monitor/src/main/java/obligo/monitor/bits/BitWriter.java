@@ -64,8 +64,12 @@ public final class BitWriter {
   }
 
   public void writeBytes(byte[] value) {
-    for (byte each : value) {
-      write(each, Byte.SIZE);
+    int done = 0;
+    for (; done + Long.BYTES <= value.length; done += Long.BYTES) {
+      write((long) WORDS.get(value, done), Long.SIZE);
+    }
+    for (; done < value.length; done++) {
+      write(value[done], Byte.SIZE);
     }
   }
 

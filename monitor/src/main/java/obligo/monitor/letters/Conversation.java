@@ -162,8 +162,7 @@ public final class Conversation implements Correspondent {
       all.listener().noticed(line.peer(), Notices.read(all.participants(), in));
     }
     for (int left = noted ? in.readCount() + 1 : 0; left > 0; left--) {
-      all.listener()
-          .noted(line.peer(), in.readBytes((int) Math.min(in.readNear(5), Integer.MAX_VALUE)));
+      all.listener().noted(line.peer(), in.readBytes(in.readNear(5)));
     }
     return !asks || take(answerer(in).read(all.plans(), in), in);
   }

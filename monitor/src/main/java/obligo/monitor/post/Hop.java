@@ -1,15 +1,26 @@
 package obligo.monitor.post;
 
-import obligo.formats.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 
 /** The packet that is being filled for one neighbour. */
 final class Hop {
-  private static final int LONGEST_INTERVAL_MS = 300;
+  static final int LONGEST_INTERVAL_MS = 300;
+  private static final int FULL_BYTES = 1 << 20;
+
+  /** It must not leave before the parcels that it speaks of have. */
+  private record Receipt(int number, long ripeMs, long dueMs) {}
 
   final int participant;
-  final ByteWriter packet = new ByteWriter();
-  long dueMs = Peer.NEVER;
+  final Custody custody = new Custody();
   boolean toEverySeat;
+  private final Deque<Receipt> receipts = new ArrayDeque<>(0);
+  private List<byte[]> logMessages = new ArrayList<>(0);
+  private List<Parcel> parcels = new ArrayList<>(0);
+  private int bytes;
+  private long dueMs = Peer.NEVER;
   private long sentMs;
   private long intervalMs = LONGEST_INTERVAL_MS;
 
@@ -17,16 +28,73 @@ final class Hop {
     this.participant = participant;
   }
 
+  long dueMs() {
+    return dueMs;
+  }
+
+  /** When it next needs attention, for any reason. */
+  long wakeMs() {
+    return Math.min(dueMs, custody.overdueMs());
+  }
+
   /** What is due later than this can most likely ride on the packet after this one. */
   long nextChanceMs(long nowMs) {
     return nowMs + intervalMs;
   }
 
-  byte[] take(long nowMs) {
-    byte[] bytes = packet.toByteArray();
-    packet.clear();
+  void hurry(long deadlineMs) {
+    dueMs = Math.min(dueMs, deadlineMs);
+  }
+
+  void add(Parcel parcel) {
+    parcels.add(parcel);
+    bytes += parcel.weight();
+  }
+
+  void add(byte[] logMessage) {
+    logMessages.add(logMessage);
+    bytes += logMessage.length;
+  }
+
+  /** Returns when it is due. */
+  long oweReceipt(int number, long ripeMs, long nowMs) {
+    receipts.add(new Receipt(number, ripeMs, Math.max(ripeMs, nowMs + Custody.RECEIPT_MS)));
+    return receiptDueMs();
+  }
+
+  boolean isFull() {
+    return bytes >= FULL_BYTES;
+  }
+
+  /** Whether a packet would carry nothing that could not wait. */
+  boolean isEmpty(long nowMs) {
+    return parcels.isEmpty() && logMessages.isEmpty() && receiptDueMs() > nowMs;
+  }
+
+  Packet take(long nowMs) {
+    List<Integer> ripe = new ArrayList<>(0);
+    while (!receipts.isEmpty() && receipts.element().ripeMs <= nowMs) {
+      ripe.add(receipts.remove().number);
+    }
+    List<Parcel> relayed =
+        parcels.stream().filter(parcel -> parcel.destination() != participant).toList();
+    int number = relayed.isEmpty() ? Packet.UNNUMBERED : custody.entrust(relayed, nowMs);
+    Packet packet = new Packet(number, ripe, logMessages, parcels);
+    logMessages = new ArrayList<>(0);
+    parcels = new ArrayList<>(0);
+    bytes = 0;
     intervalMs = (3 * intervalMs + Math.clamp(nowMs - sentMs, 0, LONGEST_INTERVAL_MS)) / 4;
     sentMs = nowMs;
-    return bytes;
+    return packet;
+  }
+
+  /** All that was due has left. */
+  void rest() {
+    dueMs = receiptDueMs();
+    toEverySeat = false;
+  }
+
+  private long receiptDueMs() {
+    return receipts.isEmpty() ? Peer.NEVER : receipts.element().dueMs;
   }
 }

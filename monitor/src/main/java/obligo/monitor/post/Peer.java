@@ -1,5 +1,6 @@
 package obligo.monitor.post;
 
+import java.util.List;
 import java.util.function.Consumer;
 import obligo.monitor.time.Pace;
 
@@ -7,10 +8,24 @@ import obligo.monitor.time.Pace;
 final class Peer {
   static final long NEVER = Long.MAX_VALUE;
 
-  /** Long, so that nearly every acknowledgement rides on a letter. */
-  private static final int ACKNOWLEDGE_MS = 450;
+  /** How long an acknowledgement may wait for a letter to ride on, and how long it is awaited. */
+  private enum Timing {
+    PROMPT(450, 900),
 
-  private static final int RESEND_MS = 900;
+    /** For parcels that a hub vouches for. They are seldom lost without its being noticed. */
+    LAZY(4_000, 4_600);
+
+    final int acknowledgeMs;
+    final int resendMs;
+
+    Timing(int acknowledgeMs, int resendMs) {
+      this.acknowledgeMs = acknowledgeMs;
+      this.resendMs = resendMs;
+    }
+  }
+
+  private static final int MOST_LAZY_PIECES = 12;
+  private static final int RIDE_EVERY_MS = 1_200;
   private static final int DETOUR_MS = 10_000;
   private static final int RESPONSIVE_MS = 4_000;
 
@@ -23,6 +38,14 @@ final class Peer {
   private long acknowledgeDueMs = NEVER;
   private long resendAtMs = NEVER;
   private long readWhenAcknowledged;
+  private long nextRideMs = Long.MIN_VALUE;
+
+  /** The last of its pieces that asked for a prompt acknowledgement. */
+  private long promptThrough = -1;
+
+  /** How many pieces we had sent when we last asked for one. */
+  private long sentPromptlyThrough;
+
   private int timeouts;
   private Route rerouted = Route.USUAL;
   private long reroutedUntilMs = Long.MIN_VALUE;
@@ -83,6 +106,8 @@ final class Peer {
     incarnation = newIncarnation;
     stream = new Stream();
     readWhenAcknowledged = 0;
+    promptThrough = -1;
+    sentPromptlyThrough = 0;
     resendAtMs = NEVER;
     timeouts = 0;
     correspondent.restart();
@@ -97,18 +122,26 @@ final class Peer {
   }
 
   void receive(Parcel parcel) {
-    if (parcel.detour() && parcel.number() != Parcel.ABSENT && !onDetour() && timeouts == 0) {
-      reroute(Route.DETOUR, RESEND_MS);
+    Stream.Piece piece = parcel.piece();
+    boolean detour = parcel.handling().detour();
+    if (detour && piece != null && !onDetour() && timeouts == 0) {
+      reroute(Route.DETOUR, Timing.PROMPT.resendMs);
     }
     if (parcel.acknowledged() != Parcel.ABSENT) {
       responsiveUntilMs = pace.nowMs() + RESPONSIVE_MS;
       acknowledged(parcel.acknowledged());
     }
-    if (parcel.number() != Parcel.ABSENT) {
-      if (stream.accept(new Stream.Piece(parcel.number(), parcel.endsLetter(), parcel.piece()))) {
-        deliver();
+    if (piece != null) {
+      if (parcel.handling().prompt()) {
+        promptThrough = Math.max(promptThrough, piece.number());
       }
-      if (parcel.detour() || parcel.number() < readWhenAcknowledged) {
+      boolean repeated = piece.number() < readWhenAcknowledged;
+      if (stream.accept(piece)) {
+        deliver();
+      } else {
+        planAcknowledgement();
+      }
+      if (detour || (repeated && parcel.handling().prompt())) {
         acknowledgeBy(pace.soonMs());
       }
     }
@@ -116,12 +149,15 @@ final class Peer {
 
   void deliver() {
     stream.deliver(correspondent::read);
+    planAcknowledgement();
+  }
+
+  private void planAcknowledgement() {
     long unacknowledged = stream.read() - readWhenAcknowledged;
-    if (unacknowledged > 0) {
-      acknowledgeBy(
-          unacknowledged >= Stream.WINDOW_PIECES / 4
-              ? pace.soonMs()
-              : pace.nowMs() + ACKNOWLEDGE_MS);
+    if (unacknowledged >= Stream.WINDOW_PIECES / 2) {
+      acknowledgeBy(pace.soonMs());
+    } else if (unacknowledged > 0) {
+      acknowledgeBy(pace.nowMs() + (owesPromptly() ? Timing.PROMPT : Timing.LAZY).acknowledgeMs);
     }
   }
 
@@ -138,69 +174,82 @@ final class Peer {
     letterDueMs = pace.nowMs();
   }
 
-  /** Hands out the parcels that carry all that there is to say. */
-  void send(int self, Consumer<Parcel> out) {
-    boolean acknowledge = acknowledgeDueMs != NEVER;
+  /**
+   * Hands out the parcels that carry all that there is to say.
+   *
+   * @param vouchedFor whether a hub will give a receipt for them
+   */
+  void send(int self, int ownIncarnation, boolean vouchedFor, Consumer<Parcel> out) {
     boolean urgent = letterDueMs <= pace.soonMs();
     letterDueMs = NEVER;
-    acknowledgeDueMs = NEVER;
-    if (incarnation == 0) {
-      greet(self, out);
-      return;
+    List<Stream.Piece> pieces = incarnation == 0 ? List.of() : takePieces();
+    boolean greets = incarnation == 0 && !greeted;
+    greeted |= greets;
+    boolean prompt =
+        !vouchedFor
+            || onDetour()
+            || timeouts > 0
+            || greets
+            || stream.unacknowledged() >= MOST_LAZY_PIECES;
+    if (greets || !pieces.isEmpty()) {
+      expectAcknowledgement(prompt ? Timing.PROMPT : Timing.LAZY);
     }
-    // A peer that seems to be gone gets one piece for each timeout, until it acknowledges.
-    boolean probing = isOverdue();
-    while (!probing && stream.hasRoom() && correspondent.hasLetter()) {
-      stream.write(correspondent.write());
+    long acknowledged = takeAcknowledgement(!pieces.isEmpty());
+    Parcel.Handling handling =
+        new Parcel.Handling(
+            greets || (urgent && !pieces.isEmpty()), onDetour(), prompt && !pieces.isEmpty());
+    if (pieces.isEmpty() && (greets || acknowledged != Parcel.ABSENT)) {
+      out.accept(
+          new Parcel(self, participant, ownIncarnation, incarnation, handling, acknowledged, null));
     }
-    long[] acknowledged = {acknowledge ? stream.read() : Parcel.ABSENT};
-    readWhenAcknowledged = acknowledge ? stream.read() : readWhenAcknowledged;
-    stream.send(
-        !probing ? Stream.WINDOW_PIECES : resendAtMs == NEVER ? 1 : 0,
-        piece -> {
-          out.accept(
-              new Parcel(
-                  self,
-                  incarnation,
-                  urgent,
-                  onDetour(),
-                  acknowledged[0],
-                  piece.number(),
-                  piece.endsLetter(),
-                  piece.bytes()));
-          acknowledged[0] = Parcel.ABSENT;
-        });
-    if (acknowledged[0] != Parcel.ABSENT) {
+    for (Stream.Piece piece : pieces) {
       out.accept(
           new Parcel(
-              self,
-              incarnation,
-              false,
-              onDetour(),
-              acknowledged[0],
-              Parcel.ABSENT,
-              false,
-              new byte[0]));
-    }
-    if (stream.awaitsAcknowledgement() && resendAtMs == NEVER) {
-      resendAtMs = pace.nowMs() + RESEND_MS;
+              self, participant, ownIncarnation, incarnation, handling, acknowledged, piece));
+      acknowledged = Parcel.ABSENT;
     }
   }
 
-  private void greet(int self, Consumer<Parcel> out) {
-    if (!greeted) {
-      greeted = true;
-      resendAtMs = pace.nowMs() + RESEND_MS;
-      out.accept(
-          new Parcel(self, 0, true, onDetour(), Parcel.ABSENT, Parcel.ABSENT, false, new byte[0]));
+  /** A peer that seems to be gone gets one piece for each timeout, until it acknowledges. */
+  private List<Stream.Piece> takePieces() {
+    if (isOverdue()) {
+      return stream.send(resendAtMs == NEVER ? 1 : 0);
     }
+    while (stream.hasRoom() && correspondent.hasLetter()) {
+      stream.write(correspondent.write());
+    }
+    return stream.send(Stream.WINDOW_PIECES);
+  }
+
+  /** One that is not yet due rides on a letter, but not on every letter of a steady flow. */
+  private long takeAcknowledgement(boolean rides) {
+    long nowMs = pace.nowMs();
+    boolean nearlyDue = acknowledgeDueMs <= nowMs + Timing.PROMPT.acknowledgeMs;
+    boolean worthARide = rides && acknowledgeDueMs != NEVER && nowMs >= nextRideMs;
+    if (!nearlyDue && !worthARide) {
+      return Parcel.ABSENT;
+    }
+    acknowledgeDueMs = NEVER;
+    nextRideMs = nowMs + RIDE_EVERY_MS;
+    readWhenAcknowledged = stream.read();
+    return incarnation == 0 ? Parcel.ABSENT : readWhenAcknowledged;
+  }
+
+  private boolean owesPromptly() {
+    return promptThrough >= readWhenAcknowledged;
+  }
+
+  private void expectAcknowledgement(Timing timing) {
+    resendAtMs = Math.min(resendAtMs, pace.nowMs() + timing.resendMs);
+    sentPromptlyThrough = timing == Timing.PROMPT ? stream.sent() : sentPromptlyThrough;
   }
 
   private void acknowledged(long count) {
     boolean wasHeldBack = !stream.hasRoom() || isOverdue();
     if (stream.acknowledge(count)) {
       timeouts = 0;
-      resendAtMs = stream.awaitsAcknowledgement() ? pace.nowMs() + RESEND_MS : NEVER;
+      Timing timing = count < sentPromptlyThrough ? Timing.PROMPT : Timing.LAZY;
+      resendAtMs = stream.unacknowledged() > 0 ? pace.nowMs() + timing.resendMs : NEVER;
       if (stream.hasUnsent() || (wasHeldBack && correspondent.hasLetter())) {
         hurry(pace.soonMs());
       }

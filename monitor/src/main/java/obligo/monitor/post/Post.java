@@ -1,12 +1,12 @@
 package obligo.monitor.post;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import obligo.model.BadInput;
@@ -30,40 +30,28 @@ public final class Post {
     void enclose(int participant, Consumer<byte[]> logMessages);
   }
 
-  private record Arrival(Address from, Frame frame) {}
+  private record Arrival(Address from, Packet packet) {}
 
-  private static final int FULL_PACKET_BYTES = 1 << 20;
-  private static final int MOST_ARRIVALS_BEFORE_LEASE = 4096;
-
-  /** How long a hub holds a parcel for company, in hundredths of an epoch. */
-  private static final int HOLD_FOR_HUB = 10;
-
-  private static final int HOLD_FOR_NODE = 45;
+  private static final int MOST_PARCELS_BEFORE_LEASE = 4096;
 
   private final Layout layout;
   private final int self;
-  private final Wire wire;
   private final Pace pace;
   private final Office office;
-  private final Routes routes;
+  private final Hops hops;
   private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<Hop> hops = new Int2ObjectOpenHashMap<>();
-  private final Int2IntMap seats = new Int2IntOpenHashMap();
   private final Set<Peer> busyPeers = new LinkedHashSet<>();
-  private final Set<Hop> busyHops = new LinkedHashSet<>();
-  private List<Arrival> arrivals = new ArrayList<>();
+  private final Queue<Arrival> arrivals = new ArrayDeque<>();
+  private final Queue<Runnable> beforeLease = new ArrayDeque<>(0);
   private int incarnation;
-  private long earliestMs = Peer.NEVER;
+  private long peersDueMs = Peer.NEVER;
 
   public Post(Layout layout, int self, boolean relay, Wire wire, Pace pace, Office office) {
     this.layout = layout;
     this.self = self;
-    this.wire = wire;
     this.pace = pace;
     this.office = office;
-    this.routes =
-        new Routes(layout, self, relay, to -> wire.prepare(new Address(to, seats.get(to))));
-    seats.defaultReturnValue(Address.EVERY_SEAT);
+    this.hops = new Hops(layout, self, relay, wire, pace);
   }
 
   /** Letters can be exchanged once the monitor has its lease, and so its incarnation. */
@@ -76,28 +64,26 @@ public final class Post {
    * Unpacks a packet, for the next {@link #deliver}. Only a hub may speak for another, or be asked
    * to.
    */
-  public void receive(Address from, byte[] packet) {
+  public void receive(Address from, byte[] bytes) {
     int sender = from.participant();
-    List<Frame> frames = Frame.readAll(sender, self, layout.participants(), packet);
-    for (Frame frame : frames) {
-      if ((frame.origin() != sender && !layout.isHub(sender))
-          || (frame.destination() != self && !layout.isHub(self))
-          || frame.origin() == self) {
+    Packet packet = new PacketCodec(layout.participants(), sender, self).read(bytes);
+    for (Parcel parcel : packet.parcels()) {
+      if ((parcel.origin() != sender && !layout.isHub(sender))
+          || (parcel.destination() != self && !layout.isHub(self))
+          || parcel.origin() == self) {
         throw new BadInput("Participant " + sender + " sent a parcel that is not its to send");
       }
     }
-    frames.forEach(frame -> arrivals.add(new Arrival(from, frame)));
+    arrivals.add(new Arrival(from, packet));
   }
 
   public void deliver() {
-    List<Arrival> due = arrivals;
-    arrivals = new ArrayList<>();
-    for (Arrival arrival : due) {
-      try {
-        deliver(arrival);
-      } catch (BadInput _) {
-        // It is never acknowledged, so its sender can hold up nobody but itself.
-      }
+    while (incarnation > 0 && !beforeLease.isEmpty()) {
+      beforeLease.remove().run();
+    }
+    while (!arrivals.isEmpty()) {
+      Arrival arrival = arrivals.remove();
+      deliver(arrival.from, arrival.packet);
     }
   }
 
@@ -118,11 +104,11 @@ public final class Post {
     }
     Peer peer = peer(participant);
     if (itsIncarnation > peer.incarnation()) {
-      seats.put(participant, seat);
+      hops.replace(participant, seat);
       peer.restart(itsIncarnation);
       watch(peer);
     } else if (itsIncarnation == peer.incarnation() && seat != Address.EVERY_SEAT) {
-      seats.put(participant, seat);
+      hops.locate(participant, seat);
     }
   }
 
@@ -149,99 +135,86 @@ public final class Post {
 
   /** There is something for {@link Office#enclose}, which must leave by the deadline. */
   public void hurryEnclosure(int participant, long deadlineMs, boolean toEverySeat) {
-    Hop hop = hop(participant);
+    Hop hop = hops.to(participant);
     hop.toEverySeat |= toEverySeat;
-    hurry(hop, deadlineMs);
+    hops.hurry(hop, deadlineMs);
   }
 
   public void sendLogMessage(Address to, byte[] message, long deadlineMs) {
-    Frame frame = new Frame(self, to.participant(), true, message);
-    if (to.seat() == seats.get(to.participant())) {
-      add(hop(to.participant()), frame);
-      hurry(hop(to.participant()), deadlineMs);
+    if (to.seat() == hops.seatOf(to.participant())) {
+      hops.add(hops.to(to.participant()), message);
+      hops.hurry(hops.to(to.participant()), deadlineMs);
     } else {
-      Hop aside = new Hop(to.participant());
-      frame.write(self, to.participant(), aside.packet);
-      wire.send(to, aside.take(pace.nowMs()));
+      hops.sendAside(to, message);
     }
   }
 
   /** Sends what is due, and what may as well go with it. Returns when something is due next. */
   public long flush() {
     long horizonMs = pace.horizonMs();
-    if (earliestMs > horizonMs) {
-      return earliestMs;
+    if (Math.min(peersDueMs, hops.dueMs()) <= horizonMs) {
+      if (incarnation > 0 && peersDueMs <= horizonMs + Hop.LONGEST_INTERVAL_MS) {
+        writeLetters(horizonMs);
+      }
+      hops.flush(horizonMs, office::enclose);
     }
+    return Math.min(peersDueMs, hops.dueMs());
+  }
+
+  private void writeLetters(long horizonMs) {
+    List<Peer> soonDue = new ArrayList<>();
     for (Peer peer : busyPeers) {
       peer.checkResend();
-      if (incarnation > 0 && peer.dueMs() <= horizonMs) {
-        hurry(hopTo(peer), pace.nowMs());
+      if (peer.dueMs() <= horizonMs + Hop.LONGEST_INTERVAL_MS) {
+        soonDue.add(peer);
+      }
+      if (peer.dueMs() <= horizonMs) {
+        hops.hurry(hops.towards(peer.participant, peer.route()), pace.nowMs());
       }
     }
-    for (Peer peer : List.copyOf(busyPeers)) {
-      Hop hop = hopTo(peer);
-      if (incarnation > 0
-          && hop.dueMs <= horizonMs
+    for (Peer peer : soonDue) {
+      Hop hop = hops.towards(peer.participant, peer.route());
+      if (hop.dueMs() <= horizonMs
           && peer.dueMs() <= Math.max(horizonMs, hop.nextChanceMs(pace.nowMs()))) {
-        hop.toEverySeat |= hop.participant == peer.participant && peer.isLost();
-        peer.send(
-            incarnation,
-            parcel -> post(hop, new Frame(self, peer.participant, false, parcel.encode())));
+        boolean direct = hop.participant == peer.participant;
+        hop.toEverySeat |= direct && peer.isLost();
+        boolean vouchedFor = !direct && !layout.isHub(self) && !layout.isHub(peer.participant);
+        peer.send(self, incarnation, vouchedFor, parcel -> hops.add(hop, parcel));
       }
     }
-    for (Hop hop : List.copyOf(busyHops)) {
-      if (hop.dueMs <= horizonMs) {
-        office.enclose(
-            hop.participant, message -> add(hop, new Frame(self, hop.participant, true, message)));
-        send(hop);
-        hop.dueMs = Peer.NEVER;
-        hop.toEverySeat = false;
-        busyHops.remove(hop);
-      }
-    }
-    earliestMs = Peer.NEVER;
+    peersDueMs = Peer.NEVER;
     busyPeers.removeIf(Peer::isIdle);
-    if (incarnation > 0) {
-      busyPeers.forEach(this::noteTimers);
+    busyPeers.forEach(this::noteTimers);
+  }
+
+  private void deliver(Address from, Packet packet) {
+    hops.take(from.participant(), packet);
+    for (byte[] message : packet.logMessages()) {
+      try {
+        office.logMessage(from, message);
+      } catch (BadInput _) {
+        // It is never acknowledged, so its sender can hold up nobody but itself.
+      }
     }
-    busyHops.forEach(hop -> earliestMs = Math.min(earliestMs, hop.dueMs));
-    return earliestMs;
-  }
-
-  private void deliver(Arrival arrival) {
-    Frame frame = arrival.frame;
-    routes.heardFrom(arrival.from.participant(), pace.nowMs());
-    if (frame.forLog()) {
-      office.logMessage(arrival.from, frame.body());
-    } else if (frame.destination() != self) {
-      relay(arrival.from.participant(), frame);
-    } else if (incarnation > 0) {
-      boolean direct = frame.origin() == arrival.from.participant();
-      open(
-          frame.origin(),
-          direct ? arrival.from.seat() : Address.EVERY_SEAT,
-          Parcel.decode(frame.body()));
-    } else if (arrivals.size() < MOST_ARRIVALS_BEFORE_LEASE) {
-      arrivals.add(arrival);
+    for (Parcel parcel : packet.parcels()) {
+      if (parcel.destination() != self) {
+        continue;
+      }
+      int seat = parcel.origin() == from.participant() ? from.seat() : Address.EVERY_SEAT;
+      if (incarnation > 0) {
+        open(parcel, seat);
+      } else if (beforeLease.size() < MOST_PARCELS_BEFORE_LEASE) {
+        beforeLease.add(() -> open(parcel, seat));
+      }
     }
   }
 
-  /** No parcel passes more than two hubs, so none can go round in circles. */
-  private void relay(int sender, Frame frame) {
-    Parcel.Label label = Parcel.Label.of(frame.body());
-    Route route = label.detour() || layout.isHub(sender) ? Route.DIRECT : Route.USUAL;
-    Hop hop = hop(routes.nextHop(frame.destination(), route, pace.nowMs()));
-    post(hop, frame);
-    long holdMs = pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE);
-    hurry(hop, label.urgent() ? pace.soonMs() : pace.nowMs() + holdMs);
-  }
-
-  private void open(int origin, int seat, Parcel parcel) {
-    if (layout.isHub(origin)) {
+  private void open(Parcel parcel, int seat) {
+    if (layout.isHub(parcel.origin())) {
       meet(self, parcel.receiver(), seat);
     }
-    meet(origin, parcel.sender(), seat);
-    Peer peer = peer(origin);
+    meet(parcel.origin(), parcel.sender(), seat);
+    Peer peer = peer(parcel.origin());
     if (parcel.sender() == peer.incarnation()) {
       if (parcel.receiver() == incarnation) {
         peer.receive(parcel);
@@ -252,35 +225,6 @@ public final class Post {
     }
   }
 
-  private Hop hopTo(Peer peer) {
-    return hop(routes.nextHop(peer.participant, peer.route(), pace.nowMs()));
-  }
-
-  private void post(Hop hop, Frame frame) {
-    routes.count(frame.destination(), frame.body().length, pace.nowMs());
-    add(hop, frame);
-  }
-
-  private void add(Hop hop, Frame frame) {
-    frame.write(self, hop.participant, hop.packet);
-    if (hop.packet.size() >= FULL_PACKET_BYTES) {
-      send(hop);
-    }
-  }
-
-  private void send(Hop hop) {
-    if (hop.packet.size() > 0) {
-      int seat = hop.toEverySeat ? Address.EVERY_SEAT : seats.get(hop.participant);
-      wire.send(new Address(hop.participant, seat), hop.take(pace.nowMs()));
-    }
-  }
-
-  private void hurry(Hop hop, long deadlineMs) {
-    hop.dueMs = Math.min(hop.dueMs, deadlineMs);
-    earliestMs = Math.min(earliestMs, deadlineMs);
-    busyHops.add(hop);
-  }
-
   private void watch(Peer peer) {
     if (!peer.isIdle()) {
       noteTimers(peer);
@@ -289,15 +233,13 @@ public final class Post {
   }
 
   private void noteTimers(Peer peer) {
-    earliestMs = Math.min(earliestMs, Math.min(peer.dueMs(), peer.resendAtMs()));
+    if (incarnation > 0) {
+      peersDueMs = Math.min(peersDueMs, Math.min(peer.dueMs(), peer.resendAtMs()));
+    }
   }
 
   private Peer peer(int participant) {
     return peers.computeIfAbsent(
         participant, _ -> new Peer(participant, office.correspondent(participant), pace));
-  }
-
-  private Hop hop(int participant) {
-    return hops.computeIfAbsent(participant, _ -> new Hop(participant));
   }
 }

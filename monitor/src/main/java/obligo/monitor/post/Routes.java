@@ -1,5 +1,7 @@
 package obligo.monitor.post;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntPredicate;
@@ -10,15 +12,15 @@ import obligo.model.Layout;
  * there, or to the destination's hub, or else to our own, which hears from us anyway.
  */
 final class Routes {
-  /** A hub acknowledges records more often than this. */
-  private static final int HUB_SILENCE_MS = 600;
+  /** A silent hub is tried again after this long, unless it has spoken or been replaced before. */
+  private static final int AVOID_MS = 5_000;
 
   private final Layout layout;
   private final int self;
   private final boolean relay;
   private final IntPredicate connected;
   private final Int2ObjectMap<Flow> flows = new Int2ObjectOpenHashMap<>();
-  private long ownHubSilentFromMs = Long.MIN_VALUE;
+  private final Int2LongMap silentUntilMs = new Int2LongOpenHashMap(0);
 
   Routes(Layout layout, int self, boolean relay, IntPredicate connected) {
     this.layout = layout;
@@ -28,27 +30,31 @@ final class Routes {
   }
 
   int nextHop(int destination, Route route, long nowMs) {
-    int ownHub = layout.hubOf(self);
     int theirHub = layout.hubOf(destination);
-    if (!relay || theirHub == self) {
+    if (!relay || route == Route.DIRECT || theirHub == self || destination == layout.hubOf(self)) {
       return destination;
     }
-    return switch (route) {
-      case DIRECT -> destination;
-      case DETOUR -> layout.isHub(self) ? destination : detour(destination, nowMs);
-      case USUAL -> {
-        if (isHeavy(destination)) {
-          yield destination;
-        }
-        yield layout.isHub(self) || isHeavy(theirHub) ? theirHub : ownHub;
+    if (route == Route.USUAL) {
+      if (isHeavy(destination)) {
+        return destination;
       }
-    };
+      if ((layout.isHub(self) || isHeavy(theirHub)) && !isSilent(theirHub, nowMs)) {
+        return theirHub;
+      }
+    }
+    return layout.isHub(self) ? destination : nearHub(destination, nowMs);
   }
 
-  void heardFrom(int participant, long nowMs) {
-    if (participant == layout.hubOf(self)) {
-      ownHubSilentFromMs = nowMs + HUB_SILENCE_MS;
-    }
+  boolean isSilent(int hub, long nowMs) {
+    return nowMs < silentUntilMs.getOrDefault(hub, Long.MIN_VALUE);
+  }
+
+  void avoid(int hub, long nowMs) {
+    silentUntilMs.put(hub, nowMs + AVOID_MS);
+  }
+
+  void trust(int hub) {
+    silentUntilMs.remove(hub);
   }
 
   void count(int destination, int bytes, long nowMs) {
@@ -59,17 +65,21 @@ final class Routes {
     }
   }
 
-  /** If our own hub is speaking, the fault lies beyond it. If not, any other hub will do. */
-  private int detour(int destination, long nowMs) {
-    int own = layout.partitionOf(self);
-    int theirs = layout.partitionOf(destination);
-    if (nowMs < ownHubSilentFromMs) {
-      return layout.hub(own);
+  /**
+   * Our own hub, or else one spare. There is only one, so that a node which is itself cut off does
+   * not dial them all; and a hub's nodes have different spares, so that they share out its load.
+   */
+  private int nearHub(int destination, long nowMs) {
+    int own = layout.hubOf(self);
+    if (!isSilent(own, nowMs)) {
+      return own;
     }
-    if (layout.partitions() == 1) {
+    int others = layout.partitions() - 1;
+    if (others == 0) {
       return destination;
     }
-    return layout.hub(theirs != own ? theirs : (own + 1) % layout.partitions());
+    int spare = layout.hub((layout.partitionOf(self) + 1 + self % others) % layout.partitions());
+    return isSilent(spare, nowMs) ? own : spare;
   }
 
   /** Connecting takes several round trips, so a flow keeps to the hubs until that is done. */

@@ -2,11 +2,12 @@ package obligo.monitor.post;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import obligo.model.BadInput;
 
@@ -34,8 +35,12 @@ final class Stream {
     return unacknowledged.size() < WINDOW_PIECES;
   }
 
-  boolean awaitsAcknowledgement() {
-    return !unacknowledged.isEmpty();
+  int unacknowledged() {
+    return unacknowledged.size();
+  }
+
+  long sent() {
+    return sent;
   }
 
   boolean hasUnsent() {
@@ -53,14 +58,16 @@ final class Stream {
   /**
    * Hands out what the window allows and has not been sent, but no more than {@code most} pieces.
    */
-  void send(int most, Consumer<Piece> out) {
+  List<Piece> send(int most) {
+    List<Piece> out = new ArrayList<>(1);
     long limit = Math.min(acknowledged() + WINDOW_PIECES, sent + most);
     for (Piece piece : unacknowledged) {
       if (piece.number >= sent && piece.number < limit) {
-        out.accept(piece);
+        out.add(piece);
         sent++;
       }
     }
+    return out;
   }
 
   /** Takes all that is not acknowledged as lost. */

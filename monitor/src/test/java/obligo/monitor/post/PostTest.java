@@ -4,62 +4,98 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
-import obligo.model.Layout;
 import obligo.monitor.Address;
 import obligo.monitor.Deposed;
-import obligo.monitor.time.Pace;
 import org.junit.jupiter.api.Test;
 
-/** Node 0 of three, whose hub is participant 3. Looks for new packets with JAZZER_FUZZ=1. */
+/**
+ * Nodes 0 and 1 have hub 4, and nodes 2 and 3 have hub 5. Looks for new packets with JAZZER_FUZZ=1.
+ */
 class PostTest {
-  private static final int HUB = 3;
+  private static final int NEAR_HUB = 4;
+  private static final int FAR_HUB = 5;
 
-  private final List<String> read = new ArrayList<>();
+  private final PostalNetwork network = new PostalNetwork(0, 0, 1, 1);
 
   @Test
   void lettersAreReadOnceAndInOrder() {
-    Post post = post();
     for (int number : new int[] {1, 0, 1, 2, 0}) {
-      post.receive(new Address(1, 0), packet(1, 1, 1, number));
-      post.deliver();
+      inject(1, 1, number);
     }
 
-    assertThat(read).containsExactly("1:0", "1:1", "1:2");
+    assertThat(network.readBy(0)).containsExactly("0", "1", "2");
   }
 
   @Test
   void aNodeCannotSpeakAsAnotherButAHubMayRelay() {
-    Post post = post();
-    assertThatThrownBy(() -> post.receive(new Address(1, 0), packet(1, 2, 1, 0)))
-        .isInstanceOf(BadInput.class);
+    assertThatThrownBy(() -> inject(1, 2, 0)).isInstanceOf(BadInput.class);
 
-    post.receive(new Address(HUB, 0), packet(HUB, 2, 1, 0));
-    post.deliver();
+    inject(NEAR_HUB, 2, 0);
 
-    assertThat(read).containsExactly("2:0");
+    assertThat(network.readBy(0)).containsExactly("0");
   }
 
   @Test
   void aDeposedMonitorsLettersAreIgnored() {
-    Post post = post();
-    post.meet(1, 2, 1);
+    network.post(0).meet(1, 2, 1);
 
-    post.receive(new Address(1, 0), packet(1, 1, 1, 0));
-    post.deliver();
+    inject(1, 1, 0);
 
-    assertThat(read).isEmpty();
+    assertThat(network.readBy(0)).isEmpty();
+  }
+
+  @Test
+  void aThinFlowGoesThroughBothHubsAndFallsQuiet() {
+    network.write(0, 2, "hello");
+    network.run(10_000);
+
+    assertThat(network.readBy(2)).containsExactly("hello");
+    assertThat(network.linksUsed()).containsExactlyInAnyOrder("0-4", "4-5", "2-5");
+    assertThat(network.isQuiet()).isTrue();
+  }
+
+  @Test
+  void aSilentHubAtEitherEndIsPassedWithinASecond() {
+    for (int hub : new int[] {NEAR_HUB, FAR_HUB}) {
+      PostalNetwork broken = new PostalNetwork(0, 0, 1, 1);
+      broken.lose((from, to) -> from == hub || to == hub);
+      broken.write(0, 2, "hello");
+      broken.run(700);
+
+      assertThat(broken.readBy(2)).as("without hub %d", hub).containsExactly("hello");
+    }
+  }
+
+  @Test
+  void onceAHubIsKnownToBeSilentNoLetterWaitsForIt() {
+    network.lose((from, to) -> from == FAR_HUB || to == FAR_HUB);
+    network.write(0, 2, "first");
+    network.run(700);
+
+    network.write(1, 3, "second");
+    network.run(100);
+
+    assertThat(network.readBy(3)).containsExactly("second");
+  }
+
+  @Test
+  void aLetterLostOnItsLastHopIsSentAgainByItsWriter() {
+    network.lose((_, to) -> to == 2);
+    network.write(0, 2, "hello");
+    network.run(1_000);
+    network.lose((_, _) -> false);
+    network.run(4_000);
+
+    assertThat(network.readBy(2)).containsExactly("hello");
   }
 
   @FuzzTest(maxDuration = "60s")
   void anyPacketIsTakenOrRefused(byte[] packet) {
-    Post post = post();
+    Post post = new PostalNetwork(0, 0, 1, 1).post(NEAR_HUB);
     try {
-      post.receive(new Address(HUB, 0), packet);
+      post.receive(new Address(FAR_HUB, 0), packet);
       post.deliver();
       post.flush();
     } catch (BadInput | Deposed _) {
@@ -67,62 +103,11 @@ class PostTest {
     }
   }
 
-  private static byte[] packet(int sender, int origin, int incarnation, int number) {
-    Parcel parcel =
-        new Parcel(
-            incarnation, 1, false, false, Parcel.ABSENT, number, true, new byte[] {(byte) number});
-    ByteWriter out = new ByteWriter();
-    new Frame(origin, 0, false, parcel.encode()).write(sender, 0, out);
-    return out.toByteArray();
-  }
-
-  private Post post() {
-    Post post =
-        new Post(
-            new Layout(List.of(0, 0, 0), 1),
-            0,
-            true,
-            (_, _) -> {},
-            new Pace(100, 100),
-            new Reader(0));
-    post.open(1);
-    return post;
-  }
-
-  private final class Reader implements Post.Office, Correspondent {
-    private final int peer;
-
-    Reader(int peer) {
-      this.peer = peer;
-    }
-
-    @Override
-    public Correspondent correspondent(int participant) {
-      return new Reader(participant);
-    }
-
-    @Override
-    public boolean read(byte[] letter) {
-      return read.add(peer + ":" + (letter.length == 0 ? "" : letter[0]));
-    }
-
-    @Override
-    public boolean hasLetter() {
-      return false;
-    }
-
-    @Override
-    public byte[] write() {
-      return new byte[0];
-    }
-
-    @Override
-    public void restart() {}
-
-    @Override
-    public void logMessage(Address from, byte[] message) {}
-
-    @Override
-    public void enclose(int participant, Consumer<byte[]> logMessages) {}
+  private void inject(int sender, int origin, int number) {
+    Stream.Piece piece = new Stream.Piece(number, true, new byte[] {(byte) ('0' + number)});
+    Parcel parcel = new Parcel(origin, 0, 1, 1, Parcel.Handling.PLAIN, Parcel.ABSENT, piece);
+    Packet packet = new Packet(Packet.UNNUMBERED, List.of(), List.of(), List.of(parcel));
+    network.post(0).receive(new Address(sender, 0), new PacketCodec(6, sender, 0).write(packet));
+    network.post(0).deliver();
   }
 }
