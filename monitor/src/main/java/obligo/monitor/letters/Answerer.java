@@ -245,7 +245,11 @@ public final class Answerer {
               && last.slot == slot
               && last.cell == cell
               && hasSameKey(last, event);
-      (last != null && again ? last : start(epoch, slot, event, cell)).amount++;
+      Sighting sighting = last != null && again ? last : start(epoch, slot, event, cell);
+      sighting.amount++;
+      if (!hasWholeKey()) {
+        lockOn(Keys.hash(event, sighting.key()));
+      }
     }
 
     @Override

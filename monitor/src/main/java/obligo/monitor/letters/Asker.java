@@ -163,7 +163,8 @@ public final class Asker extends Source {
 
   /** Returns how many obligations it wrote. */
   public int write(BitWriter out) {
-    List<Asks.Group> groups = unsent.take(session.rateBits, !session.keysRepeat);
+    List<Asks.Group> groups =
+        unsent.take(session.rateBits, session.sent.exposed(), !session.keysRepeat);
     List<Slip> slips = new ArrayList<>();
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
     boolean dueSoon = following && !slips.isEmpty();
@@ -236,6 +237,7 @@ public final class Asker extends Source {
           in.require(run.slot() < question.probes().size());
           if (slip.isFingerprint()) {
             fingerprints.add(slip);
+            session.sent.noteSighted(slip);
           }
         });
     BitWriter keys = new BitWriter();

@@ -32,6 +32,7 @@ final class SentSlips {
   private final Deque<Slip> lingering = new ArrayDeque<>(0);
   private @Nullable Letter lastUsed;
   private long serials;
+  private long exposed;
 
   boolean isEmpty() {
     return letters.isEmpty();
@@ -41,11 +42,25 @@ final class SentSlips {
     return serials;
   }
 
+  /** How many fingerprints the settler holds that have met no key yet, and so could meet any. */
+  long exposed() {
+    return exposed;
+  }
+
+  void noteSighted(Slip slip) {
+    exposed -= slip.exposed ? 1 : 0;
+    slip.exposed = false;
+  }
+
   /** Gives these slips the next serial numbers. */
   void add(List<Slip> slips) {
     if (!slips.isEmpty()) {
       letters.put(serials, new Letter(serials, slips.toArray(Slip[]::new)));
-      slips.forEach(slip -> slip.serial = serials++);
+      for (Slip slip : slips) {
+        slip.serial = serials++;
+        slip.exposed = slip.isFingerprint();
+        exposed += slip.exposed ? 1 : 0;
+      }
     }
   }
 
@@ -81,6 +96,7 @@ final class SentSlips {
   }
 
   private void remove(Slip slip) {
+    noteSighted(slip);
     Letter letter = Objects.requireNonNull(letterOf(slip.serial));
     letter.slips[(int) (slip.serial - letter.firstSerial)] = null;
     if (--letter.left == 0) {

@@ -28,6 +28,7 @@ final class Slip implements Obligation.Ticket, Asks.Item {
 
   Watch.@Nullable Asked asked;
   long serial;
+  boolean exposed;
   long askedIn = NEVER;
   long withdrawnIn = NEVER;
 

@@ -25,6 +25,11 @@ final class UnsentSlips {
   /** About one letter of answers in two to this power has a fingerprint that met another key. */
   private static final int MARGIN_BITS = 8;
 
+  private static final int EPOCHS_AN_ANSWER = 2;
+
+  /** While a long window fills, few fingerprints are exposed yet, but they may stay so. */
+  private static final int LEAST_PART_OF_WINDOW = 8;
+
   private static final int LONGEST_FINGERPRINT = 56;
   private static final long LONGEST_EXPOSURE_EPOCHS = 1 << 16;
 
@@ -56,9 +61,10 @@ final class UnsentSlips {
   /**
    * The groups of the next letter, oldest epochs first.
    *
+   * @param exposed see {@link SentSlips#exposed}
    * @param broad whether broad probes may travel in place of those that they stand for
    */
-  List<Asks.Group> take(int rateBits, boolean broad) {
+  List<Asks.Group> take(int rateBits, long exposed, boolean broad) {
     purge();
     slips.sort(Comparator.comparingLong(UnsentSlips::epochOf));
     int count = 0;
@@ -85,7 +91,7 @@ final class UnsentSlips {
     for (var entry : kinds.entrySet()) {
       Kind kind = entry.getKey();
       List<Slip> alike = entry.getValue();
-      int bits = fingerprintBits(kind, alike.getFirst(), count, rateBits);
+      int bits = fingerprintBits(kind, alike.getFirst(), count, exposed, rateBits);
       Watch.Asked asked = new Watch.Asked(kind.question, kind.anchor, kind.resume, bits);
       if (bits != Watch.WHOLE) {
         alike.sort((left, right) -> Long.compareUnsigned(left.keyHash(), right.keyHash()));
@@ -97,10 +103,10 @@ final class UnsentSlips {
   }
 
   /**
-   * A fingerprint must tell its key from all the settler's events in its window, and do so for
-   * every obligation in a letter. Sorting gives back the bits spent on the latter.
+   * A fingerprint must tell its key from all the settler's events until it meets its own, and do so
+   * for every obligation in a letter. Sorting gives back the bits spent on the latter.
    */
-  private int fingerprintBits(Kind kind, Slip sample, int inLetter, int rateBits) {
+  private int fingerprintBits(Kind kind, Slip sample, int inLetter, long exposed, int rateBits) {
     Question question = kind.question;
     if (kind.needsWholeKey
         || question.strand().key().isEmpty()
@@ -111,7 +117,9 @@ final class UnsentSlips {
       return Math.min(fingerprintSetting, LONGEST_FINGERPRINT);
     }
     long window = Math.min(question.last() - question.first() + 1, LONGEST_EXPOSURE_EPOCHS);
-    int bits = rateBits + bitsOf(window * inLetter) + MARGIN_BITS;
+    long exposure =
+        Math.max(EPOCHS_AN_ANSWER * (exposed + inLetter), window * inLetter / LEAST_PART_OF_WINDOW);
+    int bits = rateBits + bitsOf(exposure) + MARGIN_BITS;
     long saved =
         (long) inLetter
             * (Values.bits(sample.trigger(), question.strand().key()) - bits + bitsOf(inLetter));

@@ -35,10 +35,10 @@ public abstract class Watch extends Agenda.Entry {
   }
 
   final Asked asked;
-  final long keyHash;
+  long keyHash;
 
   /** Of the hash. It is here so that a search need not look at what was asked. */
-  private final byte unknownBits;
+  private byte unknownBits;
 
   /** Holds the question's parameters, and its key unless that is a fingerprint. */
   final Event trigger;
@@ -72,7 +72,16 @@ public abstract class Watch extends Agenda.Entry {
   }
 
   public final boolean hasWholeKey() {
-    return unknownBits == 0;
+    return asked.fingerprintBits == WHOLE;
+  }
+
+  /**
+   * Narrows a fingerprint to the hash of a key that it has met, so that it meets no other. The
+   * owner must be told of that sighting: if the key is not its own, it asks again.
+   */
+  protected final void lockOn(long hash) {
+    keyHash = hash;
+    unknownBits = 0;
   }
 
   final boolean mayHaveKey(long hash) {
