@@ -13,7 +13,6 @@ import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Layout;
-import obligo.model.Position;
 import obligo.model.VerdictSink;
 import obligo.monitor.Address;
 import obligo.monitor.Deposed;
@@ -148,10 +147,9 @@ public final class VirtualCluster {
     try {
       journal(node).append(batch);
     } catch (Admission.Refusal e) {
-      Position next = journal(node).position();
       throw new BadInput(
-          "%s: %s; its position is epoch %d, offset %d"
-              .formatted(nameOf(node), e.getMessage(), next.epoch(), next.offset()),
+          "%s: %s; its position is %s"
+              .formatted(nameOf(node), e.getMessage(), journal(node).position()),
           e);
     }
     leader(node).ifPresent(leader -> time.after(0, leader::wake));

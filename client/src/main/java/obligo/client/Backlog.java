@@ -2,7 +2,6 @@ package obligo.client;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,9 +12,6 @@ import obligo.model.Position;
  * that have one, in case the node loses its disk. The ledger's lock guards it.
  */
 final class Backlog {
-  static final Comparator<Position> ORDER =
-      Comparator.comparingLong(Position::epoch).thenComparingInt(Position::offset);
-
   /** What an entry costs beside its bytes, so that empty batches are bounded too. */
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
@@ -93,7 +89,7 @@ final class Backlog {
 
   /** Makes kept entries wait again, back to a position, or as far as they go. */
   void rewindTo(Position position) {
-    while (!kept.isEmpty() && ORDER.compare(start(), position) > 0) {
+    while (!kept.isEmpty() && start().isAfter(position)) {
       keptBytes -= kept.getLast().cost();
       addFirst(kept.removeLast());
     }

@@ -69,14 +69,14 @@ public final class Ledger implements AutoCloseable {
 
   private final Endpoints endpoints;
   private final Options options;
-  private final Seeker route;
+  private final Seeker seeker;
   private final Vocabulary vocabulary;
   private final BatchBytes batches;
   private final BatchRequest requests;
   private final int node;
   private final String positionPath;
 
-  private final Backlog outbox;
+  private final Backlog backlog;
   private Position position;
   private @Nullable RuntimeException failure;
   private boolean failureThrown;
@@ -84,7 +84,7 @@ public final class Ledger implements AutoCloseable {
   private Ledger(Endpoints endpoints, String name, Options options) {
     this.endpoints = endpoints;
     this.options = options;
-    this.route = new Seeker(endpoints);
+    this.seeker = new Seeker(endpoints);
     this.vocabulary = SchemaJson.fromText(get("/v1/schema"));
     this.batches = new BatchBytes(vocabulary);
     this.requests = new BatchRequest(vocabulary);
@@ -94,7 +94,7 @@ public final class Ledger implements AutoCloseable {
             .number(name)
             .orElseThrow(() -> new BadInput("there is no node " + Json.quote(name)));
     this.positionPath = "/v1/nodes/" + name + "/position";
-    this.outbox = new Backlog(options.keepBytes());
+    this.backlog = new Backlog(options.keepBytes());
     this.position = position(Json.parse(get(positionPath)));
   }
 
@@ -163,17 +163,17 @@ public final class Ledger implements AutoCloseable {
     Entry entry = entry(BatchLimits.check(batch));
     synchronized (this) {
       await(
-          () -> outbox.isEmpty() || outbox.waitingBytes() + entry.cost() <= options.bufferBytes(),
+          () -> backlog.isEmpty() || backlog.waitingBytes() + entry.cost() <= options.bufferBytes(),
           Seeker.FOREVER);
-      if (Backlog.ORDER.compare(entry.start(), position) > 0) {
+      if (entry.start().isAfter(position)) {
         throw new BadInput(
             "a batch at %s skips ahead: %s is at %s"
-                .formatted(describe(entry.start()), vocabulary.nodeName(node), describe(position)));
+                .formatted(entry.start(), vocabulary.nodeName(node), position));
       }
-      if (Backlog.ORDER.compare(entry.next(), position) > 0) {
+      if (entry.next().isAfter(position)) {
         position = entry.next();
       }
-      outbox.add(entry);
+      backlog.add(entry);
       notifyAll();
     }
     return entry.saved().copy();
@@ -186,7 +186,7 @@ public final class Ledger implements AutoCloseable {
 
   /** Waits until all that was sent is saved. After {@link Unavailable}, the ledger keeps trying. */
   public synchronized void flush(Duration patience) {
-    await(outbox::isEmpty, patience);
+    await(backlog::isEmpty, patience);
   }
 
   /**
@@ -225,13 +225,16 @@ public final class Ledger implements AutoCloseable {
 
   private String get(String path) {
     Call call = Call.repeatable(path, endpoints.request(), OPENING_SILENCE);
-    return route.text(call, endpoints.patience());
+    return seeker.text(call, endpoints.patience());
   }
 
   private Entry entry(Batch batch) {
-    Position start = new Position(batch.epoch(), batch.offset());
     return new Entry(
-        start, batch.next(), batches.encode(batch), System.nanoTime(), new CompletableFuture<>());
+        batch.start(),
+        batch.next(),
+        batches.encode(batch),
+        System.nanoTime(),
+        new CompletableFuture<>());
   }
 
   private void deliverAll() {
@@ -239,8 +242,8 @@ public final class Ledger implements AutoCloseable {
       while (true) {
         List<Entry> entries;
         synchronized (this) {
-          await(() -> !outbox.isEmpty(), Seeker.FOREVER);
-          entries = outbox.oldest(REQUEST_BYTES);
+          await(() -> !backlog.isEmpty(), Seeker.FOREVER);
+          entries = backlog.oldest(REQUEST_BYTES);
         }
         deliver(entries);
       }
@@ -260,7 +263,7 @@ public final class Ledger implements AutoCloseable {
             .POST(BodyPublishers.ofByteArray(body));
     try {
       Call call = Call.repeatable("/v1/batches", request, SILENCE_BEFORE_PROBING);
-      route.text(call.probing(positionPath), Seeker.FOREVER);
+      seeker.text(call.probing(positionPath), Seeker.FOREVER);
     } catch (Refused refusal) {
       catchNodeUp(refusal);
       return;
@@ -273,7 +276,7 @@ public final class Ledger implements AutoCloseable {
       }
     }
     synchronized (this) {
-      outbox.acknowledge(entries.size());
+      backlog.acknowledge(entries.size());
       notifyAll();
     }
   }
@@ -281,20 +284,17 @@ public final class Ledger implements AutoCloseable {
   /** We skip nothing, so a node that wants something earlier has lost it. Other refusals stand. */
   private synchronized void catchNodeUp(Refused refusal) {
     Position wanted =
-        refusal
-            .position()
-            .filter(at -> Backlog.ORDER.compare(at, outbox.start()) < 0)
-            .orElseThrow(() -> refusal);
-    outbox.rewindTo(wanted);
-    if (Backlog.ORDER.compare(outbox.start(), wanted) <= 0) {
+        refusal.position().filter(backlog.start()::isAfter).orElseThrow(() -> refusal);
+    backlog.rewindTo(wanted);
+    if (!backlog.start().isAfter(wanted)) {
       return;
     }
-    outbox.skipToWholeEpoch();
-    if (!options.declaresLossAGap() || outbox.start().offset() > 0) {
+    backlog.skipToWholeEpoch();
+    if (!options.declaresLossAGap() || backlog.start().offset() > 0) {
       throw refusal;
     }
-    for (Batch gap : empty(wanted, outbox.start().epoch() - 1, Batch.End.GAP).reversed()) {
-      outbox.addFirst(entry(gap));
+    for (Batch gap : empty(wanted, backlog.start().epoch() - 1, Batch.End.GAP).reversed()) {
+      backlog.addFirst(entry(gap));
     }
   }
 
@@ -305,10 +305,10 @@ public final class Ledger implements AutoCloseable {
         return;
       }
       failure = cause;
-      lost = outbox.oldest(Long.MAX_VALUE);
+      lost = backlog.oldest(Long.MAX_VALUE);
       notifyAll();
     }
-    route.close();
+    seeker.close();
     lost.forEach(entry -> entry.saved().completeExceptionally(cause));
   }
 
@@ -320,7 +320,7 @@ public final class Ledger implements AutoCloseable {
       if (left <= 0) {
         throw new Unavailable(
             "%s has not acknowledged %s; %s"
-                .formatted(vocabulary.nodeName(node), describe(outbox.start()), route.trouble()));
+                .formatted(vocabulary.nodeName(node), backlog.start(), seeker.trouble()));
       }
       try {
         TimeUnit.NANOSECONDS.timedWait(this, left);
@@ -342,9 +342,5 @@ public final class Ledger implements AutoCloseable {
       batches.add(new Batch(at.epoch(), at.offset(), List.of(), end, last, false, false));
     }
     return batches;
-  }
-
-  private static String describe(Position position) {
-    return "epoch " + position.epoch() + ", offset " + position.offset();
   }
 }

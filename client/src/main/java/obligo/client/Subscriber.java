@@ -38,7 +38,7 @@ public final class Subscriber implements AutoCloseable {
 
   private final Endpoints endpoints;
   private final VerdictQuery query;
-  private final Seeker route;
+  private final Seeker seeker;
   private final Versions versions = new Versions();
   private volatile @Nullable Vocabulary vocabulary;
   private volatile @Nullable Cursor cursor;
@@ -47,7 +47,7 @@ public final class Subscriber implements AutoCloseable {
   public Subscriber(Endpoints endpoints, VerdictQuery query) {
     this.endpoints = endpoints;
     this.query = query;
-    this.route = new Seeker(endpoints);
+    this.seeker = new Seeker(endpoints);
     this.cursor = query.after().orElse(null);
   }
 
@@ -99,13 +99,13 @@ public final class Subscriber implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    route.close();
+    seeker.close();
   }
 
   private void read(Consumer<Verdicts> consumer) {
     try {
       while (!readOneStream(consumer)) {
-        route.moveOn();
+        seeker.moveOn();
       }
     } catch (Unavailable e) {
       if (!closed) {
@@ -120,7 +120,7 @@ public final class Subscriber implements AutoCloseable {
     var request = endpoints.request().header("Accept", VerdictFrame.CONTENT_TYPE);
     Duration patience =
         query.follow() && vocabulary != null ? Seeker.FOREVER : endpoints.patience();
-    return route.call(
+    return seeker.call(
         Call.repeatable(path, request, SILENCE), patience, stream -> readFrames(stream, consumer));
   }
 

@@ -120,22 +120,21 @@ public final class BatchBytes {
     if (id < 0) {
       return Event.UNDECLARED;
     }
-    EventType type = types[id];
-    long[] words = new long[type.wordCount()];
-    String[] texts = type.textCount() == 0 ? Event.NO_TEXTS : new String[type.textCount()];
+    Event event = types[id].blank();
+    long[] words = event.words();
     for (Field field : fieldsOfType[id]) {
       int slot = field.slot();
       switch (field.type()) {
         case INT -> words[slot] = in.readZigzag();
         case BOOL -> words[slot] = in.readBelow(2);
         case NODE -> words[slot] = in.readBelow(nodes);
-        case TEXT -> texts[slot] = BatchLimits.checkText(in.readText());
+        case TEXT -> event.texts()[slot] = BatchLimits.checkText(in.readText());
         case UUID -> {
           words[slot] = in.readLong();
           words[slot + 1] = in.readLong();
         }
       }
     }
-    return new Event(id, words, texts);
+    return event;
   }
 }

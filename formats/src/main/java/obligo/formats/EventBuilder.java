@@ -14,15 +14,13 @@ public final class EventBuilder {
 
   private final EventType type;
   private final Topology topology;
-  private final long[] words;
-  private final String[] texts;
+  private final Event event;
   private final boolean[] given;
 
   public EventBuilder(EventType type, Topology topology) {
     this.type = type;
     this.topology = topology;
-    this.words = new long[type.wordCount()];
-    this.texts = type.textCount() == 0 ? Event.NO_TEXTS : new String[type.textCount()];
+    this.event = type.blank();
     this.given = new boolean[type.fields().size()];
   }
 
@@ -46,7 +44,7 @@ public final class EventBuilder {
         throw bad(type.fields().get(place), "is missing");
       }
     }
-    return new Event(type.id(), words, texts);
+    return event;
   }
 
   /** The place of a field in the declaration, or -1. */
@@ -65,14 +63,14 @@ public final class EventBuilder {
       throw bad(field, "is given twice");
     }
     switch (field.type()) {
-      case INT -> words[field.slot()] = integer(field, value);
-      case BOOL -> words[field.slot()] = bool(field, value) ? 1 : 0;
-      case TEXT -> texts[field.slot()] = BatchLimits.checkText(text(field, value));
-      case NODE -> words[field.slot()] = node(field, value);
+      case INT -> event.words()[field.slot()] = integer(field, value);
+      case BOOL -> event.words()[field.slot()] = bool(field, value) ? 1 : 0;
+      case TEXT -> event.texts()[field.slot()] = BatchLimits.checkText(text(field, value));
+      case NODE -> event.words()[field.slot()] = node(field, value);
       case UUID -> {
         UUID uuid = value instanceof UUID ready ? ready : uuid(field, text(field, value));
-        words[field.slot()] = uuid.getMostSignificantBits();
-        words[field.slot() + 1] = uuid.getLeastSignificantBits();
+        event.words()[field.slot()] = uuid.getMostSignificantBits();
+        event.words()[field.slot() + 1] = uuid.getLeastSignificantBits();
       }
     }
     given[place] = true;

@@ -84,12 +84,11 @@ final class ScenarioChecker {
   /** A field that is left out is zero, empty or false, or the node of the event itself. */
   private Event event(StepContext step, int node) {
     EventType type = atoms.declared().event(step.what, "a ledger sends events");
-    long[] words = new long[type.wordCount()];
-    String[] texts = new String[type.textCount()];
-    Arrays.fill(texts, "");
+    Event event = type.blank();
+    Arrays.fill(event.texts(), "");
     type.fields().stream()
         .filter(field -> field.type() == FieldType.NODE)
-        .forEach(field -> words[field.slot()] = node);
+        .forEach(field -> event.words()[field.slot()] = node);
     Set<Field> given = new HashSet<>();
     for (AssignmentContext assignment : step.assignments().assignment()) {
       Field field = Declarations.field(type, assignment.name());
@@ -101,16 +100,9 @@ final class ScenarioChecker {
           shortUuid
               ? new Literal.Uuid(0, Tokens.integer(assignment.value().getStart()))
               : atoms.literal(field, assignment.value());
-      switch (value) {
-        case Literal.Word(long word) -> words[field.slot()] = word;
-        case Literal.Text(String text) -> texts[field.slot()] = text;
-        case Literal.Uuid(long high, long low) -> {
-          words[field.slot()] = high;
-          words[field.slot() + 1] = low;
-        }
-      }
+      value.putIn(event, field);
     }
-    return new Event(type.id(), words, texts);
+    return event;
   }
 
   private List<Batch> batches(SortedMap<Long, Epoch> epochs) {

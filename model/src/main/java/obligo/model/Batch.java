@@ -33,6 +33,10 @@ public record Batch(
     return new Batch(at.epoch(), at.offset(), List.of(), End.MORE, at.epoch(), false, true);
   }
 
+  public Position start() {
+    return new Position(epoch, offset);
+  }
+
   /** Where the batch after this one begins. */
   public Position next() {
     return end == End.MORE

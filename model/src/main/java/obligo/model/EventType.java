@@ -30,6 +30,12 @@ public record EventType(int id, String name, List<Field> fields, int wordCount, 
     return new EventType(id, name, List.copyOf(fields), words, texts);
   }
 
+  /** An event of this type for its maker to fill in. Its texts are null until then. */
+  public Event blank() {
+    return new Event(
+        id, new long[wordCount], textCount == 0 ? Event.NO_TEXTS : new String[textCount]);
+  }
+
   public Optional<Field> field(String name) {
     return fields.stream().filter(field -> field.name().equals(name)).findFirst();
   }

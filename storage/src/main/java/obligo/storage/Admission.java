@@ -45,12 +45,11 @@ public final class Admission {
 
   public void admit(Batch batch) throws Refusal, IOException {
     Position at = frontier.next();
-    if (batch.epoch() > at.epoch()
-        || (batch.epoch() == at.epoch() && batch.offset() > at.offset())) {
+    if (batch.start().isAfter(at)) {
       throw new Refusal(
           frontier.closed()
               ? "the node has closed"
-              : "the batch at " + describe(batch) + " skips ahead");
+              : "the batch at " + batch.start() + " skips ahead");
     }
     if (batch.epoch() < at.epoch()) {
       admitEnded(batch);
@@ -162,10 +161,6 @@ public final class Admission {
   }
 
   private static Refusal contradiction(Batch batch, String how) {
-    return new Refusal("the batch at " + describe(batch) + " contradicts what is saved: " + how);
-  }
-
-  private static String describe(Batch batch) {
-    return "epoch " + batch.epoch() + ", offset " + batch.offset();
+    return new Refusal("the batch at " + batch.start() + " contradicts what is saved: " + how);
   }
 }

@@ -1,7 +1,6 @@
 package obligo.storage;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import obligo.formats.DurableFiles;
 import obligo.model.BadInput;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
@@ -93,7 +93,7 @@ final class Disk {
       }
     }
     for (Path directory : List.of(log, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
-      sync(directory);
+      DurableFiles.sync(directory);
     }
     return loaded;
   }
@@ -117,11 +117,11 @@ final class Disk {
     Set<Chunk> durable = new HashSet<>(snapshot.chunks());
     for (Chunk chunk : next.chunks()) {
       if (!durable.contains(chunk)) {
-        sync(chunkFile(chunk.first()));
+        DurableFiles.sync(chunkFile(chunk.first()));
       }
     }
-    sync(archive);
-    replace(snapshotFile(), next.encode());
+    DurableFiles.sync(archive);
+    DurableFiles.replace(snapshotFile(), next.encode());
     snapshot = next.withoutState();
     if (!next.chunks().isEmpty() && next.chunks().getFirst().first() > 0) {
       deleteChunksBefore(next.chunks().getFirst().first());
@@ -143,7 +143,7 @@ final class Disk {
     for (Path segment : Salvage.segments(log).reversed()) {
       Files.delete(segment);
     }
-    sync(log);
+    DurableFiles.sync(log);
     for (Chunk chunk : fetched.chunks()) {
       if (Files.exists(incomingFile(chunk.first()))) {
         adopt(chunk);
@@ -157,7 +157,7 @@ final class Disk {
 
   /** Moves a fetched chunk into the archive. */
   void adopt(Chunk chunk) throws IOException {
-    sync(incomingFile(chunk.first()));
+    DurableFiles.sync(incomingFile(chunk.first()));
     Files.move(
         incomingFile(chunk.first()), chunkFile(chunk.first()), StandardCopyOption.ATOMIC_MOVE);
   }
@@ -166,22 +166,8 @@ final class Disk {
   void syncNamesInLog() throws IOException {
     FileTime changed = Files.getLastModifiedTime(log);
     if (!changed.equals(logNamesSynced)) {
-      sync(log);
+      DurableFiles.sync(log);
       logNamesSynced = changed;
-    }
-  }
-
-  static void replace(Path file, byte[] content) throws IOException {
-    Path next = file.resolveSibling(file.getFileName() + ".next");
-    Files.write(next, content);
-    sync(next);
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(file.resolveSibling(""));
-  }
-
-  static void sync(Path fileOrDirectory) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrDirectory)) {
-      channel.force(true);
     }
   }
 

@@ -3,7 +3,6 @@ package obligo.storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import obligo.formats.DurableFiles;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -93,7 +93,7 @@ final class Salvage {
       }
     }
     // A process that was killed may have written entries that it never synced.
-    Disk.sync(segment);
+    DurableFiles.sync(segment);
     if (!whole) {
       Files.move(segment, segment.resolveSibling("log_inprogress_" + first));
     }
@@ -141,7 +141,7 @@ final class Salvage {
     } catch (NoSuchFileException | IllegalArgumentException e) {
       // It is written anew below.
     }
-    Disk.replace(file, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8));
+    DurableFiles.replace(file, "term=" + term + "\nvotedFor=\n");
   }
 
   private static long firstIn(Path segment) {

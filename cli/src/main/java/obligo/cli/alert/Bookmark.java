@@ -1,17 +1,12 @@
 package obligo.cli.alert;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import obligo.formats.Cursor;
+import obligo.formats.DurableFiles;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.node.report.ReportJson;
@@ -45,8 +40,6 @@ record Bookmark(@Nullable String cursor, List<Episode> episodes) {
   }
 
   void write(Path file) throws IOException {
-    Path next = file.resolveSibling(file.getFileName() + ".next");
-    Files.writeString(next, ReportJson.write(this) + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-    Files.move(next, file, ATOMIC_MOVE);
+    DurableFiles.replace(file, ReportJson.write(this) + "\n");
   }
 }

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import obligo.formats.DurableFiles;
 import obligo.formats.TopologyJson;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -18,7 +18,6 @@ import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
-import obligo.node.security.PrivateFiles;
 import obligo.node.security.Secrets;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -92,7 +91,7 @@ public record DataFolder(Path path) {
   }
 
   public void writeToken(String token) throws IOException {
-    PrivateFiles.write(tokenFile(), token);
+    DurableFiles.replaceSecret(tokenFile(), token);
   }
 
   /** The same token for every run, so that clients outlive a restart of the whole cluster. */
@@ -100,7 +99,7 @@ public record DataFolder(Path path) {
     Secrets secrets = Secrets.of(deployment);
     Path kept = secrets.folder().resolve("operator.token");
     if (!Files.exists(kept) || secrets.tokens().check(Files.readString(kept)).isEmpty()) {
-      PrivateFiles.write(kept, secrets.tokens().issue(new Grant.Operator()));
+      DurableFiles.replaceSecret(kept, secrets.tokens().issue(new Grant.Operator()));
     }
     return Files.readString(kept);
   }
@@ -120,9 +119,8 @@ public record DataFolder(Path path) {
           .putPOJO("command", child.command());
     }
     writeToken(token);
-    Path draft = path.resolve("processes.json.new");
-    Files.writeString(draft, json.writerWithDefaultPrettyPrinter().writeValueAsString(list) + "\n");
-    Files.move(draft, processesFile(), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replace(
+        processesFile(), json.writerWithDefaultPrettyPrinter().writeValueAsString(list) + "\n");
   }
 
   /** So that nobody takes the files of an earlier run for a sign that this one serves. */

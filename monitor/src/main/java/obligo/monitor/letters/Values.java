@@ -1,9 +1,8 @@
 package obligo.monitor.letters;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
+import obligo.formats.Sha256;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
@@ -36,11 +35,7 @@ public final class Values {
   }
 
   public static Event blank(@Nullable EventType type) {
-    if (type == null) {
-      return Event.UNDECLARED;
-    }
-    String[] texts = type.textCount() == 0 ? Event.NO_TEXTS : new String[type.textCount()];
-    return new Event(type.id(), new long[type.wordCount()], texts);
+    return type == null ? Event.UNDECLARED : type.blank();
   }
 
   /** Fills in these fields of a blank event. */
@@ -92,11 +87,6 @@ public final class Values {
 
   /** 128 bits of SHA-256 over a run of keys. No key's code is a prefix of another's. */
   static byte[] digest(BitWriter keys) {
-    try {
-      return Arrays.copyOf(
-          MessageDigest.getInstance("SHA-256").digest(keys.finish()), DIGEST_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java has SHA-256", e);
-    }
+    return Arrays.copyOf(Sha256.begin().digest(keys.finish()), DIGEST_BYTES);
   }
 }

@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Locale;
+import obligo.formats.DurableFiles;
 import obligo.model.BadInput;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -55,10 +55,8 @@ public final class DeploymentFile {
   /** Checks a deployment and writes it in one step, since running processes watch the file. */
   public static void write(Deployment deployment, Path file) throws IOException {
     Checks.check(deployment);
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
-    Files.writeString(
-        draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(deployment) + "\n");
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replace(
+        file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(deployment) + "\n");
   }
 
   private static Deployment parse(String text) {

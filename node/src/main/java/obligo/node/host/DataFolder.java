@@ -5,8 +5,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import obligo.formats.DurableFiles;
 import obligo.model.BadInput;
-import obligo.node.security.PrivateFiles;
 
 /** Keeps a process from reading a folder that was written under other rules, seats or names. */
 final class DataFolder {
@@ -22,7 +22,7 @@ final class DataFolder {
               : "";
       if (!found.matches("obligo \\p{XDigit}{16} [\\w-]+\n")) {
         // A damaged label is no reason to stay down: the other processes check the digest too.
-        PrivateFiles.write(file, owner);
+        DurableFiles.replaceSecret(file, owner);
       } else if (!found.equals(owner)) {
         throw new BadInput(
             folder

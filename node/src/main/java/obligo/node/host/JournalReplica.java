@@ -1,6 +1,5 @@
 package obligo.node.host;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class JournalReplica extends Replica {
   /** How far a ledger may run ahead of a monitor that is working flat out. */
   private static final long MAX_LAG_EPOCHS = 600;
-
-  private static final Comparator<Position> ORDER =
-      Comparator.comparingLong(Position::epoch).thenComparingInt(Position::offset);
 
   /** A monitor's status, with what was saved just before it was taken. */
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
@@ -98,7 +94,7 @@ public final class JournalReplica extends Replica {
   /** Leaves out what is only acknowledged again. */
   private synchronized void count(List<Batch> saved, Position next, long arrivedMs) {
     for (Batch batch : saved) {
-      if (ORDER.compare(batch.next(), counted) > 0) {
+      if (batch.next().isAfter(counted)) {
         batches++;
         events += batch.events().size();
         counted = batch.next();
@@ -108,7 +104,7 @@ public final class JournalReplica extends Replica {
         }
       }
     }
-    if (ORDER.compare(next, counted) > 0) {
+    if (next.isAfter(counted)) {
       counted = next;
     }
   }

@@ -14,6 +14,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import obligo.formats.DurableFiles;
 import obligo.model.BadInput;
 import obligo.node.deployment.ProcessSpec;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -51,8 +52,8 @@ final class Authority {
   static Authority openOrCreate(Secrets secrets) throws IOException {
     if (!Files.exists(secrets.authorityCertificate())) {
       Authority authority = new Authority(newKeys());
-      PrivateFiles.write(secrets.authorityKey(), pem(authority.keys.getPrivate()));
-      PrivateFiles.write(secrets.authorityCertificate(), authority.certifyItself());
+      DurableFiles.replaceSecret(secrets.authorityKey(), pem(authority.keys.getPrivate()));
+      DurableFiles.replaceSecret(secrets.authorityCertificate(), authority.certifyItself());
       return authority;
     }
     if (!Files.exists(secrets.authorityKey())) {

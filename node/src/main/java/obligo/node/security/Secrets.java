@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import obligo.formats.DurableFiles;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
 
@@ -47,7 +48,7 @@ public record Secrets(Path folder) {
     }
     Authority authority = Authority.openOrCreate(this);
     for (ProcessSpec process : processes) {
-      PrivateFiles.write(identity(process.name()), authority.issue(process));
+      DurableFiles.replaceSecret(identity(process.name()), authority.issue(process));
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import obligo.formats.DurableFiles;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
 import obligo.node.deployment.WatchedFile;
@@ -93,7 +94,7 @@ public final class Tokens {
   }
 
   private void save(List<Entry> all) throws IOException {
-    PrivateFiles.write(
+    DurableFiles.replaceSecret(
         file,
         all.stream()
             .map(entry -> new String(entry.hash(), US_ASCII) + " " + entry.grant().text() + "\n")

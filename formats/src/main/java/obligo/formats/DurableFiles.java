@@ -1,0 +1,48 @@
+package obligo.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** Replaces files so that a reader, or a restart after a power loss, finds the old or the new. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** For a file with one writer at a time. */
+  public static void replace(Path file, byte[] content) throws IOException {
+    replace(file, file.resolveSibling(file.getFileName() + ".next"), content);
+  }
+
+  public static void replace(Path file, String text) throws IOException {
+    replace(file, text.getBytes(UTF_8));
+  }
+
+  private static void replace(Path file, Path draft, byte[] content) throws IOException {
+    Files.write(draft, content);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(folderOf(file));
+  }
+
+  /** Only the file's owner can read it, at any moment. Makes its folder if there is none. */
+  public static void replaceSecret(Path file, String text) throws IOException {
+    // A temporary file is born with mode 0600.
+    Path draft = Files.createTempFile(Files.createDirectories(folderOf(file)), ".", ".next");
+    replace(file, draft, text.getBytes(UTF_8));
+  }
+
+  /** Forces a file's content, or the names in a folder, to the disk. */
+  public static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path folderOf(Path file) {
+    return file.toAbsolutePath().resolveSibling("");
+  }
+}
