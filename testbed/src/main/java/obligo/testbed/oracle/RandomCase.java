@@ -12,7 +12,7 @@ import obligo.model.Batch;
 import obligo.model.Topology;
 
 /**
- * A small random workload.
+ * A small random workload. That of a negative seed also has {@link Extremes}.
  *
  * @param rules the text of each rule, on one line
  * @param batches each node's; the last of them closes the node
@@ -43,11 +43,14 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
                 "front", nodes.subList(0, nodes.size() - 2),
                 "back", nodes.subList(nodes.size() - 3, nodes.size())));
     RuleSet declared = Rules.compile(DECLARATIONS, topology);
-    var values = new RandomValues(dice, nodes);
+    Extremes extremes = seed < 0 ? Extremes.some(dice) : Extremes.NONE;
+    var values = new RandomValues(dice, nodes, extremes);
+    List<String> rules = new ArrayList<>(rules(dice, new RandomRules(dice, values, declared)));
+    for (String body : extremes.rules(dice)) {
+      rules.add("rule x" + rules.size() + " " + body);
+    }
     return new RandomCase(
-        topology,
-        rules(dice, new RandomRules(dice, values, declared)),
-        new RandomTrace(dice, values, declared).batches());
+        topology, List.copyOf(rules), new RandomTrace(dice, values, declared, extremes).batches());
   }
 
   /** A case with few rules, most of which must remember their past through the whole trace. */
@@ -63,7 +66,7 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
 
   /** A case whose trace is long enough for a change of rules to come into force. */
   public static RandomCase lengthy(long seed) {
-    return LongStream.iterate(seed, other -> other + (1L << 41))
+    return LongStream.iterate(seed, other -> other + (seed < 0 ? -1L << 41 : 1L << 41))
         .mapToObj(other -> seed % 3 == 0 ? enduring(other) : of(other))
         .filter(each -> new Trace(each.batches).length() >= 100)
         .findFirst()
@@ -85,7 +88,8 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
                     "front", nodes.subList(dice.below(2), nodes.size() - dice.below(2)),
                     "back", nodes.subList(dice.below(nodes.size() - 2), nodes.size())));
     var writer =
-        new RandomRules(dice, new RandomValues(dice, nodes), Rules.compile(DECLARATIONS, next));
+        new RandomRules(
+            dice, new RandomValues(dice, nodes, Extremes.NONE), Rules.compile(DECLARATIONS, next));
     double kept = dice.oneOf(0.0, 0.5, 0.9);
     Map<String, String> byName = new LinkedHashMap<>();
     for (String rule : rules(dice, writer).reversed()) {

@@ -19,13 +19,15 @@ final class RandomTrace {
   private final Dice dice;
   private final RandomValues values;
   private final Schema schema;
+  private final Extremes extremes;
   private final int epochs;
   private final double gaps;
 
   /** By node, then by epoch. */
   private final List<List<List<Event>>> events;
 
-  RandomTrace(Dice dice, RandomValues values, RuleSet declared) {
+  RandomTrace(Dice dice, RandomValues values, RuleSet declared, Extremes extremes) {
+    this.extremes = extremes;
     this.dice = dice;
     this.values = values;
     this.schema = declared.schema();
@@ -49,6 +51,7 @@ final class RandomTrace {
         happen(dice.below(events.size()), epoch);
       }
     }
+    extremes.bursts().forEach(this::burst);
     return IntStream.range(0, events.size()).mapToObj(this::batchesOf).toList();
   }
 
@@ -67,6 +70,22 @@ final class RandomTrace {
     }
   }
 
+  /** One open and its sequels, each of them many times over, within an epoch or a few. */
+  private void burst(int size) {
+    int node = dice.below(events.size());
+    int epoch = dice.below(epochs);
+    int spread = dice.oneOf(1, 1, 3, 40);
+    Event open = event("open", null, node);
+    int peer = (int) open.words()[type("open").field("peer").orElseThrow().slot()];
+    for (int left = dice.oneOf(1, size / 8, size); left > 0; left--) {
+      add(node, epoch + dice.below(spread), open);
+    }
+    int sequelEpoch = epoch + dice.below(4);
+    for (int left = dice.oneOf(1, size, size); left > 0; left--) {
+      add(peer, sequelEpoch + dice.below(spread), event("done", open, node));
+    }
+  }
+
   private void add(int node, int epoch, Event event) {
     if (epoch < epochs) {
       List<Event> others = events.get(node).get(epoch);
@@ -77,7 +96,7 @@ final class RandomTrace {
   /** A sequel to an {@code open} repeats most of its fields, and names its node as the peer. */
   private Event event(String name, @Nullable Event open, int origin) {
     EventType type = type(name);
-    Event event = new Event(type.id(), new long[type.wordCount()], new String[type.textCount()]);
+    Event event = type.blank();
     for (Field field : type.fields()) {
       Literal value = values.draw(field);
       if (open != null && dice.chance(0.9)) {
@@ -86,14 +105,7 @@ final class RandomTrace {
                 ? new Literal.Word(origin)
                 : Binding.valueOf(open, type("open").field(field.name()).orElseThrow());
       }
-      switch (value) {
-        case Literal.Text(String text) -> event.texts()[field.slot()] = text;
-        case Literal.Word(long word) -> event.words()[field.slot()] = word;
-        case Literal.Uuid(long high, long low) -> {
-          event.words()[field.slot()] = high;
-          event.words()[field.slot() + 1] = low;
-        }
-      }
+      value.putIn(event, field);
     }
     return event;
   }

@@ -3,6 +3,7 @@ package obligo.testbed.oracle;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import obligo.formats.Json;
 import obligo.language.Literal;
 import obligo.model.Field;
 import obligo.model.FieldType;
@@ -16,10 +17,12 @@ final class RandomValues {
 
   private final Dice dice;
   private final List<String> nodes;
+  private final Extremes extremes;
   private final int keys;
   private final boolean serialIds;
 
-  RandomValues(Dice dice, List<String> nodes) {
+  RandomValues(Dice dice, List<String> nodes, Extremes extremes) {
+    this.extremes = extremes;
     this.dice = dice;
     this.nodes = nodes;
     this.keys = dice.oneOf(2, 4, 6, 12, 40, 100_000);
@@ -28,13 +31,15 @@ final class RandomValues {
 
   /** A value for an event. */
   Literal draw(Field field) {
-    return draw(field, keys);
+    return extremes.valueFor(field, dice).orElseGet(() -> draw(field, keys));
   }
 
   /** A constant for a rule, which events have a fair chance to hold. */
   String spell(Field field) {
-    return switch (draw(field, Math.min(keys, 4))) {
-      case Literal.Text(String text) -> '"' + text + '"';
+    Literal value =
+        extremes.constantFor(field, dice).orElseGet(() -> draw(field, Math.min(keys, 4)));
+    return switch (value) {
+      case Literal.Text(String text) -> Json.write(out -> out.writeString(text));
       case Literal.Uuid(long high, long low) -> {
         String text = '"' + new UUID(high, low).toString() + '"';
         yield dice.chance(0.5) ? text : text.toUpperCase(Locale.ROOT);

@@ -38,6 +38,11 @@ class SimulatorTest {
   }
 
   @Test
+  void extremeInputsCostNoVerdict() {
+    assertEveryInvariantHolds(Mode.FAULTY, -firstSeed - 20, 20);
+  }
+
+  @Test
   void faultsUnderLoadCostNoVerdictEither() {
     assertEveryInvariantHolds(Mode.LOADED, 2);
   }
@@ -92,6 +97,10 @@ class SimulatorTest {
   }
 
   private void assertEveryInvariantHolds(Mode mode, int seeds) {
+    assertEveryInvariantHolds(mode, firstSeed, seeds);
+  }
+
+  private static void assertEveryInvariantHolds(Mode mode, long firstSeed, int seeds) {
     List<Campaign.Failure> failures = new ArrayList<>();
     var campaign = new Campaign(Optional.of(mode), failures::add);
     campaign.run(firstSeed, seeds);
