@@ -33,6 +33,9 @@ public record VerdictQuery(
   public static final VerdictQuery ALL =
       new VerdictQuery(Optional.empty(), false, Set.of(), Set.of(), Set.of(), OptionalInt.empty());
 
+  /** Among {@link #nodes}, this stands for the instances that no event triggers. */
+  public static final String NO_NODE = "-";
+
   private static final List<String> PARAMETERS =
       List.of("after", "follow", "only", "rule", "node", "partition");
 
@@ -116,7 +119,8 @@ public record VerdictQuery(
       return VerdictFilter.ALL;
     }
     BitSet wanted = new BitSet();
-    for (String name : nodes) {
+    boolean wantsNoNode = nodes.contains(NO_NODE);
+    for (String name : nodes.stream().filter(name -> !name.equals(NO_NODE)).toList()) {
       wanted.set(
           topology
               .number(name)
@@ -124,7 +128,7 @@ public record VerdictQuery(
     }
     return (rule, node, epoch, verdict) ->
         (only.isEmpty() || only.contains(verdict))
-            && (nodes.isEmpty() || (node != VerdictSink.NONE && wanted.get(node)))
+            && (nodes.isEmpty() || (node == VerdictSink.NONE ? wantsNoNode : wanted.get(node)))
             && (rules.isEmpty() || rules.contains(versions.ruleName(rule, epoch)));
   }
 

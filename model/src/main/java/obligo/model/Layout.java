@@ -1,6 +1,7 @@
 package obligo.model;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Who takes part in monitoring. Participants are numbered: first the nodes, then one hub for each
@@ -35,9 +36,15 @@ public record Layout(List<Integer> partitionOfNode, int partitions) {
     return hub(partitionOf(participant));
   }
 
+  /** The nodes that a hub serves, in ascending order. */
+  public int[] nodesOf(int hub) {
+    return IntStream.range(0, nodes()).filter(node -> hubOf(node) == hub).toArray();
+  }
+
   /** The hub that owns the instances of a rule of {@code on epoch} or {@code on start}. */
   public int ownerOfGlobalRule(String name) {
-    // Each such owner hears from every node in every epoch, so few hubs take the job.
-    return hub(Math.floorMod(name.hashCode(), Math.min(partitions, 2)));
+    // Names that differ in a last digit have hashes that are close, so those are scattered first.
+    long scattered = Integer.toUnsignedLong(name.hashCode() * 0x9E3779B9);
+    return hub((int) (scattered * partitions >>> Integer.SIZE));
   }
 }

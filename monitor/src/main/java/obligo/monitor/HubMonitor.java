@@ -12,6 +12,11 @@ import obligo.monitor.plan.Question;
 import obligo.monitor.pool.HubPools;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.post.Post;
+import obligo.monitor.survey.Channel;
+import obligo.monitor.survey.Gatherer;
+import obligo.monitor.survey.Loopback;
+import obligo.monitor.survey.Subscription;
+import obligo.monitor.survey.Survey;
 import obligo.monitor.time.Pace;
 import obligo.verdicts.Partition;
 import obligo.verdicts.Proposal;
@@ -20,12 +25,13 @@ import obligo.verdicts.Reporter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The monitor of a partition's leader: registrar, relay, and owner of rules that no event triggers.
+ * The monitor of a partition's leader: registrar, relay, gatherer, and owner of rules that no event
+ * triggers.
  */
 public final class HubMonitor implements Monitor {
   /**
-   * Marks come in from every node at about the same time, and one pass serves them all. This is how
-   * long it waits for the last, in hundredths of an epoch.
+   * Bulletins come in from every partition at about the same time, and one pass serves them all.
+   * This is how long it waits for the last, in hundredths of an epoch.
    */
   private static final int WAIT_FOR_MARKS = 70;
 
@@ -44,6 +50,9 @@ public final class HubMonitor implements Monitor {
   private final Conversations conversations;
   private final Roster roster;
   private final HubPools pools;
+  private final Gatherer gatherer;
+  private final Loopback loopback;
+  private final Survey survey;
   private final Checkpoints checkpoints;
 
   /** The registrar speaks when the log replies, between steps, when the time is not known. */
@@ -71,7 +80,12 @@ public final class HubMonitor implements Monitor {
             desk);
     post = new Post(seating.layout(), self, tuning.relay(), wire, pace, desk);
     conversations = new Conversations(seating, plans, null, post, pace, desk);
-    roster = new Roster(seating.layout(), self, conversations, this::ownsNothing);
+    gatherer = new Gatherer(seating.layout().nodesOf(self), this::channelTo, pace);
+    loopback = new Loopback(pace, gatherer::serve);
+    survey = new Survey(seating.layout(), this::channelTo, this::progressSoon);
+    roster =
+        new Roster(
+            seating.layout(), self, conversations, this::ownsNothing, gatherer::forgetBefore);
     pools = new HubPools(seating, plans, conversations, pace);
     checkpoints = new Checkpoints(tuning, pace, reporter);
   }
@@ -98,6 +112,7 @@ public final class HubMonitor implements Monitor {
     }
     post.deliver();
     long poolsAtMs = pools.step();
+    gather();
     if (owner != null) {
       work(owner);
     }
@@ -110,7 +125,9 @@ public final class HubMonitor implements Monitor {
       return nowMs;
     }
     long sleepMs = seating.tuning().epochMs() * (versionReady < plans.latestVersion() ? 1L : 10L);
-    return Math.min(Math.min(nextMs, poolsAtMs), Math.min(progressAtMs, nowMs + sleepMs));
+    return Math.min(
+        Math.min(nextMs, Math.min(poolsAtMs, loopback.dueMs())),
+        Math.min(progressAtMs, nowMs + sleepMs));
   }
 
   @Override
@@ -128,8 +145,28 @@ public final class HubMonitor implements Monitor {
         plans,
         reporter.docket(),
         rule -> seating.layout().ownerOfGlobalRule(rule.name()) == self,
-        node -> conversations.with(node).asker(),
+        survey,
         reporter.checkpoint().orElse(null));
+  }
+
+  private Channel channelTo(int participant) {
+    return participant == self ? loopback.channel() : conversations.with(participant).channel();
+  }
+
+  private void gather() {
+    follow(gatherer.ended());
+    gatherer.step();
+    loopback.step();
+  }
+
+  private void follow(long ended) {
+    if (!pools.isServing()) {
+      pace.follow(ended);
+    }
+  }
+
+  private void progressSoon() {
+    progressAtMs = Math.min(progressAtMs, pace.nowMs() + pace.patientMs(WAIT_FOR_MARKS));
   }
 
   private void work(GlobalOwner owner) {
@@ -143,9 +180,7 @@ public final class HubMonitor implements Monitor {
         && (pace.nowMs() >= progressAtMs || owner.hasHeardFromAll())) {
       boolean workIsLeft = reporter.congested() || owner.progress();
       progressAtMs = workIsLeft ? pace.soonMs() : Long.MAX_VALUE;
-      if (!pools.isServing()) {
-        pace.follow(reporter.docket().next() - 1);
-      }
+      follow(reporter.docket().next() - 1);
     }
     if (ready) {
       checkpoints.step(
@@ -203,8 +238,10 @@ public final class HubMonitor implements Monitor {
     }
 
     @Override
-    public void answered() {
-      progressAtMs = Math.min(progressAtMs, pace.nowMs() + pace.patientMs(WAIT_FOR_MARKS));
+    public void subscribed(int peer, Subscription subscription) {
+      if (seating.layout().isHub(peer)) {
+        gatherer.serve(subscription);
+      }
     }
 
     @Override
@@ -220,6 +257,8 @@ public final class HubMonitor implements Monitor {
     @Override
     public void restarted(Conversation conversation, int peer) {
       pools.restarted(peer);
+      gatherer.restarted(peer);
+      survey.restarted(peer);
       roster.brief(conversation, peer);
     }
 

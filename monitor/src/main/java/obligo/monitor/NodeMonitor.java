@@ -16,6 +16,8 @@ import obligo.monitor.pool.NodePools;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.post.Post;
 import obligo.monitor.settler.Settler;
+import obligo.monitor.survey.Respondent;
+import obligo.monitor.survey.Subscription;
 import obligo.monitor.time.Pace;
 import obligo.verdicts.Reporter;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class NodeMonitor implements Monitor {
   private final Post post;
   private final Conversations conversations;
   private final NodePools pools;
+  private final Respondent respondent;
   private final Checkpoints checkpoints;
   private final @Nullable ByteReader checkpoint;
   private final @Nullable LoggedCases loggedCases;
@@ -64,6 +67,7 @@ public final class NodeMonitor implements Monitor {
         new Post(seating.layout(), seating.self().participant(), tuning.relay(), wire, pace, desk);
     conversations = new Conversations(seating, plans, settler, post, pace, desk);
     pools = new NodePools(seating, plans, journal, conversations, pace);
+    respondent = new Respondent(seating.self().participant(), plans, settler, pace);
     checkpoints = new Checkpoints(tuning, pace, reporter);
     loggedCases = seating.alone() ? new LoggedCases(reporter) : null;
     checkpoint = journal.checkpoint().map(ByteReader::new).orElse(null);
@@ -152,6 +156,7 @@ public final class NodeMonitor implements Monitor {
       pools.review(settler.next(), settler.closed());
       owner.progress();
     }
+    respondent.step();
     isLeft |=
         plans.areReady()
             && checkpoints.step(
@@ -259,7 +264,11 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
-    public void answered() {}
+    public void subscribed(int peer, Subscription subscription) {
+      if (peer == hub) {
+        respondent.serve(subscription);
+      }
+    }
 
     @Override
     public void asked(Question question, int obligations) {

@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import obligo.model.Layout;
 import obligo.monitor.letters.Conversation;
@@ -21,6 +22,7 @@ final class Roster {
   private final int self;
   private final Conversations conversations;
   private final IntPredicate ownsNothing;
+  private final LongConsumer whenFloorMoves;
   private final int[] otherHubs;
   private final int[] ownNodes;
   private final Map<Integer, Notices.Lease> leases = new TreeMap<>();
@@ -31,14 +33,20 @@ final class Roster {
   private long partitionFloor;
   private long sharedFloor;
 
-  Roster(Layout layout, int self, Conversations conversations, IntPredicate ownsNothing) {
+  Roster(
+      Layout layout,
+      int self,
+      Conversations conversations,
+      IntPredicate ownsNothing,
+      LongConsumer whenFloorMoves) {
     this.layout = layout;
     this.self = self;
     this.conversations = conversations;
     this.ownsNothing = ownsNothing;
+    this.whenFloorMoves = whenFloorMoves;
     otherHubs =
         IntStream.range(layout.nodes(), layout.participants()).filter(hub -> hub != self).toArray();
-    ownNodes = IntStream.range(0, layout.nodes()).filter(this::isOwn).toArray();
+    ownNodes = layout.nodesOf(self);
     floors = new long[layout.participants()];
   }
 
@@ -76,6 +84,9 @@ final class Roster {
     }
     for (int node : shared != sharedFloor ? ownNodes : new int[0]) {
       conversations.with(node).tellFloor(shared);
+    }
+    if (shared != sharedFloor) {
+      whenFloorMoves.accept(shared);
     }
     partitionFloor = own;
     sharedFloor = shared;

@@ -62,7 +62,7 @@ paths:
         - {name: follow, in: query, description: Go on as verdicts are logged., schema: {type: boolean}, example: false}
         - {name: only, in: query, description: Verdicts separated by commas., schema: {type: string}, example: "met,broken"}
         - {name: rule, in: query, description: Rules separated by commas., schema: {type: string}, example: answered}
-        - {name: node, in: query, description: Triggering nodes separated by commas., schema: {type: string}, example: "a,c"}
+        - {name: node, in: query, description: Triggering nodes separated by commas. A dash is the instances that no event triggers., schema: {type: string}, example: "a,c"}
         - {name: partition, in: query, description: Read only this partition., schema: {type: integer}}
       responses:
         "200":

@@ -66,7 +66,6 @@ public final class Asker extends Source {
   private Session session = new Session();
   private EpochSet gaps = EpochSet.NONE;
   private long ended = -1;
-  private boolean following;
   private long quietSince;
 
   /** How many open obligations need a progress mark in every epoch. */
@@ -102,12 +101,6 @@ public final class Asker extends Source {
   @Override
   public boolean congested() {
     return unsent.size() > MOST_UNSENT;
-  }
-
-  @Override
-  protected void follow() {
-    following = true;
-    review();
   }
 
   @Override
@@ -167,7 +160,7 @@ public final class Asker extends Source {
         unsent.take(session.rateBits, session.sent.exposed(), !session.keysRepeat);
     List<Slip> slips = new ArrayList<>();
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
-    boolean dueSoon = following && !slips.isEmpty();
+    boolean dueSoon = false;
     for (Slip slip : slips) {
       slip.askedIn = session.written();
       Obligation obligation = Objects.requireNonNull(slip.obligation);
@@ -298,10 +291,6 @@ public final class Asker extends Source {
    *     which is already on its way may not speak for them
    */
   private Asks.@Nullable Wish wish(boolean dueSoon) {
-    if (following) {
-      boolean settled = session.wished.through() == FOREVER && !dueSoon && unsent.size() == 0;
-      return settled ? null : new Asks.Wish(0, FOREVER);
-    }
     long due = firstDue();
     long epoch = Math.max(line.pace().epoch(), session.mark);
     if (markHungry > 0 && session.mark < FOREVER) {

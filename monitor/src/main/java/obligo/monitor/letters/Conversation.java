@@ -9,13 +9,15 @@ import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.settler.Settler;
+import obligo.monitor.survey.Channel;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that one monitor says to one peer, as an owner, as a settler, or in passing.
  *
  * <pre>
- * letter = asks? [newest version] answers? notices? notes? | answers | notices | notes | asks
+ * letter = asks? [newest version] answers? notices? survey? notes?
+ *          | answers | notices | survey | notes | asks
  * </pre>
  */
 public final class Conversation implements Correspondent {
@@ -30,6 +32,7 @@ public final class Conversation implements Correspondent {
   private final Line line;
   private @Nullable Asker asker;
   private @Nullable Answerer answerer;
+  private @Nullable Channel channel;
   private final Map<Integer, Notices.Lease> leases = new LinkedHashMap<>();
   private final List<Topic> topics = new ArrayList<>(0);
   private final List<byte[]> notes = new ArrayList<>(0);
@@ -52,6 +55,15 @@ public final class Conversation implements Correspondent {
       all.activate(this);
     }
     return asker;
+  }
+
+  public Channel channel() {
+    if (channel == null) {
+      channel =
+          new Channel(
+              line.pace(), line.hurry(), asked -> all.listener().subscribed(line.peer(), asked));
+    }
+    return channel;
   }
 
   public void tell(Notices.Lease lease) {
@@ -98,6 +110,7 @@ public final class Conversation implements Correspondent {
     return hasAsks()
         || hasAnswers()
         || hasNotices()
+        || hasSurvey()
         || !notes.isEmpty()
         || topics.stream().anyMatch(Topic::hasNote);
   }
@@ -108,12 +121,14 @@ public final class Conversation implements Correspondent {
     boolean asks = hasAsks();
     boolean answers = hasAnswers();
     boolean notices = hasNotices();
+    boolean survey = hasSurvey();
     out.write(asks);
     if (asks) {
       out.writeSmall(all.plans().latestVersion() - 1);
     }
     out.write(answers);
     out.write(notices);
+    out.write(survey);
     topics.stream().filter(Topic::hasNote).forEach(topic -> notes.add(topic.writeNote()));
     out.write(!notes.isEmpty());
     if (answerer != null && answers) {
@@ -123,6 +138,9 @@ public final class Conversation implements Correspondent {
       new Notices(new ArrayList<>(leases.values()), floor).write(out);
       leases.clear();
       floor = Notices.NO_FLOOR;
+    }
+    if (survey) {
+      channel().write(out);
     }
     if (!notes.isEmpty()) {
       out.writeSmall(notes.size() - 1);
@@ -153,13 +171,16 @@ public final class Conversation implements Correspondent {
     }
     boolean answers = in.readBit();
     boolean notices = in.readBit();
+    boolean survey = in.readBit();
     boolean noted = in.readBit();
     if (answers) {
       asker().read(in);
-      all.listener().answered();
     }
     if (notices) {
       all.listener().noticed(line.peer(), Notices.read(all.participants(), in));
+    }
+    if (survey) {
+      channel().read(in);
     }
     for (int left = noted ? in.readCount() + 1 : 0; left > 0; left--) {
       all.listener().noted(line.peer(), in.readBytes(in.readNear(5)));
@@ -175,6 +196,10 @@ public final class Conversation implements Correspondent {
     if (answerer != null) {
       answerer.forget();
     }
+    if (channel != null) {
+      channel.close();
+    }
+    channel = null;
     answerer = null;
     held = null;
     topics.clear();
@@ -253,6 +278,10 @@ public final class Conversation implements Correspondent {
 
   private boolean hasAnswers() {
     return answerer != null && answerer.hasLetter();
+  }
+
+  private boolean hasSurvey() {
+    return channel != null && channel.hasNews();
   }
 
   private boolean hasNotices() {

@@ -9,6 +9,7 @@ import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Question;
 import obligo.monitor.post.Post;
 import obligo.monitor.settler.Settler;
+import obligo.monitor.survey.Subscription;
 import obligo.monitor.time.Pace;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,8 @@ public final class Conversations {
   public interface Listener {
     void asked(Question question, int obligations);
 
-    void answered();
+    /** The peer asks for diaries. */
+    void subscribed(int peer, Subscription subscription);
 
     /** A note of some {@link Conversation.Topic} has come. */
     void noted(int peer, byte[] note);

@@ -16,6 +16,7 @@ import obligo.monitor.logic.Timeline;
 import obligo.monitor.logic.Timeline.Mode;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
+import obligo.monitor.plan.StandingProbes;
 import obligo.verdicts.Docket;
 import obligo.verdicts.Page;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,20 @@ abstract sealed class GlobalRule {
       through = Math.min(through, Progression.through(knowledge.witnesses(probe)));
     }
     return through;
+  }
+
+  /**
+   * Counts the instances before {@code late} that can read an epoch which a node has yet to tell.
+   */
+  final void countWaits(Waits.Awaited node, long late, Waits waits) {
+    if (Arrays.stream(rule.probes())
+        .anyMatch(probe -> StandingProbes.looksAt(plan.probes().get(probe), node.node()))) {
+      EpochSet waiting =
+          open().intersection(EpochSet.of(node.mark() + 1 - rule.reach().last(), late));
+      for (int run = 0; run < waiting.runs(); run++) {
+        waits.add(node, plan, number, waiting.end(run) - waiting.start(run));
+      }
+    }
   }
 
   final void decide(Page page, Verdict verdict, boolean retired) {

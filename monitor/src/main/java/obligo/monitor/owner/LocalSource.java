@@ -78,9 +78,6 @@ public final class LocalSource extends Source {
   }
 
   @Override
-  protected void follow() {}
-
-  @Override
   protected void awaited(long epoch) {}
 
   /** It counts as admitted at once, as {@link #settle} comes before anything is progressed. */

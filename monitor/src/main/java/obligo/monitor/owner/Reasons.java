@@ -15,6 +15,7 @@ import obligo.monitor.logic.Witness;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Probe;
 import obligo.monitor.plan.RulePlan;
+import obligo.monitor.survey.Statement;
 
 /**
  * Says in a line what was sighted for an instance, such as "no capture; release at +4". Epochs
@@ -45,10 +46,11 @@ final class Reasons {
       Witness[] witnesses = knowledge.witnesses(id);
       List<String> found = new ArrayList<>();
       for (Witness witness : witnesses) {
-        Source source = ((Obligation) witness).source();
-        String node = source.isStandIn() ? "a member" : nodes.get(source.node());
+        String node = nameOf(witness, nodes);
         // What a settler has trimmed looks like a gap too, so name gaps only where they matter.
-        if (undecided && witness.gaps().meets(Math.max(0, first), last)) {
+        if (undecided
+            && parts.size() <= MOST_ITEMS
+            && witness.gaps().meets(Math.max(0, first), last)) {
           parts.add(node + " has a gap or is closed");
         }
         for (long epoch : epochs(witness.sightings(), probe, first, last)) {
@@ -62,6 +64,14 @@ final class Reasons {
           found.isEmpty() ? "no " + probe.name() : probe.name() + " at " + listed(found, ", "));
     }
     return listed(new ArrayList<>(parts), "; ");
+  }
+
+  private static String nameOf(Witness witness, List<String> nodes) {
+    if (witness instanceof Statement statement) {
+      return nodes.get(statement.node());
+    }
+    Source source = ((Obligation) witness).source();
+    return source.isStandIn() ? "a member" : nodes.get(source.node());
   }
 
   /** The epochs of the probe's events, or those from which its state was on. */

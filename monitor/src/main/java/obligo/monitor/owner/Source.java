@@ -6,7 +6,7 @@ import obligo.monitor.logic.EpochSet;
 import obligo.monitor.time.Agenda;
 
 /** One node as an owner sees it: where obligations go, and how far they have been answered. */
-public abstract class Source {
+public abstract class Source implements Waits.Awaited {
   private final int node;
   private boolean dissolved;
   private final Agenda<Obligation> agenda = new Agenda<>();
@@ -18,11 +18,13 @@ public abstract class Source {
     this.node = node;
   }
 
+  @Override
   public final int node() {
     return node;
   }
 
   /** Whether it stands in for a group. Its {@link #node} is then a hub. */
+  @Override
   public abstract boolean isStandIn();
 
   /** A stand-in will answer no more, so what it was asked must be put to the group's members. */
@@ -35,6 +37,7 @@ public abstract class Source {
   }
 
   /** The node's progress mark, for the obligations that it has admitted. */
+  @Override
   public abstract long mark();
 
   public abstract EpochSet gaps();
@@ -44,9 +47,6 @@ public abstract class Source {
 
   /** Whether so many obligations wait to be sent that more would only fill the heap. */
   public abstract boolean congested();
-
-  /** Asks the node to mark every epoch from now on, whatever is due. */
-  protected abstract void follow();
 
   protected abstract void ask(Obligation obligation);
 

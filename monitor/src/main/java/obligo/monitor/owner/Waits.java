@@ -11,15 +11,26 @@ import obligo.verdicts.Page;
 
 /** A census of the instances that wait for nodes that are behind. */
 public final class Waits {
+  /** A node, or a stand-in for some, and how far it has answered. */
+  public interface Awaited {
+    int node();
+
+    long mark();
+
+    default boolean isStandIn() {
+      return false;
+    }
+  }
+
   /** A mark that is this many epochs late is later than the promise allows. */
   static final int LATE_EPOCHS = 5;
 
   /** By the number of the rule: a monitor stands still while millions are counted. */
-  private final Map<Source, IdentityHashMap<Plan, long[]>> counts = new HashMap<>();
+  private final Map<Awaited, IdentityHashMap<Plan, long[]>> counts = new HashMap<>();
 
   /** For each node, the number of instances by the name of their rule. */
-  public SortedMap<Source, Map<String, Long>> bySource() {
-    var named = new TreeMap<Source, Map<String, Long>>(Comparator.comparingInt(Source::node));
+  public SortedMap<Awaited, Map<String, Long>> bySource() {
+    var named = new TreeMap<Awaited, Map<String, Long>>(Comparator.comparingInt(Awaited::node));
     forEach(
         (source, plan, rule, instances) ->
             named
@@ -34,12 +45,12 @@ public final class Waits {
     return copy;
   }
 
-  void add(Source source, Plan plan, int rule, long instances) {
+  void add(Awaited source, Plan plan, int rule, long instances) {
     row(source, plan)[rule] += instances;
   }
 
   /** Counts an entry's open instances in, with a sign of 1, or out again, with -1. */
-  void addEntry(Source source, Plan plan, Page page, int entry, int sign) {
+  void addEntry(Awaited source, Plan plan, Page page, int entry, int sign) {
     long[] row = row(source, plan);
     int[] rules = page.rules(entry);
     for (int slot = 0; slot < rules.length; slot++) {
@@ -48,18 +59,18 @@ public final class Waits {
   }
 
   /** Nothing waits for this node any more. */
-  void remove(Source source) {
+  void remove(Awaited source) {
     counts.remove(source);
   }
 
-  private long[] row(Source source, Plan plan) {
+  private long[] row(Awaited source, Plan plan) {
     return counts
         .computeIfAbsent(source, _ -> new IdentityHashMap<>())
         .computeIfAbsent(plan, each -> new long[each.rules().size()]);
   }
 
   private interface Visitor {
-    void accept(Source source, Plan plan, int rule, long instances);
+    void accept(Awaited source, Plan plan, int rule, long instances);
   }
 
   private void forEach(Visitor visitor) {

@@ -28,6 +28,7 @@ public record Plan(
     Strand[] strands,
     List<Operands> operands,
     Map<Operands, Integer> operandIds,
+    StandingProbes standing,
     boolean bounded) {
 
   public int numberOf(Operands sides) {

@@ -84,6 +84,7 @@ final class Planner {
         byProbe,
         operands,
         operandIds,
+        StandingProbes.among(probes),
         rules.stream().allMatch(rule -> rule.reach().bounded()));
   }
 

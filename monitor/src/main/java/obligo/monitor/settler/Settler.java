@@ -13,6 +13,7 @@ import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.plan.KeyIndex;
+import obligo.monitor.plan.KeyOfState;
 import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Probe;
@@ -170,6 +171,16 @@ public final class Settler {
     }
   }
 
+  /**
+   * Tells how these keys have changed, from an epoch up to the progress mark. Keys that have had no
+   * events cost nothing.
+   *
+   * @param afresh whether to begin with the values in that first epoch
+   */
+  public void readStates(Set<KeyOfState> keys, long from, boolean afresh, StateReader reader) {
+    states.read(keys, from, through(), afresh, reader);
+  }
+
   /** Saves what cannot be recomputed from the epochs that the journal retains. */
   public void save(ByteWriter out) {
     states.forgetBefore(Math.min(journal.first(), next));
@@ -201,7 +212,7 @@ public final class Settler {
           epoch.epoch());
     }
     if (epoch.end() == Batch.End.SEAL) {
-      Set<States.Key> touched = states.apply(epoch);
+      Set<KeyOfState> touched = states.apply(epoch);
       stateWatches.review(epoch.restate() ? stateWatches.keys() : touched, epoch.epoch());
     } else {
       declareGap(epoch.epoch(), epoch.through() + 1);

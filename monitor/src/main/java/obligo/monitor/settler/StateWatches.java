@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import obligo.monitor.logic.Sightings;
+import obligo.monitor.plan.KeyOfState;
 import obligo.monitor.plan.Probe;
 
 /**
@@ -15,7 +16,7 @@ final class StateWatches {
   private final States states;
 
   /** For each key, its watches and the value that each was last told. */
-  private final Map<States.Key, Map<Watch, Integer>> byKey = new LinkedHashMap<>();
+  private final Map<KeyOfState, Map<Watch, Integer>> byKey = new LinkedHashMap<>();
 
   StateWatches(States states) {
     this.states = states;
@@ -23,7 +24,7 @@ final class StateWatches {
 
   /** Tells a watch of all epochs up to {@code through}, and keeps it for later ones. */
   void add(Watch watch, long through) {
-    States.Key key = keyOf(watch);
+    KeyOfState key = keyOf(watch);
     int told = Sightings.OFF;
     long epoch = Math.min(watch.asked.first(), Math.max(through, 0));
     for (; epoch <= Math.min(through, watch.asked.last()); epoch = states.nextChange(key, epoch)) {
@@ -41,13 +42,13 @@ final class StateWatches {
         });
   }
 
-  Set<States.Key> keys() {
+  Set<KeyOfState> keys() {
     return new LinkedHashSet<>(byKey.keySet());
   }
 
   /** These keys may have changed in this epoch. */
-  void review(Collection<States.Key> keys, long epoch) {
-    for (States.Key key : keys) {
+  void review(Collection<KeyOfState> keys, long epoch) {
+    for (KeyOfState key : keys) {
       Map<Watch, Integer> watches = byKey.get(key);
       if (watches != null) {
         int value = states.valueAt(key, epoch);
@@ -63,8 +64,8 @@ final class StateWatches {
     return value;
   }
 
-  private static States.Key keyOf(Watch watch) {
+  private static KeyOfState keyOf(Watch watch) {
     var target = (Probe.StateKey) watch.asked.question().probes().getFirst().target();
-    return new States.Key(target.state().id(), target.values(watch.trigger));
+    return new KeyOfState(target.state().id(), target.values(watch.trigger));
   }
 }

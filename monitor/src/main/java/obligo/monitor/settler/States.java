@@ -21,6 +21,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.monitor.logic.EpochSet;
+import obligo.monitor.plan.KeyOfState;
 import obligo.monitor.plan.Keys;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +30,10 @@ import org.jspecify.annotations.Nullable;
  * A key's value is set by whichever came last: one of its events, a restate, or a gap.
  */
 final class States {
-  record Key(int state, List<Literal> values) {}
-
   private final List<State> declared;
 
   /** Each change is its epoch, doubled, plus 1 if it turned the key on. */
-  private final Map<Key, LongArrayList> changes = new HashMap<>();
+  private final Map<KeyOfState, LongArrayList> changes = new HashMap<>();
 
   private EpochSet gaps = EpochSet.NONE;
   private EpochSet restates = EpochSet.NONE;
@@ -54,16 +53,16 @@ final class States {
   }
 
   /** Takes a complete epoch, and returns the keys that had events in it. */
-  Set<Key> apply(Batch epoch) {
+  Set<KeyOfState> apply(Batch epoch) {
     if (epoch.restate()) {
       restates = restates.union(EpochSet.of(epoch.epoch(), epoch.epoch() + 1));
     }
-    Set<Key> touched = new LinkedHashSet<>();
+    Set<KeyOfState> touched = new LinkedHashSet<>();
     for (State state : declared) {
       for (Event event : epoch.events()) {
         boolean on = event.type() == state.from().id();
         if (on || event.type() == state.to().id()) {
-          Key key = keyOf(state, event, on ? state.fromKey() : state.toKey());
+          KeyOfState key = keyOf(state, event, on ? state.fromKey() : state.toKey());
           LongArrayList history = changes.computeIfAbsent(key, _ -> new LongArrayList(2));
           if (!touched.add(key)) {
             history.popLong();
@@ -75,7 +74,8 @@ final class States {
     return touched;
   }
 
-  int valueAt(Key key, long epoch) {
+  /** With no key, the value of those that have had no events. */
+  int valueAt(@Nullable KeyOfState key, long epoch) {
     LongArrayList history = changes.get(key);
     int passed = changesUpTo(history, epoch);
     long change = history == null || passed == 0 ? -2 : history.getLong(passed - 1);
@@ -87,7 +87,7 @@ final class States {
   }
 
   /** The first epoch after this one in which the key's value may differ, or {@code FOREVER}. */
-  long nextChange(Key key, long epoch) {
+  long nextChange(@Nullable KeyOfState key, long epoch) {
     if (epoch < firstKnown) {
       return firstKnown;
     }
@@ -97,6 +97,24 @@ final class States {
         history == null || passed == history.size() ? FOREVER : history.getLong(passed) >> 1;
     return Math.min(
         change, Math.min(restates.ceiling(epoch + 1), gaps.ceiling(gaps.firstMissing(epoch))));
+  }
+
+  /** See {@link Settler#readStates}. */
+  void read(Set<KeyOfState> keys, long from, long through, boolean afresh, StateReader reader) {
+    read((KeyOfState) null, from, through, afresh, reader);
+    for (KeyOfState key : keys.size() < changes.size() ? keys : changes.keySet()) {
+      if (keys.contains(key) && changes.containsKey(key)) {
+        read(key, from, through, afresh, reader);
+      }
+    }
+  }
+
+  private void read(
+      @Nullable KeyOfState key, long from, long through, boolean afresh, StateReader reader) {
+    long epoch = afresh || from <= firstKnown ? from : nextChange(key, from - 1);
+    for (; epoch <= through && epoch < FOREVER; epoch = nextChange(key, epoch)) {
+      reader.read(key, epoch, valueAt(key, epoch));
+    }
   }
 
   /** Keeps only what gives the values from this epoch on. */
@@ -150,14 +168,14 @@ final class States {
       for (int left = in.readCount(); left > 0; left--) {
         history.add(in.readVarint());
       }
-      changes.put(new Key(state.id(), values), history);
+      changes.put(new KeyOfState(state.id(), values), history);
     }
   }
 
-  private static Key keyOf(State state, Event event, List<Field> fields) {
+  private static KeyOfState keyOf(State state, Event event, List<Field> fields) {
     List<Literal> values = new ArrayList<>(fields.size());
     fields.forEach(field -> values.add(Keys.valueOf(event, field)));
-    return new Key(state.id(), values);
+    return new KeyOfState(state.id(), values);
   }
 
   private static int changesUpTo(@Nullable LongArrayList history, long epoch) {

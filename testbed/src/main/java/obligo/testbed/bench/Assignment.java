@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.cli.cluster.Connection;
 import obligo.client.Ledger;
 import obligo.client.Subscriber;
@@ -104,13 +105,15 @@ final class Assignment implements AutoCloseable {
     for (int partition = 0; partition < layout.partitions(); partition++) {
       int hub = layout.hub(partition);
       String[] nodes =
-          ledgers.keySet().stream()
-              .filter(node -> layout.hubOf(node) == hub)
-              .map(workload.topology().nodes()::get)
+          Stream.concat(
+                  ledgers.keySet().stream()
+                      .filter(node -> layout.hubOf(node) == hub)
+                      .map(workload.topology().nodes()::get),
+                  Stream.of(VerdictQuery.NO_NODE).filter(_ -> globalHubs.contains(hub)))
               .toArray(String[]::new);
       VerdictQuery all = VerdictQuery.ALL.following().withPartition(partition);
       var replicas = connection.replicasOf(hub).withPatience(OPENING_PATIENCE);
-      if (globalHubs.contains(hub) || ledgers.size() == layout.nodes()) {
+      if (ledgers.size() == layout.nodes()) {
         subscribers.add(new Subscriber(replicas, all));
       } else if (nodes.length > 0) {
         subscribers.add(new Subscriber(replicas, all.withNodes(nodes)));

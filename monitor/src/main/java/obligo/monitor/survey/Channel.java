@@ -1,0 +1,123 @@
+package obligo.monitor.survey;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import obligo.monitor.bits.BitReader;
+import obligo.monitor.bits.BitWriter;
+import obligo.monitor.time.Pace;
+
+/**
+ * The subscriptions between two monitors, in both directions, for as long as neither restarts.
+ * Requests are numbered in their order, so a bulletin for one that was cancelled is ignored.
+ *
+ * <pre>
+ * section = orders? [request* cancelled*] (1 number bulletin)* 0
+ * </pre>
+ */
+public final class Channel {
+  private record Reader(int diaries, Consumer<List<Excerpt>> take) {}
+
+  private final Pace pace;
+  private final LongConsumer hurry;
+  private final Consumer<Subscription> server;
+  private final BulletinCodec outgoing = new BulletinCodec();
+  private final BulletinCodec incoming = new BulletinCodec();
+  private final List<Request> unsent = new ArrayList<>(0);
+  private final List<Long> cancelled = new ArrayList<>(0);
+  private final Map<Long, Reader> readers = new HashMap<>(2);
+  private final Map<Long, Subscription> served = new LinkedHashMap<>(2);
+  private long asked;
+  private long heard;
+
+  /**
+   * @param hurry has the next letter sent by a deadline
+   * @param server takes each subscription that the peer asks for
+   */
+  public Channel(Pace pace, LongConsumer hurry, Consumer<Subscription> server) {
+    this.pace = pace;
+    this.hurry = hurry;
+    this.server = server;
+  }
+
+  /** Returns what cancels it. */
+  Runnable subscribe(Request request, Consumer<List<Excerpt>> reader) {
+    long number = asked++;
+    unsent.add(request);
+    readers.put(number, new Reader(request.from().length, reader));
+    hurry.accept(pace.soonMs());
+    return () -> {
+      if (readers.remove(number) != null) {
+        cancelled.add(number);
+        hurry.accept(pace.soonMs());
+      }
+    };
+  }
+
+  /** The peer has a new monitor. */
+  public void close() {
+    readers.clear();
+    served.values().forEach(Subscription::cancel);
+  }
+
+  public boolean hasNews() {
+    return hasOrders() || served.values().stream().anyMatch(Subscription::hasNews);
+  }
+
+  public void write(BitWriter out) {
+    out.write(hasOrders());
+    if (hasOrders()) {
+      out.writeSmall(unsent.size());
+      unsent.forEach(request -> BulletinCodec.write(request, out));
+      out.writeSmall(cancelled.size());
+      cancelled.forEach(out::writeSmall);
+      unsent.clear();
+      cancelled.clear();
+    }
+    served.forEach(
+        (number, subscription) -> {
+          if (subscription.hasNews()) {
+            out.write(true);
+            out.writeSmall(number);
+            outgoing.write(subscription.take(), out);
+          }
+        });
+    out.write(false);
+  }
+
+  public void read(BitReader in) {
+    if (in.readBit()) {
+      readOrders(in);
+    }
+    while (in.readBit()) {
+      Reader reader = readers.get(in.readSmall());
+      List<Excerpt> bulletin = incoming.read(in);
+      if (reader != null) {
+        in.require(bulletin.size() == reader.diaries);
+        reader.take.accept(bulletin);
+      }
+    }
+  }
+
+  private void readOrders(BitReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      Subscription subscription = new Subscription(BulletinCodec.readRequest(in), hurry);
+      served.put(heard++, subscription);
+      server.accept(subscription);
+    }
+    for (int left = in.readCount(); left > 0; left--) {
+      Subscription subscription = served.remove(in.readSmall());
+      if (subscription != null) {
+        subscription.cancel();
+      }
+    }
+  }
+
+  private boolean hasOrders() {
+    return !unsent.isEmpty() || !cancelled.isEmpty();
+  }
+}

@@ -1,0 +1,151 @@
+package obligo.monitor.survey;
+
+import static obligo.model.Epochs.plus;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import obligo.model.Event;
+import obligo.monitor.logic.EpochSet;
+import obligo.monitor.logic.Sightings;
+import obligo.monitor.plan.KeyOfState;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.Question;
+import obligo.monitor.plan.StandingProbes;
+import obligo.monitor.settler.Settler;
+import obligo.monitor.settler.Watch;
+import obligo.monitor.time.Pace;
+import org.jspecify.annotations.Nullable;
+
+/** Writes this node's diary for one subscription. States are read off the settler, unwatched. */
+final class Diarist {
+  /**
+   * Beyond this the hub is taken to be away, and the rest stays in the journal until it is back.
+   */
+  private static final int MOST_UNTOLD_ENTRIES = 1 << 18;
+
+  private static final int TRIM_EPOCHS = 32;
+  private static final Comparator<Entry> IN_EFFECT =
+      Comparator.comparingLong(Entry::epoch).thenComparingInt(Entry::probe);
+
+  private final int self;
+  private final int version;
+  private final StandingProbes probes;
+  private final Settler settler;
+  private final Pace pace;
+  private final Subscription subscription;
+  private final Diary diary;
+  private final List<EventWatch> sighted = new ArrayList<>(0);
+  private @Nullable List<EventWatch> watches;
+
+  Diarist(int self, Plan plan, Settler settler, Pace pace, Subscription subscription) {
+    this.self = self;
+    this.version = plan.version().number();
+    this.probes = plan.standing();
+    this.settler = settler;
+    this.pace = pace;
+    this.subscription = subscription;
+    diary = new Diary(subscription.next(0));
+    subscription.serve(List.of(diary), _ -> true);
+  }
+
+  void catchUp() {
+    // An epoch that a close has cut short is told together with the close.
+    boolean isClosing = !settler.closed() && settler.through() > settler.ended();
+    if (isClosing || (settler.ended() == diary.ended() && settler.closed() == diary.closed())) {
+      return;
+    }
+    if (diary.sizeFrom(subscription.next(0)) > MOST_UNTOLD_ENTRIES) {
+      stopWatching();
+      return;
+    }
+    if (subscription.next(0) - diary.first() > TRIM_EPOCHS) {
+      diary.forgetBefore(subscription.next(0));
+    }
+    subscription.tellBy(pace.deadlineMs(Pace.Leg.ASK, diary.ended() + 1));
+    diary.add(since(diary.next()));
+  }
+
+  void stopWatching() {
+    if (watches != null) {
+      watches.forEach(settler::withdraw);
+    }
+    watches = null;
+    sighted.clear();
+  }
+
+  private Excerpt since(long from) {
+    long end = plus(settler.through(), 1);
+    if (from >= end) {
+      return Excerpt.quiet(settler.ended(), settler.closed());
+    }
+    boolean afresh = watches == null;
+    if (watches == null) {
+      watches =
+          probes.ofEvents().stream()
+              .filter(probe -> StandingProbes.looksAt(probe, self))
+              .map(probe -> new EventWatch(probe, from))
+              .toList();
+      settler.admit(watches);
+    }
+    List<Entry> entries = new ArrayList<>(0);
+    sighted.forEach(watch -> watch.moveTo(entries));
+    sighted.clear();
+    settler.readStates(
+        probes.ofStates().keySet(),
+        from,
+        afresh,
+        (key, epoch, value) -> addState(key, epoch, value, entries));
+    entries.sort(IN_EFFECT);
+    EpochSet gaps = settler.gaps().intersection(EpochSet.of(from, end));
+    return new Excerpt(settler.ended(), settler.closed(), gaps, entries);
+  }
+
+  private void addState(@Nullable KeyOfState key, long epoch, int value, List<Entry> entries) {
+    if (key == null) {
+      entries.add(new Entry(epoch, Entry.EVERY_STATE, true, value));
+      return;
+    }
+    for (Probe probe : probes.ofStates().getOrDefault(key, List.of())) {
+      if (StandingProbes.looksAt(probe, self)) {
+        entries.add(new Entry(epoch, probe.id(), true, value));
+      }
+    }
+  }
+
+  private final class EventWatch extends Watch {
+    private final int probe;
+    private Sightings untaken = Sightings.NONE;
+
+    EventWatch(Probe probe, long from) {
+      super(
+          new Asked(new Question(version, List.of(probe)), from, from, WHOLE),
+          probe.strand().keyHash(Event.UNDECLARED),
+          Event.UNDECLARED);
+      this.probe = probe.id();
+    }
+
+    void moveTo(List<Entry> entries) {
+      for (int i = 0; i < untaken.size(); i++) {
+        entries.add(new Entry(untaken.epoch(i), probe, false, untaken.amount(i)));
+      }
+      untaken = Sightings.NONE;
+    }
+
+    @Override
+    protected void sighted(long epoch, int slot, Event event) {
+      if (untaken.size() == 0) {
+        untaken = new Sightings();
+        sighted.add(this);
+      }
+      untaken.addEvents(epoch, probe, 1);
+    }
+
+    @Override
+    protected void changed(long epoch, int value) {}
+
+    @Override
+    protected void finished() {}
+  }
+}

@@ -1,0 +1,33 @@
+package obligo.monitor.survey;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.List;
+import obligo.monitor.logic.EpochSet;
+
+/**
+ * All of one node's diary that its subscriber still lacked, up to a progress mark.
+ *
+ * @param ended the last epoch that the node is known to have ended, or -1
+ * @param entries in the order in which they take effect
+ */
+record Excerpt(long ended, boolean closed, EpochSet gaps, List<Entry> entries) {
+  static Excerpt quiet(long ended, boolean closed) {
+    return new Excerpt(ended, closed, EpochSet.NONE, List.of());
+  }
+
+  long mark() {
+    return closed ? FOREVER : ended;
+  }
+
+  boolean isQuiet() {
+    return gaps.isEmpty() && entries.isEmpty();
+  }
+
+  /** What is news to one that has heard of the epochs up to this one. */
+  List<Entry> entriesAfter(long epoch) {
+    return entries.isEmpty()
+        ? entries
+        : entries.stream().filter(each -> epoch < each.epoch() && each.epoch() <= mark()).toList();
+  }
+}

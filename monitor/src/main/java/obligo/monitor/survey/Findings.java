@@ -1,0 +1,233 @@
+package obligo.monitor.survey;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import obligo.language.Place;
+import obligo.monitor.logic.EpochSet;
+import obligo.monitor.logic.Knowledge;
+import obligo.monitor.logic.Operands;
+import obligo.monitor.logic.Sightings;
+import obligo.monitor.logic.Term;
+import obligo.monitor.logic.Terms;
+import obligo.monitor.logic.Witness;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.RulePlan;
+import obligo.monitor.plan.StandingProbes;
+
+/**
+ * What an owner has heard of the probes that its rules read, under one version.
+ *
+ * <p>Most nodes have nothing to say of most probes, and matter only by how far they have come. A
+ * claim about n nodes is possible once n are unheard, so of those only the n slowest are called as
+ * witnesses. Every term has the truth that it would have with them all.
+ */
+public final class Findings implements Knowledge {
+  /** With two, a group can still be told from a single node. */
+  private static final int LEAST_WITNESSES = 2;
+
+  /** One probe, and the nodes that have said something of it in particular. */
+  private static final class Finding {
+    final Probe probe;
+    final SortedMap<Integer, Sightings> byNode = new TreeMap<>();
+    int slowestNeeded = LEAST_WITNESSES;
+
+    Finding(Probe probe) {
+      this.probe = probe;
+    }
+
+    boolean ofState() {
+      return probe.target() instanceof Probe.StateKey;
+    }
+  }
+
+  /** A node with gaps, and the value of each state that it has said nothing else of. */
+  private static final class Blemish {
+    final Sightings states = new Sightings();
+    EpochSet gaps = EpochSet.NONE;
+  }
+
+  private record Slowest(String place, int count) {}
+
+  private static final Blemish NO_BLEMISH = new Blemish();
+
+  private final Plan plan;
+  private final long[] marks;
+  private final Map<Integer, Finding> byProbe = new TreeMap<>();
+  private final Map<Integer, Blemish> blemishes = new TreeMap<>();
+  private final Map<Slowest, List<Integer>> slowest = new HashMap<>();
+  private final Map<Integer, Witness[]> called = new HashMap<>();
+
+  /**
+   * Knows nothing yet of the epochs from {@code first} on, and cannot be asked about earlier ones.
+   */
+  Findings(Plan plan, List<RulePlan> rules, int nodes, long first) {
+    this.plan = plan;
+    marks = new long[nodes];
+    Arrays.fill(marks, first - 1);
+    rules.forEach(rule -> provideFor(rule.term()));
+  }
+
+  public int nodes() {
+    return marks.length;
+  }
+
+  /** The node's progress mark. */
+  public long mark(int node) {
+    return marks[node];
+  }
+
+  @Override
+  public Witness[] witnesses(int probe) {
+    return called.computeIfAbsent(probe, _ -> call(Objects.requireNonNull(byProbe.get(probe))));
+  }
+
+  /** Drops what cannot matter from this epoch on. */
+  public void forgetBefore(long epoch) {
+    called.clear();
+    for (Blemish blemish : blemishes.values()) {
+      blemish.gaps = blemish.gaps.intersection(EpochSet.of(epoch, FOREVER));
+      blemish.states.forgetBefore(epoch, true);
+    }
+    blemishes.values().removeIf(blemish -> blemish.gaps.isEmpty() && blemish.states.size() == 0);
+    for (Finding finding : byProbe.values()) {
+      finding.byNode.values().forEach(each -> each.forgetBefore(epoch, finding.ofState()));
+      finding
+          .byNode
+          .entrySet()
+          .removeIf(each -> each.getValue().size() == 0 && !blemishes.containsKey(each.getKey()));
+    }
+  }
+
+  int[] probes() {
+    return byProbe.keySet().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** Takes an excerpt for each of these nodes. */
+  void add(int[] nodes, List<Excerpt> bulletin) {
+    called.clear();
+    slowest.clear();
+    for (int i = 0; i < nodes.length; i++) {
+      int node = nodes[i];
+      Excerpt excerpt = bulletin.get(i);
+      if (!excerpt.gaps().isEmpty()) {
+        Blemish blemish = blemishes.computeIfAbsent(node, _ -> new Blemish());
+        blemish.gaps = blemish.gaps.union(excerpt.gaps());
+      }
+      for (Entry entry : excerpt.entriesAfter(marks[node])) {
+        add(node, entry);
+      }
+      marks[node] = Math.max(marks[node], excerpt.mark());
+    }
+  }
+
+  private void add(int node, Entry entry) {
+    Finding finding = byProbe.get(entry.probe());
+    if (entry.isReset()) {
+      reset(node, entry.epoch(), entry.amount());
+    } else if (finding != null && StandingProbes.looksAt(finding.probe, node)) {
+      Sightings sightings = finding.byNode.computeIfAbsent(node, _ -> copyOfUsual(finding, node));
+      if (finding.ofState()) {
+        sightings.setState(entry.epoch(), entry.probe(), entry.amount());
+      } else {
+        sightings.addEvents(entry.epoch(), entry.probe(), entry.amount());
+      }
+    }
+  }
+
+  private void reset(int node, long epoch, int value) {
+    if (value != Sightings.OFF || blemishes.containsKey(node)) {
+      blemishes.computeIfAbsent(node, _ -> new Blemish()).states.setState(epoch, 0, value);
+    }
+    for (Finding finding : byProbe.values()) {
+      Sightings sightings = finding.ofState() ? finding.byNode.get(node) : null;
+      if (sightings != null) {
+        sightings.setState(epoch, finding.probe.id(), value);
+      }
+    }
+  }
+
+  /** What holds of a probe at a node that has said nothing of it. */
+  private Sightings usual(Finding finding, int node) {
+    return finding.ofState() ? blemishes.getOrDefault(node, NO_BLEMISH).states : Sightings.NONE;
+  }
+
+  private Sightings copyOfUsual(Finding finding, int node) {
+    Sightings usual = usual(finding, node);
+    Sightings copy = new Sightings();
+    for (int i = 0; i < usual.size(); i++) {
+      copy.setState(usual.epoch(i), finding.probe.id(), usual.amount(i));
+    }
+    return copy;
+  }
+
+  private Witness[] call(Finding finding) {
+    Place.Named place = (Place.Named) finding.probe.strand().place();
+    List<Integer> nodes = new ArrayList<>(finding.byNode.keySet());
+    blemishes.keySet().stream()
+        .filter(node -> StandingProbes.looksAt(finding.probe, node))
+        .forEach(nodes::add);
+    nodes.addAll(
+        slowest.computeIfAbsent(
+            new Slowest(place.name(), finding.slowestNeeded),
+            _ -> slowestOf(place.members(), finding.slowestNeeded)));
+    return nodes.stream()
+        .sorted()
+        .distinct()
+        .map(
+            node ->
+                new Statement(
+                    node,
+                    marks[node],
+                    blemishes.getOrDefault(node, NO_BLEMISH).gaps,
+                    finding.byNode.getOrDefault(node, usual(finding, node))))
+        .toArray(Witness[]::new);
+  }
+
+  private List<Integer> slowestOf(List<Integer> members, int count) {
+    var furthestFirst = new PriorityQueue<Integer>(Comparator.comparingLong(node -> -marks[node]));
+    for (Integer node : members) {
+      if (furthestFirst.size() < count) {
+        furthestFirst.add(node);
+      } else if (marks[node] < marks[furthestFirst.element()]) {
+        furthestFirst.remove();
+        furthestFirst.add(node);
+      }
+    }
+    return List.copyOf(furthestFirst);
+  }
+
+  private void provideFor(Term term) {
+    Terms.mapClaims(
+        term,
+        claim -> {
+          switch (claim) {
+            case Term.Count count -> provideFor(count.probe(), 1);
+            case Term.Nodes nodes -> provideFor(nodes.probe(), nodes.least());
+            case Term.Until until -> provideFor(until.operands());
+            case Term.Since since -> provideFor(since.operands());
+          }
+          return claim;
+        });
+  }
+
+  private void provideFor(Operands operands) {
+    provideFor(operands.hold());
+    provideFor(operands.goal());
+  }
+
+  private void provideFor(int probe, long nodes) {
+    Finding finding = byProbe.computeIfAbsent(probe, _ -> new Finding(plan.probes().get(probe)));
+    finding.slowestNeeded = Math.clamp(nodes, finding.slowestNeeded, Integer.MAX_VALUE);
+  }
+}

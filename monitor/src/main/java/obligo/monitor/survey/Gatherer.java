@@ -1,0 +1,131 @@
+package obligo.monitor.survey;
+
+import static obligo.model.Epochs.FOREVER;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import obligo.monitor.time.Pace;
+
+/**
+ * A hub's part: copies its own nodes' diaries, and tells each owner what its rules read of them. It
+ * keeps them back to the floor, so an owner that restarts need not trouble the nodes.
+ */
+public final class Gatherer {
+  private final int[] nodes;
+  private final IntFunction<Channel> channelTo;
+  private final Pace pace;
+  private final Map<Integer, Diaries> byVersion = new TreeMap<>();
+  private long ended = -1;
+
+  /** Takes the nodes of its partition, in ascending order. */
+  public Gatherer(int[] nodes, IntFunction<Channel> channelTo, Pace pace) {
+    this.nodes = nodes;
+    this.channelTo = channelTo;
+    this.pace = pace;
+  }
+
+  public void serve(Subscription subscription) {
+    if (subscription.request().from().length == nodes.length && nodes.length > 0) {
+      byVersion.computeIfAbsent(subscription.request().version(), Diaries::new).serve(subscription);
+    }
+  }
+
+  /** The last epoch that any of its nodes is known to have ended. */
+  public long ended() {
+    return ended;
+  }
+
+  /** Has the owners told, in time, of what has come since the last call. */
+  public void step() {
+    byVersion.values().forEach(Diaries::passOn);
+  }
+
+  public void restarted(int peer) {
+    int index = Arrays.binarySearch(nodes, peer);
+    if (index >= 0) {
+      byVersion.values().forEach(diaries -> diaries.ask(index));
+    }
+  }
+
+  /** No owner will ask about earlier epochs again. */
+  public void forgetBefore(long floor) {
+    byVersion.values().removeIf(Diaries::dropIfUnread);
+    byVersion.values().forEach(diaries -> diaries.forgetBefore(floor));
+  }
+
+  /** One for each node, under one version of the rules. */
+  private final class Diaries {
+    private final int version;
+    private final List<Diary> diaries = new ArrayList<>();
+    private final List<Runnable> cancellers;
+    private final List<Subscription> subscriptions = new ArrayList<>();
+    private long firstNews = FOREVER;
+
+    Diaries(int version) {
+      this.version = version;
+      Arrays.stream(nodes).forEach(_ -> diaries.add(new Diary(FOREVER)));
+      cancellers = new ArrayList<>(Collections.<Runnable>nCopies(nodes.length, () -> {}));
+    }
+
+    void serve(Subscription subscription) {
+      for (int index = 0; index < nodes.length; index++) {
+        if (subscription.next(index) < diaries.get(index).first()) {
+          diaries.set(index, new Diary(subscription.next(index)));
+          ask(index);
+        }
+      }
+      subscription.serve(diaries, new IntOpenHashSet(subscription.request().probes())::contains);
+      subscription.tellBy(pace.soonMs());
+      subscriptions.removeIf(Subscription::isCancelled);
+      subscriptions.add(subscription);
+    }
+
+    void ask(int index) {
+      Diary diary = diaries.get(index);
+      cancellers.get(index).run();
+      if (diary.next() < FOREVER) {
+        Request request = new Request(version, new long[] {diary.next()}, new int[0]);
+        Channel channel = channelTo.apply(nodes[index]);
+        cancellers.set(index, channel.subscribe(request, told -> add(diary, told.getFirst())));
+      }
+    }
+
+    void passOn() {
+      if (firstNews < FOREVER) {
+        long deadlineMs = pace.deadlineMs(Pace.Leg.ANSWER, firstNews);
+        subscriptions.forEach(subscription -> subscription.tellBy(deadlineMs));
+        firstNews = FOREVER;
+      }
+    }
+
+    boolean dropIfUnread() {
+      subscriptions.removeIf(Subscription::isCancelled);
+      if (subscriptions.isEmpty()) {
+        cancellers.forEach(Runnable::run);
+      }
+      return subscriptions.isEmpty();
+    }
+
+    void forgetBefore(long floor) {
+      for (int index = 0; index < nodes.length; index++) {
+        long first = floor;
+        for (Subscription subscription : subscriptions) {
+          first = Math.min(first, subscription.next(index));
+        }
+        diaries.get(index).forgetBefore(first);
+      }
+    }
+
+    private void add(Diary diary, Excerpt excerpt) {
+      firstNews = Math.min(firstNews, diary.ended() + 1);
+      ended = Math.max(ended, excerpt.ended());
+      diary.add(excerpt);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package obligo.monitor.survey;
+
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** How far one peer has been told some diaries. */
+public final class Subscription {
+  private final Request request;
+  private final LongConsumer hurry;
+  private final long[] next;
+
+  /** The diary that each node was last told from. One that has been begun anew is told afresh. */
+  private final @Nullable Diary[] toldFrom;
+
+  private List<Diary> diaries = List.of();
+  private IntPredicate wanted = _ -> true;
+  private long dueMs = Long.MAX_VALUE;
+  private boolean cancelled;
+
+  Subscription(Request request, LongConsumer hurry) {
+    this.request = request;
+    this.hurry = hurry;
+    next = request.from().clone();
+    toldFrom = new Diary[next.length];
+  }
+
+  Request request() {
+    return request;
+  }
+
+  /** The list may change later, as long as no diary begins after what is {@link #next} of it. */
+  void serve(List<Diary> served, IntPredicate probes) {
+    diaries = served;
+    wanted = probes;
+  }
+
+  long next(int diary) {
+    return next[diary];
+  }
+
+  void cancel() {
+    cancelled = true;
+  }
+
+  boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** The diaries have grown, and the peer must be told by then. */
+  void tellBy(long deadlineMs) {
+    if (deadlineMs < dueMs && !cancelled) {
+      dueMs = deadlineMs;
+      hurry.accept(deadlineMs);
+    }
+  }
+
+  boolean hasNews() {
+    return dueMs != Long.MAX_VALUE;
+  }
+
+  /** One excerpt for each diary. */
+  List<Excerpt> take() {
+    List<Excerpt> excerpts = new ArrayList<>(next.length);
+    boolean isLeft = false;
+    for (int i = 0; i < next.length; i++) {
+      Diary diary = diaries.get(i);
+      Excerpt excerpt = diary.excerpt(next[i], !diary.equals(toldFrom[i]), wanted);
+      if (next[i] < FOREVER && excerpt.mark() >= next[i]) {
+        next[i] = plus(excerpt.mark(), 1);
+        toldFrom[i] = diary;
+      }
+      isLeft |= excerpt.ended() < diary.ended();
+      excerpts.add(excerpt);
+    }
+    if (isLeft) {
+      hurry.accept(dueMs);
+    } else {
+      dueMs = Long.MAX_VALUE;
+    }
+    return excerpts;
+  }
+}
