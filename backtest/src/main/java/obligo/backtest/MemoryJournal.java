@@ -9,9 +9,9 @@ import java.util.function.BiConsumer;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
-import obligo.storage.Admission;
-import obligo.storage.Batches;
-import obligo.storage.Frontier;
+import obligo.storage.journal.Admission;
+import obligo.storage.journal.Batches;
+import obligo.storage.journal.Frontier;
 
 /**
  * A node's journal, which admits what a real one does. An epoch is out of its monitor's reach from

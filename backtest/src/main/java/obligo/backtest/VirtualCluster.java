@@ -22,7 +22,7 @@ import obligo.monitor.NodeMonitor;
 import obligo.monitor.Seating;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
-import obligo.storage.Admission;
+import obligo.storage.journal.Admission;
 import obligo.verdicts.Proposal;
 import obligo.verdicts.Register;
 import org.jspecify.annotations.Nullable;

@@ -19,6 +19,14 @@ import obligo.formats.ByteReader;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Schema;
+import obligo.storage.journal.ReplicatedJournal;
+import obligo.storage.partition.Clerk;
+import obligo.storage.partition.ReplicatedPartition;
+import obligo.storage.raft.Gate;
+import obligo.storage.raft.Machine;
+import obligo.storage.raft.Member;
+import obligo.storage.raft.Peers;
+import obligo.storage.raft.Replica;
 import obligo.verdicts.Register;
 
 /** All the replicas of one process. */

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.storage.raft.Gate;
 import org.apache.ratis.util.FileUtils;
 
 /** The stores of one group in one JVM, joined by a transport that can be cut. */

@@ -26,6 +26,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import obligo.storage.raft.Peers;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -18,7 +18,7 @@ import obligo.model.SavedEpochs;
 import obligo.model.Schema;
 
 /** A ledger for tests, whose every epoch can be worked out from its number. */
-final class Journals {
+public final class Journals {
   static final Schema SCHEMA =
       new Schema(List.of(EventType.of(0, "tick", new LinkedHashMap<>(Map.of("n", FieldType.INT)))));
 
@@ -29,13 +29,13 @@ final class Journals {
         root, seats, (store, group, host) -> store.openJournal(group, SCHEMA, host));
   }
 
-  static List<Event> events(long from, long count) {
+  public static List<Event> events(long from, long count) {
     return LongStream.range(from, from + count)
         .mapToObj(n -> new Event(0, new long[] {n * 0x9E3779B97F4A7C15L}, Event.NO_TEXTS))
         .toList();
   }
 
-  static Batch epoch(long epoch) {
+  public static Batch epoch(long epoch) {
     return Batch.sealed(epoch, events(epoch * 100, 20 + epoch % 7));
   }
 

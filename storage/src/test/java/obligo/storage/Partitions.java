@@ -11,6 +11,7 @@ import obligo.formats.VerdictBlock;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
+import obligo.storage.partition.Clerk;
 
 /** A partition for tests, whose verdict number n is of epoch n. */
 final class Partitions {

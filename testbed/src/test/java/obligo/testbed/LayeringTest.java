@@ -87,6 +87,17 @@ class LayeringTest {
   }
 
   @Test
+  void replicationAndItsFilesStayInsideStorage() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("obligo.storage..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.ratis..", "obligo.storage.raft", "obligo.storage.disk")
+        .check(CLASSES);
+  }
+
+  @Test
   void theCoreHasNoIoThreadsClocksOrUnseededRandomness() {
     noClasses()
         .that()

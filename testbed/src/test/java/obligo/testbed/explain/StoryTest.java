@@ -29,7 +29,7 @@ import obligo.monitor.explain.Story;
 import obligo.monitor.explain.Storyteller;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.settler.Settler;
-import obligo.storage.Batches;
+import obligo.storage.journal.Batches;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
 import obligo.testbed.oracle.Oracle;

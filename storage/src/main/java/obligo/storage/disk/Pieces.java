@@ -1,0 +1,61 @@
+package obligo.storage.disk;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a command into entries, and joins them again. A command whose leader fell before its last
+ * piece is dropped, so each is applied whole or not at all.
+ *
+ * <pre>
+ * entry = (FIRST | LAST) data
+ * </pre>
+ */
+public final class Pieces {
+  public static final int PIECE_BYTES = 256 << 10;
+
+  /** Ratis keeps a write buffer of this size, which is why longer commands are cut. */
+  public static final int ENTRY_BYTES = PIECE_BYTES + 1024;
+
+  private static final int FIRST = 1;
+  private static final int LAST = 2;
+
+  /** The entries that hold one command. */
+  public record Span(long term, long first, long last) {}
+
+  public record Command(Span span, byte[] bytes) {}
+
+  private ByteString joined = ByteString.EMPTY;
+  private long first;
+
+  public static List<ByteString> cut(byte[] command) {
+    List<ByteString> pieces = new ArrayList<>();
+    for (int at = 0; at == 0 || at < command.length; at += PIECE_BYTES) {
+      int length = Math.min(PIECE_BYTES, command.length - at);
+      int marks = (at == 0 ? FIRST : 0) | (at + length == command.length ? LAST : 0);
+      pieces.add(
+          ByteString.copyFrom(new byte[] {(byte) marks})
+              .concat(ByteString.copyFrom(command, at, length)));
+    }
+    return pieces;
+  }
+
+  /** Takes the next entry, and gives the command if that completes one. */
+  public @Nullable Command join(LogEntryProto entry) {
+    ByteString piece = entry.getStateMachineLogEntry().getLogData();
+    if ((piece.byteAt(0) & FIRST) != 0) {
+      joined = ByteString.EMPTY;
+      first = entry.getIndex();
+    }
+    joined = joined.concat(piece.substring(1));
+    if ((piece.byteAt(0) & LAST) == 0) {
+      return null;
+    }
+    byte[] bytes = joined.toByteArray();
+    joined = ByteString.EMPTY;
+    return new Command(new Span(entry.getTerm(), first, entry.getIndex()), bytes);
+  }
+}

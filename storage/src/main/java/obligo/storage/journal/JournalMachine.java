@@ -1,0 +1,206 @@
+package obligo.storage.journal;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SequencedMap;
+import obligo.formats.BatchBytes;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Batch;
+import obligo.storage.disk.Pieces;
+import obligo.storage.disk.Snapshot;
+import obligo.storage.raft.Machine;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows where in the log each epoch lies. The log is the journal: a snapshot is taken at an old
+ * entry and says only what went before, so whoever has it and the log after it has everything.
+ *
+ * <pre>
+ * snapshot = first frontier hasCheckpoint [length checkpoint]
+ * </pre>
+ */
+final class JournalMachine implements Machine {
+  private static final int CUTS_IN_RETENTION = 4;
+  private static final int RECENT_COMMANDS = 4;
+
+  /** A command of batches, which speak of the epochs {@code from} to {@code through}. */
+  private record Entry(Pieces.Span span, long from, long through, Frontier after) {}
+
+  /** Batches that this replica has submitted as the leader of a term. */
+  private record Expected(long term, List<Batch> batches) {}
+
+  /** A checkpoint whose first part is the entry at index {@code begun}. */
+  private record Checkpoint(long begun, byte[] bytes) {}
+
+  private final long retention;
+  private final BatchBytes codec;
+  private final Commands log;
+  private final Runnable onEpochs;
+  private final List<Entry> entries = new ArrayList<>();
+  private final SequencedMap<Entry, List<Batch>> recent = new LinkedHashMap<>();
+  private final Queue<Expected> expected = new ArrayDeque<>();
+  private Map<Entry, List<Batch>> lastDecoded = Map.of();
+  private Frontier frontier = Frontier.START;
+  private long first;
+  private long released;
+  private long term;
+  private @Nullable Checkpoint checkpoint;
+  private @Nullable Checkpoint arriving;
+  private int arrivedBytes;
+
+  JournalMachine(
+      long retention, BatchBytes codec, Snapshot snapshot, Commands log, Runnable onEpochs) {
+    this.retention = retention;
+    this.codec = codec;
+    this.log = log;
+    this.onEpochs = onEpochs;
+    if (!snapshot.isNone()) {
+      ByteReader in = new ByteReader(snapshot.state());
+      first = in.readVarint();
+      frontier = Frontier.read(in);
+      checkpoint = in.readBool() ? new Checkpoint(0, in.readBytes()) : null;
+    }
+  }
+
+  synchronized Frontier frontier() {
+    return frontier;
+  }
+
+  synchronized long first() {
+    return first;
+  }
+
+  synchronized Optional<byte[]> checkpoint() {
+    return Optional.ofNullable(checkpoint).map(Checkpoint::bytes);
+  }
+
+  /** The saved batches that speak of an epoch, in order. */
+  List<Batch> batchesOf(long epoch) throws IOException {
+    List<Batch> batches = new ArrayList<>();
+    for (Entry entry : entriesOf(epoch)) {
+      batches.addAll(Batches.of(epoch, decode(entry)));
+    }
+    return batches;
+  }
+
+  @Override
+  public List<byte[]> apply(Pieces.Command command) {
+    Frontier before = frontier();
+    Frontier after = take(command.span(), new ByteReader(command.bytes()));
+    if (after.wholeEpochs() != before.wholeEpochs() || after.closed() != before.closed()) {
+      onEpochs.run();
+    }
+    return List.of();
+  }
+
+  /** Says what the leader is about to submit, so that its monitor need not decode it. */
+  synchronized void expect(long leaderTerm, List<Batch> batches) {
+    expected.add(new Expected(leaderTerm, batches));
+  }
+
+  private synchronized Frontier take(Pieces.Span span, ByteReader in) {
+    if (span.term() != term) {
+      term = span.term();
+      arriving = null;
+      expected.removeIf(own -> own.term() < term);
+      recent.clear();
+      lastDecoded = Map.of();
+    }
+    released = Math.max(released, in.readVarint());
+    switch (JournalCommand.Kind.read(in)) {
+      case BATCHES ->
+          takeBatches(new Entry(span, frontier.next().epoch(), in.readVarint(), Frontier.read(in)));
+      case CHECKPOINT -> takeCheckpointPart(span, in.readInt(), in.readInt(), in.readBytes());
+      case RELEASE -> {}
+    }
+    return frontier;
+  }
+
+  private void takeBatches(Entry entry) {
+    entries.add(entry);
+    frontier = entry.after();
+    if (!expected.isEmpty() && expected.element().term() == term) {
+      recent.put(entry, expected.remove().batches());
+      if (recent.size() > RECENT_COMMANDS) {
+        recent.pollFirstEntry();
+      }
+    }
+  }
+
+  private void takeCheckpointPart(Pieces.Span span, int total, int offset, byte[] part) {
+    if (offset == 0) {
+      arriving = new Checkpoint(span.first(), new byte[total]);
+      arrivedBytes = 0;
+    }
+    // Otherwise its start was purged, and the snapshot or a later entry has one as new.
+    if (arriving != null && offset == arrivedBytes) {
+      System.arraycopy(part, 0, arriving.bytes(), offset, part.length);
+      arrivedBytes += part.length;
+      if (arrivedBytes == total) {
+        checkpoint = arriving;
+        arriving = null;
+      }
+    }
+  }
+
+  @Override
+  public synchronized Optional<Cut> dueCut() {
+    long horizon = Math.min(released, frontier.next().epoch() - retention);
+    if (horizon - first <= retention / CUTS_IN_RETENTION || arriving != null) {
+      return Optional.empty();
+    }
+    List<Entry> dropped = entries.subList(0, firstReaching(horizon));
+    if (dropped.isEmpty()) {
+      return Optional.empty();
+    }
+    Entry last = dropped.getLast();
+    dropped.clear();
+    first = horizon;
+    ByteWriter state = new ByteWriter();
+    state.writeVarint(first);
+    last.after().write(state);
+    Optional<Checkpoint> purged =
+        Optional.ofNullable(checkpoint).filter(newest -> newest.begun() <= last.span().last());
+    state.writeBool(purged.isPresent());
+    purged.ifPresent(newest -> state.writeBytes(newest.bytes()));
+    TermIndex at = TermIndex.valueOf(last.span().term(), last.span().last());
+    return Optional.of(new Cut(new Snapshot(at, List.of(), state.toByteArray()), at.getIndex()));
+  }
+
+  private synchronized List<Entry> entriesOf(long epoch) throws IOException {
+    if (epoch < first) {
+      throw new IOException("epoch " + epoch + " is purged; the oldest is " + first);
+    }
+    List<Entry> found = new ArrayList<>();
+    for (int i = firstReaching(epoch); i < entries.size() && entries.get(i).from() <= epoch; i++) {
+      found.add(entries.get(i));
+    }
+    return found;
+  }
+
+  private int firstReaching(long epoch) {
+    return Batches.firstReaching(epoch, entries, Entry::through);
+  }
+
+  private List<Batch> decode(Entry entry) throws IOException {
+    synchronized (this) {
+      List<Batch> known = recent.getOrDefault(entry, lastDecoded.get(entry));
+      if (known != null) {
+        return known;
+      }
+    }
+    List<Batch> batches = JournalCommand.readBatches(log.read(entry.span()), codec);
+    synchronized (this) {
+      lastDecoded = Map.of(entry, batches);
+    }
+    return batches;
+  }
+}

@@ -1,0 +1,88 @@
+package obligo.storage.journal;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import obligo.formats.BatchBytes;
+import obligo.model.Batch;
+import obligo.storage.Outcome;
+import obligo.storage.raft.Tenure;
+
+/**
+ * Writes a journal for one tenure, on the replica's writer thread. It judges a request against all
+ * that it has submitted, saved yet or not: an answer leaves only once a command submitted after
+ * those is applied, and then they are saved too.
+ */
+final class JournalWriter implements Admission.Saved {
+  private static final int MAX_COMMAND_BYTES = 128 << 20;
+  private static final int SETTLE_S = 10;
+
+  private final Tenure tenure;
+  private final JournalMachine machine;
+  private final BatchBytes codec;
+  private Frontier submitted;
+  private CompletableFuture<?> lastBatches = CompletableFuture.completedFuture(null);
+
+  JournalWriter(Tenure tenure, JournalMachine machine, BatchBytes codec) {
+    this.tenure = tenure;
+    this.machine = machine;
+    this.codec = codec;
+    this.submitted = machine.frontier();
+  }
+
+  Tenure tenure() {
+    return tenure;
+  }
+
+  CompletableFuture<Outcome> append(List<Batch> batches, long released, boolean roomy)
+      throws IOException {
+    Admission admission = new Admission(submitted, this);
+    try {
+      for (Batch batch : batches) {
+        admission.admit(batch);
+      }
+    } catch (Admission.Refusal e) {
+      return confirmed(new Outcome.Refused(String.valueOf(e.getMessage()), submitted.next()));
+    }
+    List<Batch> fresh = admission.admitted();
+    if (fresh.isEmpty()) {
+      return confirmed(new Outcome.Saved(submitted.next()));
+    }
+    if (!roomy) {
+      throw new IOException("the disk is nearly full");
+    }
+    byte[] command = JournalCommand.batches(released, fresh, codec);
+    if (command.length > MAX_COMMAND_BYTES) {
+      return CompletableFuture.completedFuture(
+          new Outcome.TooLarge("the batches take more than " + MAX_COMMAND_BYTES + " bytes"));
+    }
+    submitted = admission.frontier();
+    machine.expect(tenure.term(), fresh);
+    lastBatches = tenure.submit(command);
+    Outcome saved = new Outcome.Saved(submitted.next());
+    return lastBatches.thenApply(_ -> saved);
+  }
+
+  /** A leader that has been deposed, and does not know it yet, must not give this answer. */
+  private CompletableFuture<Outcome> confirmed(Outcome outcome) {
+    return tenure.barrier().thenApply(_ -> outcome);
+  }
+
+  @Override
+  public long first() {
+    return machine.first();
+  }
+
+  @Override
+  public List<Batch> batchesOf(long epoch) throws IOException {
+    try {
+      lastBatches.get(SETTLE_S, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException | InterruptedException e) {
+      throw new IOException("earlier batches are not saved yet", e);
+    }
+    return machine.batchesOf(epoch);
+  }
+}

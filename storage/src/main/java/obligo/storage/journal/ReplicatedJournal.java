@@ -1,0 +1,213 @@
+package obligo.storage.journal;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import obligo.formats.BatchBytes;
+import obligo.model.Batch;
+import obligo.model.SavedEpochs;
+import obligo.model.Schema;
+import obligo.storage.Journal;
+import obligo.storage.Outcome;
+import obligo.storage.ReplicaStatus;
+import obligo.storage.Settings;
+import obligo.storage.disk.Pieces;
+import obligo.storage.disk.Snapshot;
+import obligo.storage.raft.Machine;
+import obligo.storage.raft.Peers;
+import obligo.storage.raft.Replica;
+import obligo.storage.raft.Tenure;
+import org.jspecify.annotations.Nullable;
+
+/** A node's journal, on a replica. */
+public final class ReplicatedJournal implements Journal, Machine.Factory {
+  private static final long MAX_WAITING_EVENTS = 250_000;
+  private static final long EVENTS_FOR_A_REQUEST = 500;
+  private static final int ANSWER_WITHIN_S = 20;
+  private static final int CHECKPOINT_PART_BYTES = Pieces.PIECE_BYTES - 64;
+  private static final int MAX_WAITING_CHECKPOINTS = 2;
+
+  private final Settings settings;
+  private final Replica replica;
+  private final BatchBytes codec;
+  private final AtomicLong waitingEvents = new AtomicLong();
+  private final AtomicLong released = new AtomicLong();
+  private volatile JournalMachine machine;
+  private volatile Runnable whenMore = () -> {};
+  private @Nullable JournalWriter writer;
+
+  public ReplicatedJournal(Settings settings, Replica replica, Schema schema) {
+    this.settings = settings;
+    this.replica = replica;
+    // Whoever parsed the batches has checked the nodes that they name.
+    this.codec = new BatchBytes(schema, Integer.MAX_VALUE);
+    this.machine = new JournalMachine(0, codec, Snapshot.NONE, _ -> new byte[0], whenMore);
+  }
+
+  @Override
+  public Machine restore(Snapshot snapshot, Machine.Commands log) {
+    machine =
+        new JournalMachine(settings.journalEpochs(), codec, snapshot, log, () -> whenMore.run());
+    return machine;
+  }
+
+  @Override
+  public CompletableFuture<Outcome> append(List<Batch> batches) {
+    Optional<Tenure> tenure = replica.tenure();
+    if (tenure.isEmpty()) {
+      return CompletableFuture.completedFuture(notLeading());
+    }
+    long weight =
+        EVENTS_FOR_A_REQUEST
+            + batches.stream().mapToLong(batch -> batch.events().size() + 1L).sum();
+    if (waitingEvents.getAndAdd(weight) >= MAX_WAITING_EVENTS) {
+      waitingEvents.addAndGet(-weight);
+      return CompletableFuture.completedFuture(
+          new Outcome.Busy("too many batches are waiting to be saved"));
+    }
+    return CompletableFuture.completedFuture(tenure.get())
+        .thenComposeAsync(held -> write(held, batches), replica.writer())
+        .exceptionally(ReplicatedJournal::unavailable)
+        .whenComplete((_, _) -> waitingEvents.addAndGet(-weight))
+        .copy()
+        .completeOnTimeout(
+            new Outcome.Unavailable("the disk is slow"), ANSWER_WITHIN_S, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> position() {
+    return append(List.of());
+  }
+
+  private CompletableFuture<Outcome> write(Tenure tenure, List<Batch> batches) {
+    if (writer == null || writer.tenure() != tenure) {
+      // If the machine is no longer this tenure's, the tenure is over and confirms nothing.
+      writer = new JournalWriter(tenure, machine, codec);
+    }
+    try {
+      return writer.append(batches, released.get(), replica.keeper().isRoomy());
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private Outcome notLeading() {
+    Peers peers = replica.peers();
+    int leader = status().leaderSeat().orElse(peers.seat());
+    return leader == peers.seat()
+        ? new Outcome.Unavailable("the journal has no leader yet")
+        : new Outcome.Moved(peers.group().seats().get(leader));
+  }
+
+  private static Outcome unavailable(Throwable problem) {
+    Throwable cause = problem instanceof CompletionException ? problem.getCause() : problem;
+    return new Outcome.Unavailable(
+        cause instanceof IOException ? String.valueOf(cause.getMessage()) : String.valueOf(cause));
+  }
+
+  @Override
+  public SavedEpochs epochs(Executor monitorThread, Runnable whenMore) {
+    this.whenMore = whenMore;
+    return new View(replica.tenure(), machine, monitorThread);
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    return replica.status();
+  }
+
+  /** The journal as one tenure's monitor sees it. */
+  private final class View implements SavedEpochs {
+    private final Optional<Tenure> tenure;
+    private final JournalMachine saved;
+    private final Executor monitorThread;
+    private final AtomicInteger waitingCheckpoints = new AtomicInteger();
+    private CompletableFuture<?> lastCheckpoint = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> lastRelease = CompletableFuture.completedFuture(null);
+
+    View(Optional<Tenure> tenure, JournalMachine saved, Executor monitorThread) {
+      this.tenure = tenure;
+      this.saved = saved;
+      this.monitorThread = monitorThread;
+    }
+
+    @Override
+    public long first() {
+      return saved.first();
+    }
+
+    @Override
+    public long next() {
+      return saved.frontier().wholeEpochs();
+    }
+
+    @Override
+    public boolean closed() {
+      return saved.frontier().closed();
+    }
+
+    @Override
+    public Batch read(long epoch) {
+      if (epoch >= next()) {
+        throw new IllegalArgumentException("epoch " + epoch + " is not whole yet");
+      }
+      try {
+        return Batches.join(epoch, saved.batchesOf(epoch));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public Optional<byte[]> checkpoint() {
+      return saved.checkpoint();
+    }
+
+    /** Each part waits for the one before, so that batches can pass between them. */
+    @Override
+    public synchronized void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
+      if (waitingCheckpoints.get() >= MAX_WAITING_CHECKPOINTS) {
+        return;
+      }
+      waitingCheckpoints.incrementAndGet();
+      for (int at = 0; at == 0 || at < checkpoint.length; at += CHECKPOINT_PART_BYTES) {
+        int offset = at;
+        int length = Math.min(CHECKPOINT_PART_BYTES, checkpoint.length - at);
+        lastCheckpoint =
+            submitAfter(
+                lastCheckpoint,
+                () -> JournalCommand.checkpointPart(released.get(), checkpoint, offset, length));
+      }
+      var _ =
+          lastCheckpoint
+              .thenRun(waitingCheckpoints::decrementAndGet)
+              .thenRunAsync(whenSaved, monitorThread);
+    }
+
+    @Override
+    public synchronized void releaseBefore(long epoch) {
+      if (tenure.filter(held -> !held.isOver()).isEmpty()) {
+        return;
+      }
+      boolean further = released.getAndAccumulate(epoch, Math::max) < epoch;
+      // With a full disk no batch will come to carry the release, and only that can make room.
+      if (further && !replica.keeper().isRoomy() && lastRelease.isDone()) {
+        lastRelease = submitAfter(lastRelease, () -> JournalCommand.release(released.get()));
+      }
+    }
+
+    private CompletableFuture<?> submitAfter(
+        CompletableFuture<?> earlier, Supplier<byte[]> command) {
+      return earlier.thenComposeAsync(
+          _ -> tenure.orElseThrow().submit(command.get()), replica.writer());
+    }
+  }
+}

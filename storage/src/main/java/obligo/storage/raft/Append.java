@@ -1,0 +1,109 @@
+package obligo.storage.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.storage.disk.TermIndexes;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/**
+ * Raft's request to append entries, without the ids that Ratis would repeat in every one.
+ *
+ * <pre>
+ * append = term previous.term (previous.index + 1) (commit + 1) purged count entry*      varints
+ * entry  = (term - entry's term) length data         no data: the entry that begins a term
+ * reply  = nothing, for success | result term next (commit + 1)
+ * </pre>
+ *
+ * @param previous the entry before these; its index is -1 at the start of the log
+ * @param purged {@code previous} is the leader's snapshot, and earlier entries are gone
+ */
+record Append(
+    long term, TermIndex previous, long commit, boolean purged, List<LogEntryProto> entries) {
+  private static final ByteString NO_CLIENT = ClientId.valueOf(new UUID(1, 1)).toByteString();
+
+  /** What a follower says when it does not take the entries. */
+  record Refusal(AppendResult result, long term, long next, long commit) {
+    static Refusal read(ByteReader in) {
+      AppendResult result = in.readBool() ? AppendResult.NOT_LEADER : AppendResult.INCONSISTENCY;
+      return new Refusal(result, in.readVarint(), in.readVarint(), in.readVarint() - 1);
+    }
+
+    void write(ByteWriter out) {
+      out.writeBool(result == AppendResult.NOT_LEADER);
+      out.writeVarint(term);
+      out.writeVarint(next);
+      out.writeVarint(commit + 1);
+    }
+  }
+
+  long lastIndex() {
+    return previous.getIndex() + entries.size();
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(term);
+    TermIndexes.write(previous, out);
+    out.writeVarint(commit + 1);
+    out.writeBool(purged);
+    out.writeVarint(entries.size());
+    for (LogEntryProto entry : entries) {
+      out.writeVarint(term - entry.getTerm());
+      out.writeBytes(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    }
+  }
+
+  static Append read(ByteReader in, Peers peers) {
+    long term = in.readAtMost(Long.MAX_VALUE);
+    TermIndex previous = TermIndexes.read(in);
+    long commit = in.readAtMost(Long.MAX_VALUE) - 1;
+    boolean purged = in.readBool();
+    List<LogEntryProto> entries = new ArrayList<>();
+    for (int i = in.readCount(); i > 0; i--) {
+      long index = previous.getIndex() + 1 + entries.size();
+      entries.add(entry(term - in.readAtMost(term), index, in.readBytes(), peers));
+    }
+    in.expectEnd();
+    return new Append(term, previous, commit, purged, entries);
+  }
+
+  AppendEntriesRequestProto toRatis(Peers peers, int leader) {
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(peers.headerFrom(leader))
+            .setLeaderTerm(term)
+            .setLeaderCommit(Math.min(commit, lastIndex()))
+            .addAllEntries(entries);
+    if (previous.getIndex() >= 0) {
+      request.setPreviousLog(previous.toProto());
+    }
+    return request.build();
+  }
+
+  private static LogEntryProto entry(long term, long index, byte[] data, Peers peers) {
+    var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
+    if (data.length == 0) {
+      // A term begins with the list of members, which never changes.
+      var members = RaftConfigurationProto.newBuilder();
+      peers.raftGroup().getPeers().forEach(peer -> members.addPeers(peer.getRaftPeerProto()));
+      return entry.setConfigurationEntry(members).build();
+    }
+    return entry
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder()
+                .setLogData(UnsafeByteOperations.unsafeWrap(data))
+                .setClientId(NO_CLIENT)
+                .setCallId(index))
+        .build();
+  }
+}

@@ -1,0 +1,121 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import obligo.storage.disk.Disk;
+import obligo.storage.disk.Pieces;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Takes Ratis's calls, and passes them on to the machine and the member. */
+final class Applier extends BaseStateMachine {
+  private static final CompletableFuture<Message> APPLIED =
+      CompletableFuture.completedFuture(Message.EMPTY);
+
+  private final Member member;
+  private final Machine machine;
+  private final Disk disk;
+  private final Pieces pieces = new Pieces();
+  private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> awaited =
+      new ConcurrentSkipListMap<>();
+
+  Applier(Member member, Machine machine, Disk disk) {
+    this.member = member;
+    this.machine = machine;
+    this.disk = disk;
+    setLastAppliedTermIndex(disk.snapshot().last());
+  }
+
+  CompletableFuture<Void> whenApplied(long index) {
+    CompletableFuture<Void> applied =
+        awaited.computeIfAbsent(index, _ -> new CompletableFuture<>());
+    wakeThoseWaiting();
+    return applied;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    // Nothing may be thrown from here: if Ratis is closing at the time, it never finishes.
+    try {
+      if (member.isHealthy()) {
+        apply(entry);
+      }
+    } catch (IOException | RuntimeException e) {
+      member.fail(e);
+    }
+    return APPLIED;
+  }
+
+  private void apply(LogEntryProto entry) throws IOException {
+    Pieces.Command command = pieces.join(entry);
+    List<byte[]> replies =
+        command == null || command.bytes().length == 0 ? List.of() : machine.apply(command);
+    notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+    if (command != null) {
+      member.tenure(entry.getTerm()).ifPresent(tenure -> tenure.applied(replies));
+    }
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    if (member.isHealthy()) {
+      updateLastAppliedTermIndex(term, index);
+      wakeThoseWaiting();
+    }
+  }
+
+  private void wakeThoseWaiting() {
+    if (!awaited.isEmpty()) {
+      long applied = getLastAppliedTermIndex().getIndex();
+      for (Long index : awaited.headMap(applied, true).keySet()) {
+        CompletableFuture<Void> waiting = awaited.remove(index);
+        if (waiting != null) {
+          waiting.complete(null);
+        }
+      }
+    }
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    TermIndex last = disk.snapshot().last();
+    return last.getIndex() < 0 ? null : new FileListSnapshotInfo(List.of(), last);
+  }
+
+  /** Ratis calls this before each sync of its log. It syncs the files, but not their names. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      disk.syncNamesInLog();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    member.reviewLeadership();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    member.reviewLeadership();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    member.fail(cause);
+  }
+}

@@ -1,0 +1,217 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import obligo.storage.Settings;
+import obligo.storage.disk.Archive;
+import obligo.storage.disk.Chunk;
+import obligo.storage.disk.Disk;
+import obligo.storage.disk.Snapshot;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that looks after one replica: starts it, takes it through the gate, saves and fetches
+ * its snapshots, and starts it again when its disk has failed.
+ */
+public final class Keeper implements Archive.Repairs, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final int ROUNDS_IN_ELECTION_TIMEOUT = 3;
+
+  /** Starts a member on the disk as it is. */
+  @FunctionalInterface
+  public interface Members {
+    Member create(Snapshot snapshot, Gate gate) throws IOException;
+  }
+
+  private final Settings settings;
+  private final Peers peers;
+  private final Disk disk;
+  private final Fetcher fetcher;
+  private final Succession succession;
+  private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch closing = new CountDownLatch(1);
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private volatile @Nullable Member member;
+  private volatile boolean roomy = true;
+  private String lastComplaint = "";
+
+  Keeper(Settings settings, Peers peers, Disk disk) {
+    this.settings = settings;
+    this.peers = peers;
+    this.disk = disk;
+    this.fetcher = new Fetcher(peers, disk, this::isClosing);
+    this.succession = new Succession(peers, settings.electionTimeout());
+  }
+
+  /** Starts the thread. Each member that starts afresh gets a gate from {@code gates}. */
+  public void start(Members members, Supplier<Gate> gates) {
+    Replica.threads("keeper", peers).newThread(() -> run(members, gates)).start();
+  }
+
+  Optional<Member> member() {
+    return Optional.ofNullable(member);
+  }
+
+  /** Whether the disk has more free space than the reserve. */
+  public boolean isRoomy() {
+    return roomy;
+  }
+
+  @Override
+  public void refetch(Chunk chunk) {
+    fetcher.suspect(chunk);
+  }
+
+  @Override
+  public void rebuild(IOException cause) {
+    member().ifPresent(running -> running.fail(cause));
+  }
+
+  public void giveUpOn(int seat) {
+    givenUp.add(seat);
+  }
+
+  private void run(Members members, Supplier<Gate> gates) {
+    try {
+      while (!isClosing()) {
+        try {
+          // After a failure nobody knows what reached the disk, so the gate is a new one.
+          keep(members, gates.get());
+        } catch (IOException | RuntimeException e) {
+          complain("has stopped, and will start again", e);
+          pause(settings.electionTimeout().toNanos());
+        }
+      }
+    } finally {
+      closed.countDown();
+    }
+  }
+
+  private void keep(Members members, Gate gate) throws IOException {
+    while (!isClosing()) {
+      Optional<Snapshot> fetched;
+      try (Member started = members.create(disk.recover(), gate)) {
+        started.server().start();
+        measureRoom();
+        member = started;
+        started.begin();
+        fetched = tend(started);
+      } finally {
+        member = null;
+      }
+      if (fetched.isPresent()) {
+        disk.install(fetched.get());
+        LOG.info("{} continues from its leader's snapshot at {}", peers, fetched.get().last());
+      }
+    }
+  }
+
+  /** Returns when the store closes, or with a snapshot that must replace the log. */
+  private Optional<Snapshot> tend(Member running) throws IOException {
+    while (!isClosing()) {
+      running.checkHealth();
+      measureRoom();
+      askAround(running);
+      succession.review(running, roomy);
+      cut(running);
+      Optional<Snapshot> fetched = fetchIfBehind(running);
+      if (fetched.isPresent()) {
+        return fetched;
+      }
+      fetcher.scrub();
+      pause(settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT);
+    }
+    return Optional.empty();
+  }
+
+  private void measureRoom() {
+    roomy = disk.freeBytes() >= settings.reserveBytes();
+  }
+
+  private void askAround(Member running) {
+    Gate gate = running.gate();
+    if (gate.covers(running.standing(roomy).last())) {
+      givenUp.clear();
+      return;
+    }
+    boolean leaderless = running.status().leaderSeat().isEmpty();
+    List<Integer> seats = gate.isOpen() && leaderless ? peers.others() : gate.unheard();
+    for (int seat : seats) {
+      try {
+        gate.heard(seat, Standing.ask(peers, seat));
+      } catch (IOException e) {
+        if (givenUp.remove(seat)) {
+          LOG.warn("{} goes on without seat {}, on the operator's word", peers, seat);
+          gate.heard(seat, Standing.NOTHING);
+        }
+      }
+    }
+  }
+
+  private void cut(Member running) throws IOException {
+    Optional<Machine.Cut> cut = running.machine().dueCut();
+    if (cut.isPresent()) {
+      disk.save(cut.get().snapshot());
+      var _ = running.log().purge(cut.get().purgeThrough());
+    }
+  }
+
+  private Optional<Snapshot> fetchIfBehind(Member running) {
+    OptionalInt source = running.takeSnapshotSource();
+    if (source.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      Snapshot snapshot = fetcher.fetch(source.getAsInt());
+      return running.retireUnlessItHas(snapshot.last()) ? Optional.of(snapshot) : Optional.empty();
+    } catch (IOException e) {
+      complain("could not fetch a snapshot, and will try again", e);
+      return Optional.empty();
+    }
+  }
+
+  private void complain(String what, Exception cause) {
+    String complaint = what + ": " + cause;
+    if (!isClosing() && !complaint.equals(lastComplaint)) {
+      lastComplaint = complaint;
+      LOG.warn("{} {}", peers, complaint);
+      LOG.debug("in detail", cause);
+    }
+  }
+
+  private boolean isClosing() {
+    return closing.getCount() == 0;
+  }
+
+  private void pause(long nanos) {
+    try {
+      boolean _ = closing.await(nanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      closing.countDown();
+    }
+  }
+
+  /** Begins to stop, and does not wait. */
+  public void stop() {
+    closing.countDown();
+  }
+
+  @Override
+  public void close() {
+    stop();
+    try {
+      closed.await();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,327 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import obligo.storage.Leadership;
+import obligo.storage.ReplicaStatus;
+import obligo.storage.ReplicaStatus.Phase;
+import obligo.storage.Settings;
+import obligo.storage.disk.Disk;
+import obligo.storage.disk.Pieces;
+import obligo.storage.disk.Snapshot;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.AwaitToRun;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a replica: a Ratis server and its machine, from their start until a failure. */
+public final class Member implements AutoCloseable {
+  private static final int NOBODY = -1;
+  private static final int HEAD_START_IN_ELECTION_TIMEOUTS = 3;
+  private static final int MOST_UNSAVED_CHECKS = 6;
+
+  private final Peers peers;
+  private final Disk disk;
+  private final Gate gate;
+  private final Leadership leadership;
+  private final long timeoutNanos;
+  private final Machine machine;
+  private final Applier applier;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final Map<Integer, Sender> senders = new ConcurrentHashMap<>();
+  private final AtomicInteger snapshotSource = new AtomicInteger(NOBODY);
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final Object receiving = new Object();
+  private volatile boolean closed;
+  private volatile long atGateNanos = System.nanoTime();
+  private volatile @Nullable Tenure tenure;
+  private boolean begun;
+  private long lastTermLed;
+  private int unsavedChecks;
+
+  public Member(
+      Settings settings,
+      Peers peers,
+      Disk disk,
+      Gate gate,
+      Snapshot snapshot,
+      Machine.Factory machines,
+      Leadership leadership)
+      throws IOException {
+    this.peers = peers;
+    this.disk = disk;
+    this.gate = gate;
+    this.leadership = leadership;
+    this.timeoutNanos = settings.electionTimeout().toNanos();
+    this.machine = machines.restore(snapshot, this::readCommand);
+    this.applier = new Applier(this, machine, disk);
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(Peers.id(peers.seat()))
+            .setGroup(peers.raftGroup())
+            .setStateMachine(applier)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisProperties.of(settings, disk.ratisRoot(), peers.alone()))
+            .setParameters(new Plug(this, peers).asParameters())
+            .build();
+    this.division = server.getDivision(peers.groupId());
+  }
+
+  RaftServer server() {
+    return server;
+  }
+
+  RaftLog log() {
+    return division.getRaftLog();
+  }
+
+  Gate gate() {
+    return gate;
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  TermIndex snapshotEntry() {
+    return disk.snapshot().last();
+  }
+
+  TermIndex applied() {
+    return applier.getLastAppliedTermIndex();
+  }
+
+  CompletableFuture<Void> whenApplied(long index) {
+    return applier.whenApplied(index);
+  }
+
+  Standing standing(boolean roomy) {
+    TermIndex last = log().getLastEntryTermIndex();
+    // The term is read after the entry, so that it is never the older of the two.
+    return new Standing(
+        term(), last == null ? snapshotEntry() : last, phase(), applied().getIndex(), roomy);
+  }
+
+  ReplicaStatus status() {
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    return new ReplicaStatus(
+        phase(),
+        term(),
+        leader == null ? OptionalInt.empty() : OptionalInt.of(Peers.seatOf(leader)),
+        applied().getIndex());
+  }
+
+  private Phase phase() {
+    if (!isHealthy()) {
+      return Phase.DOWN;
+    } else if (!gate.isOpen()) {
+      return Phase.AT_GATE;
+    } else if (tenure != null) {
+      return Phase.LEADING;
+    }
+    boolean caughtUp = !peers.alone() && applied().getIndex() >= 0 && gate.covers(applied());
+    return caughtUp ? Phase.FOLLOWING : Phase.CATCHING_UP;
+  }
+
+  /** Whether this replica may ask for votes. After a start, seat 0 gets the first chance. */
+  boolean mayStand(long term, TermIndex last, boolean preVote) {
+    if (!gate.isOpen()) {
+      atGateNanos = System.nanoTime();
+    }
+    boolean waited =
+        peers.seat() == 0
+            || System.nanoTime() - atGateNanos > HEAD_START_IN_ELECTION_TIMEOUTS * timeoutNanos;
+    return isHealthy() && waited && gate.mayBack(term, last, preVote);
+  }
+
+  Optional<Tenure> tenure() {
+    return Optional.ofNullable(tenure);
+  }
+
+  Optional<Tenure> tenure(long term) {
+    return tenure().filter(held -> held.term() == term);
+  }
+
+  /** Lets it lead, now that whoever hears of that can find this member. */
+  synchronized void begin() {
+    begun = true;
+  }
+
+  /** Brings the tenure, and what the host has been told, into line with Ratis. */
+  synchronized void reviewLeadership() {
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    boolean leads =
+        isHealthy() && info.isLeader() && info.isLeaderReady() && info.getCurrentTerm() == term;
+    Tenure held = tenure;
+    if (held != null && (!leads || held.term() != term || held.isOver())) {
+      tenure = null;
+      held.end(
+          !isHealthy()
+              ? "it is stopping"
+              : term > held.term()
+                  ? "a later term has begun"
+                  : "it heard no majority, or was paused");
+      leadership.lost();
+    }
+    if (leads && begun && term > lastTermLed) {
+      lastTermLed = term;
+      tenure = new Tenure(peers, division, term);
+      leadership.gained(term);
+    }
+  }
+
+  /** Whether Ratis still leads in a term whose tenure has ended. Only a new term mends that. */
+  synchronized boolean leadsInVain() {
+    return tenure == null && division.getInfo().isLeader() && term() == lastTermLed;
+  }
+
+  /** Gives up the lead, to that seat or to whoever wins the election. */
+  void handOver(OptionalInt seat) throws IOException {
+    RaftPeerId heir = seat.isPresent() ? Peers.id(seat.getAsInt()) : null;
+    server.transferLeadership(
+        new TransferLeadershipRequest(
+            ClientId.emptyClientId(),
+            server.getId(),
+            peers.groupId(),
+            0,
+            heir,
+            division.properties().maxRpcTimeoutMs()));
+  }
+
+  void sendsWith(int seat, Sender sender) {
+    senders.put(seat, sender);
+  }
+
+  Optional<Sender> senderTo(int seat) {
+    return Optional.ofNullable(senders.get(seat));
+  }
+
+  void needsSnapshotFrom(int seat) {
+    snapshotSource.set(seat);
+  }
+
+  /** The leader that has purged entries which this replica lacks, if one has said so lately. */
+  OptionalInt takeSnapshotSource() {
+    int seat = snapshotSource.getAndSet(NOBODY);
+    return seat == NOBODY ? OptionalInt.empty() : OptionalInt.of(seat);
+  }
+
+  /** Held while a request from another seat is handled. */
+  Object receiving() {
+    return receiving;
+  }
+
+  /**
+   * Stops taking requests, unless the log already reaches that entry. In one step, so that no entry
+   * is acknowledged between the decision to drop the log and the drop.
+   */
+  boolean retireUnlessItHas(TermIndex entry) {
+    synchronized (receiving) {
+      closed = applied().getIndex() < entry.getIndex() && !log().contains(entry);
+      return closed;
+    }
+  }
+
+  void fail(Throwable cause) {
+    failure.compareAndSet(null, cause);
+  }
+
+  boolean isHealthy() {
+    return !closed && failure.get() == null;
+  }
+
+  void checkHealth() throws IOException {
+    Throwable cause = failure.get();
+    if (cause != null) {
+      throw new IOException(cause);
+    }
+    if (!division.getInfo().isAlive() || !log().isOpened()) {
+      throw new IOException("Ratis has stopped");
+    }
+    if (termIsUnsaved()) {
+      throw new IOException("term " + term() + " could not be written to the disk");
+    }
+  }
+
+  /**
+   * If Ratis cannot save a new term, its election dies and leaves it a candidate for ever. It holds
+   * no lock of ours between raising a term and saving it, so only a lasting difference counts.
+   */
+  private boolean termIsUnsaved() throws IOException {
+    unsavedChecks = term() > log().loadMetadata().getTerm() ? unsavedChecks + 1 : 0;
+    return unsavedChecks > MOST_UNSAVED_CHECKS;
+  }
+
+  private byte[] readCommand(Pieces.Span span) throws IOException {
+    Pieces pieces = new Pieces();
+    for (long index = span.first(); index <= span.last(); index++) {
+      Pieces.Command command = pieces.join(readEntry(index));
+      if (command != null) {
+        return command.bytes();
+      }
+    }
+    throw new IllegalArgumentException(span + " is not a whole command");
+  }
+
+  private LogEntryProto readEntry(long index) throws IOException {
+    LogEntryProto entry;
+    try {
+      entry = log().get(index);
+    } catch (IOException | RuntimeException e) {
+      if (!Thread.currentThread().isInterrupted() && index > snapshotEntry().getIndex()) {
+        fail(e);
+      }
+      throw new IOException("cannot read entry " + index + " of " + peers, e);
+    }
+    if (entry == null) {
+      throw new IOException("entry " + index + " of " + peers + " is purged");
+    }
+    return entry;
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    reviewLeadership();
+    try (machine;
+        server) {
+      stopCacheEviction();
+      division.close();
+    }
+  }
+
+  /**
+   * Ratis 3.3.0 waits for this thread while it holds the log's write lock, which the thread may be
+   * waiting for. Stopping it first, with no lock held, is the only way round that we have found.
+   */
+  private void stopCacheEviction() {
+    try {
+      Field field = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+      field.setAccessible(true);
+      ((AwaitToRun) field.get(division.getRaftLog())).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis evicts its cache in another way", e);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
+import obligo.storage.Group;
+import obligo.storage.Settings;
+import obligo.storage.Transport;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.util.ProtoUtils;
+
+/**
+ * A group as seen from one seat. Ratis knows members by their seats, and a request names no sender:
+ * that is whoever the transport has authenticated.
+ *
+ * <pre>
+ * request = participant call body                           varints
+ * </pre>
+ */
+public final class Peers {
+  /** What one replica can ask of another. */
+  public enum Call {
+    APPEND,
+    VOTE,
+    TAKE_OVER,
+    STANDING,
+    BARRIER,
+    SNAPSHOT,
+    CHUNK
+  }
+
+  private static final int PATIENCE_IN_ELECTION_TIMEOUTS = 5;
+  private static final long MIN_PATIENCE_MS = 2_000;
+
+  private final Group group;
+  private final int seat;
+  private final Transport transport;
+  private final long patienceMs;
+  private final RaftGroupId groupId;
+
+  public Peers(Group group, Settings settings, Transport transport) {
+    this.group = group;
+    this.seat = group.seats().indexOf(settings.process());
+    this.transport = transport;
+    this.patienceMs =
+        Math.max(
+            MIN_PATIENCE_MS, PATIENCE_IN_ELECTION_TIMEOUTS * settings.electionTimeout().toMillis());
+    this.groupId = RaftGroupId.valueOf(new UUID(1, group.participant()));
+    if (seat < 0) {
+      throw new IllegalArgumentException(settings.process() + " has no seat in " + group);
+    }
+  }
+
+  static RaftPeerId id(int seat) {
+    return RaftPeerId.valueOf(Integer.toString(seat));
+  }
+
+  static int seatOf(RaftPeerId id) {
+    return Integer.parseInt(id.toString());
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  public int seat() {
+    return seat;
+  }
+
+  boolean alone() {
+    return group.seats().size() == 1;
+  }
+
+  /** How long a call may take. */
+  long patienceMs() {
+    return patienceMs;
+  }
+
+  public List<Integer> others() {
+    return IntStream.range(0, group.seats().size()).filter(s -> s != seat).boxed().toList();
+  }
+
+  RaftGroupId groupId() {
+    return groupId;
+  }
+
+  RaftGroup raftGroup() {
+    return RaftGroup.valueOf(
+        groupId,
+        IntStream.range(0, group.seats().size())
+            .mapToObj(s -> RaftPeer.newBuilder().setId(id(s)).build())
+            .toList());
+  }
+
+  /** The header that Ratis expects on a request from that seat. */
+  RaftRpcRequestProto headerFrom(int sender) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(id(sender).toByteString())
+        .setReplyId(id(seat).toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId))
+        .build();
+  }
+
+  CompletableFuture<ByteReader> send(int to, Call call, Consumer<ByteWriter> body) {
+    ByteWriter out = new ByteWriter();
+    out.writeVarint(group.participant());
+    out.writeVarint(call.ordinal());
+    body.accept(out);
+    return transport
+        .call(group.seats().get(to), group.participant(), out.toByteArray())
+        .orTimeout(patienceMs, TimeUnit.MILLISECONDS)
+        .thenApply(ByteReader::new);
+  }
+
+  /** Sends, and waits for the reply. */
+  <T> T ask(int to, Call call, Consumer<ByteWriter> body, Function<ByteReader, T> reply)
+      throws IOException {
+    try {
+      return reply.apply(send(to, call, body).get());
+    } catch (ExecutionException | BadInput e) {
+      throw new IOException("no answer from " + group.seats().get(to), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "seat " + seat + " of participant " + group.participant();
+  }
+}

@@ -1,0 +1,65 @@
+package obligo.storage.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import obligo.storage.Settings;
+import obligo.storage.disk.Pieces;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where Ratis's defaults, which suit a few large servers, do not suit many small ones. */
+final class RatisProperties {
+  private static final TimeDuration NEVER = TimeDuration.valueOf(10_000, TimeUnit.DAYS);
+
+  private RatisProperties() {}
+
+  static RaftProperties of(Settings settings, Path directory, boolean alone) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new Plug.Type());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+    setTimes(properties, settings.electionTimeout().toMillis(), alone);
+    setLog(properties, SizeInBytes.valueOf(settings.segmentBytes()));
+    // Those who submit have tighter bounds of their own.
+    RaftServerConfigKeys.Write.setElementLimit(properties, 1 << 16);
+    RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
+    return properties;
+  }
+
+  private static void setTimes(RaftProperties properties, long timeoutMs, boolean alone) {
+    Rpc.setTimeoutMin(properties, millis(timeoutMs));
+    Rpc.setTimeoutMax(properties, millis(timeoutMs * 3 / 2));
+    if (alone) {
+      Rpc.setFirstElectionTimeoutMin(properties, millis(10));
+      Rpc.setFirstElectionTimeoutMax(properties, millis(20));
+    }
+    // Both the pause after which a leader steps down, and how long it then stays out of elections.
+    LeaderElection.setLeaderStepDownWaitTime(properties, alone ? NEVER : millis(timeoutMs * 2));
+    // By default a server that was paused for a minute shuts down.
+    RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1_000));
+  }
+
+  private static void setLog(RaftProperties properties, SizeInBytes segment) {
+    Log.setSegmentSizeMax(properties, segment);
+    Log.setPreallocatedSize(properties, segment);
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setPurgeGap(properties, 1);
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(Pieces.ENTRY_BYTES));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(Pieces.ENTRY_BYTES + 8));
+    // These entries would double the writes and the messages, only to speed up a restart.
+    Log.setLogMetadataEnabled(properties, false);
+    // Appends reach a follower one at a time already.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,89 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.storage.disk.TermIndexes;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Hands another seat's Raft request to Ratis, if the gate lets it through. A replica takes these
+ * one at a time and to the end, so no vote and no repeated append can overtake a write.
+ */
+record Receiver(Member member, Peers peers, Gate gate, int sender) {
+  private static final int HUNG_DISK_S = 60;
+
+  void append(ByteReader in, ByteWriter out) throws IOException, InterruptedException {
+    Append append = Append.read(in, peers);
+    require(gate.mayFollow(append.term()));
+    AppendEntriesReplyProto reply;
+    try {
+      reply =
+          member
+              .server()
+              .appendEntriesAsync(append.toRatis(peers, sender))
+              .get(HUNG_DISK_S, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      member.fail(e);
+      throw new IOException("could not append", e);
+    }
+    if (reply.getResult() == AppendResult.SUCCESS) {
+      // Ratis also says yes to entries that it is still writing from its own time as leader.
+      require(member.log().getFlushIndex() >= append.lastIndex());
+      return;
+    }
+    if (append.purged() && reply.getResult() == AppendResult.INCONSISTENCY) {
+      member.needsSnapshotFrom(sender);
+    }
+    new Append.Refusal(
+            reply.getResult(), reply.getTerm(), reply.getNextIndex(), reply.getFollowerCommit())
+        .write(out);
+  }
+
+  void vote(ByteReader in, ByteWriter out) throws IOException {
+    long term = in.readAtMost(Long.MAX_VALUE);
+    TermIndex last = TermIndexes.read(in);
+    boolean preVote = in.readBool();
+    if (!gate.mayBack(term, last, preVote)) {
+      out.writeBool(false);
+      out.writeVarint(member.term());
+      return;
+    }
+    var request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(peers.headerFrom(sender))
+            .setCandidateTerm(term)
+            .setPreVote(preVote);
+    if (last.getIndex() >= 0) {
+      request.setCandidateLastEntry(last.toProto());
+    }
+    RequestVoteReplyProto reply = member.server().requestVote(request.build());
+    out.writeBool(reply.getServerReply().getSuccess());
+    out.writeVarint(reply.getTerm());
+  }
+
+  void takeOver(ByteReader in, ByteWriter out) throws IOException {
+    TermIndex last = TermIndexes.read(in);
+    require(gate.mayFollow(last.getTerm()));
+    var request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(peers.headerFrom(sender))
+            .setLeaderLastEntry(last.toProto())
+            .build();
+    out.writeBool(member.server().startLeaderElection(request).getServerReply().getSuccess());
+  }
+
+  private void require(boolean ready) throws IOException {
+    if (!ready) {
+      throw new IOException(peers + " is not ready");
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.storage.ReplicaStatus;
+import obligo.storage.ReplicaStatus.Phase;
+import obligo.storage.Settings;
+import obligo.storage.disk.Disk;
+
+/** One seat of a group: what stays the same while its members come and go. */
+public final class Replica implements AutoCloseable {
+  private static final ReplicaStatus DOWN =
+      new ReplicaStatus(Phase.DOWN, 0, OptionalInt.empty(), -1);
+  private static final int MAX_WAITING_REQUESTS = 16;
+
+  private final Peers peers;
+  private final Disk disk;
+  private final Keeper keeper;
+  private final ExecutorService receiving;
+  private final ScheduledExecutorService writer;
+
+  public Replica(Settings settings, Peers peers, Path directory) {
+    this.peers = peers;
+    this.disk = new Disk(directory, peers.groupId());
+    this.keeper = new Keeper(settings, peers, disk);
+    this.receiving =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_WAITING_REQUESTS),
+            threads("receiver", peers));
+    this.writer = Executors.newSingleThreadScheduledExecutor(threads("writer", peers));
+  }
+
+  static ThreadFactory threads(String job, Peers peers) {
+    return Thread.ofPlatform().daemon().name(job + "-" + peers.group().participant()).factory();
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  public Keeper keeper() {
+    return keeper;
+  }
+
+  /** The one thread that submits commands. Whoever uses it bounds what waits for it. */
+  public ScheduledExecutorService writer() {
+    return writer;
+  }
+
+  public Optional<Tenure> tenure() {
+    return keeper.member().flatMap(Member::tenure);
+  }
+
+  public ReplicaStatus status() {
+    return keeper.member().map(Member::status).orElse(DOWN);
+  }
+
+  /** Completes once this replica has applied all that was committed before the call. */
+  public CompletableFuture<?> catchUp() {
+    CompletableFuture<?> caughtUp;
+    try {
+      Member member = keeper.member().orElseThrow(this::down);
+      int leader = member.status().leaderSeat().orElseThrow(() -> new IOException("no leader"));
+      CompletableFuture<Long> committed =
+          leader == peers.seat()
+              ? confirmedCommit(member)
+              : peers.send(leader, Peers.Call.BARRIER, _ -> {}).thenApply(ByteReader::readVarint);
+      caughtUp = committed.thenCompose(member::whenApplied);
+    } catch (IOException e) {
+      caughtUp = CompletableFuture.failedFuture(e);
+    }
+    return caughtUp.orTimeout(peers.patienceMs(), TimeUnit.MILLISECONDS);
+  }
+
+  public CompletableFuture<byte[]> serve(String process, ByteReader request) throws IOException {
+    int sender = peers.group().seats().indexOf(process);
+    if (sender < 0 || sender == peers.seat()) {
+      throw new IOException(process + " is no other member of " + peers.group());
+    }
+    Peers.Call call = Peers.Call.values()[request.readBelow(Peers.Call.values().length)];
+    Member member = keeper.member().orElseThrow(this::down);
+    if (call == Peers.Call.BARRIER) {
+      return serveBarrier(member, sender);
+    }
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    receiving.execute(
+        () -> {
+          try {
+            synchronized (member.receiving()) {
+              reply.complete(answer(member, sender, call, request));
+            }
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            reply.completeExceptionally(e);
+          }
+        });
+    return reply;
+  }
+
+  private byte[] answer(Member member, int sender, Peers.Call call, ByteReader in)
+      throws IOException, InterruptedException {
+    if (!member.isHealthy()) {
+      throw down();
+    }
+    Receiver receiver = new Receiver(member, peers, member.gate(), sender);
+    ByteWriter out = new ByteWriter(32);
+    switch (call) {
+      case APPEND -> receiver.append(in, out);
+      case VOTE -> receiver.vote(in, out);
+      case TAKE_OVER -> receiver.takeOver(in, out);
+      case STANDING -> member.standing(keeper.isRoomy()).write(out);
+      case SNAPSHOT -> Fetcher.serve(disk.snapshotFile(), in, out);
+      case CHUNK -> Fetcher.serve(disk.chunkFile(in.readVarint()), in, out);
+      case BARRIER -> throw new IllegalArgumentException("a barrier must not hold this thread");
+    }
+    return out.toByteArray();
+  }
+
+  private CompletableFuture<byte[]> serveBarrier(Member member, int follower) throws IOException {
+    return confirmedCommit(member)
+        .thenApply(
+            index -> {
+              // Otherwise the follower hears of the commit only with the next entry or heartbeat.
+              member.senderTo(follower).ifPresent(Sender::triggerHeartbeat);
+              ByteWriter out = new ByteWriter(10);
+              out.writeVarint(index);
+              return out.toByteArray();
+            });
+  }
+
+  private CompletableFuture<Long> confirmedCommit(Member member) throws IOException {
+    Tenure tenure = member.tenure().orElseThrow(() -> new IOException(peers + " does not lead"));
+    return tenure.sharedBarrier(writer).thenApply(_ -> member.applied().getIndex());
+  }
+
+  private IOException down() {
+    return new IOException(peers + " is down");
+  }
+
+  @Override
+  public void close() {
+    keeper.close();
+    receiving.shutdownNow();
+    writer.shutdown();
+  }
+}

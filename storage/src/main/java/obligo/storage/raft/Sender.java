@@ -1,0 +1,159 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import obligo.storage.ReplicaStatus.Phase;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer.Division;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+
+/**
+ * Carries a leader's entries to one follower. It stands in for Ratis's own appender, which assumes
+ * that a follower never loses what it has acknowledged, and pushes a snapshot whole.
+ */
+final class Sender extends LogAppenderBase {
+  private static final int REQUEST_BYTES = 1 << 20;
+  private static final int PAUSES_IN_ELECTION_TIMEOUT = 6;
+
+  private final Member member;
+  private final Peers peers;
+  private final int seat;
+  private final long term;
+  // Unlike Ratis's own signal, this remembers a wake-up that comes just before the wait.
+  private final Semaphore wakeUps = new Semaphore(0);
+  private boolean answering = true;
+  private volatile long troubleNanos = System.nanoTime();
+
+  Sender(Member member, Peers peers, Division server, LeaderState leader, FollowerInfo follower) {
+    super(server, leader, follower);
+    this.member = member;
+    this.peers = peers;
+    this.seat = Peers.seatOf(follower.getId());
+    this.term = server.getInfo().getCurrentTerm();
+  }
+
+  /** Whether the follower is answering, and has for that long taken all that it was sent. */
+  boolean isSteadyFor(long nanos) {
+    long silentMs = getFollower().getLastRpcResponseTime().elapsedTimeMs();
+    return silentMs < getServer().properties().minRpcTimeoutMs()
+        && System.nanoTime() - troubleNanos > nanos;
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    while (isRunning()) {
+      wakeUps.drainPermits();
+      if (!shouldSendAppendEntries()) {
+        boolean _ = wakeUps.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+      } else if (!trySending()) {
+        Thread.sleep(getServer().properties().minRpcTimeoutMs() / PAUSES_IN_ELECTION_TIMEOUT);
+      }
+    }
+  }
+
+  /** Returns whether there is any point in sending more at once. */
+  private boolean trySending() {
+    try {
+      // A few bytes find out as well as a megabyte whether a follower is back.
+      answering = answering || Standing.ask(peers, seat).phase().compareTo(Phase.AT_GATE) > 0;
+      if (answering) {
+        return send(nextAppend());
+      }
+    } catch (RaftLogIOException | RuntimeException e) {
+      if (isRunning()) {
+        member.fail(e);
+      }
+    } catch (IOException e) {
+      answering = false;
+    }
+    troubleNanos = System.nanoTime();
+    return false;
+  }
+
+  private Append nextAppend() throws RaftLogIOException {
+    RaftLog log = getRaftLog();
+    long next = getFollower().getNextIndex();
+    long commit = log.getLastCommittedIndex();
+    TermIndex previous =
+        next == 0 && log.getStartIndex() == 0 ? TermIndex.INITIAL_VALUE : getPrevious(next);
+    if (previous == null) {
+      return new Append(term, member.snapshotEntry(), commit, true, List.of());
+    }
+    List<LogEntryProto> entries = new ArrayList<>();
+    for (int bytes = 0; bytes < REQUEST_BYTES; bytes += entries.getLast().getSerializedSize()) {
+      LogEntryProto entry = log.get(next + entries.size());
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return new Append(term, previous, commit, false, entries);
+  }
+
+  private boolean send(Append append) throws IOException {
+    // Checked after the log was read: under a later leader it may hold that leader's entries.
+    if (getServer().getInfo().getCurrentTerm() != term || !isRunning()) {
+      return false;
+    }
+    resetHeartbeatTrigger();
+    getFollower().updateLastRpcSendTime(append.entries().isEmpty());
+    Optional<Append.Refusal> refusal =
+        peers.ask(
+            seat,
+            Peers.Call.APPEND,
+            append::write,
+            in -> in.hasMore() ? Optional.of(Append.Refusal.read(in)) : Optional.empty());
+    getFollower().updateLastRpcResponseTime();
+    if (refusal.isPresent()) {
+      return refused(refusal.get()) && !append.purged();
+    }
+    getFollower().updateMatchIndex(append.lastIndex());
+    getFollower().setNextIndex(append.lastIndex() + 1);
+    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+    return true;
+  }
+
+  private boolean refused(Append.Refusal refusal) {
+    troubleNanos = System.nanoTime();
+    if (refusal.result() == AppendResult.NOT_LEADER) {
+      onFollowerTerm(refusal.term());
+      return false;
+    }
+    long next =
+        Math.min(Math.max(refusal.next(), refusal.commit() + 1), getRaftLog().getNextIndex());
+    if (next <= getFollower().getMatchIndex()) {
+      // The follower has lost entries. This is the one call that can lower its match index.
+      getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    getFollower().setNextIndex(next);
+    return true;
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    if (wakeUps.availablePermits() == 0) {
+      wakeUps.release();
+    }
+  }
+
+  @Override
+  public long getCallId() {
+    return 0;
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return Comparator.naturalOrder();
+  }
+}

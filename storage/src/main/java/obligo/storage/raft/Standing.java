@@ -1,0 +1,39 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.storage.ReplicaStatus.Phase;
+import obligo.storage.disk.TermIndexes;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * How far a replica is. It tells this to any other member, even from behind its gate.
+ *
+ * @param last its last entry
+ * @param roomy whether its disk has more free than the reserve
+ */
+public record Standing(long term, TermIndex last, Phase phase, long applied, boolean roomy) {
+  static final Standing NOTHING = new Standing(0, TermIndex.INITIAL_VALUE, Phase.DOWN, -1, false);
+
+  static Standing ask(Peers peers, int seat) throws IOException {
+    return peers.ask(seat, Peers.Call.STANDING, _ -> {}, Standing::read);
+  }
+
+  static Standing read(ByteReader in) {
+    return new Standing(
+        in.readVarint(),
+        TermIndexes.read(in),
+        Phase.values()[in.readBelow(Phase.values().length)],
+        in.readZigzag(),
+        in.readBool());
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(term);
+    TermIndexes.write(last, out);
+    out.writeVarint(phase.ordinal());
+    out.writeZigzag(applied);
+    out.writeBool(roomy);
+  }
+}

@@ -1,0 +1,81 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import obligo.storage.ReplicaStatus.Phase;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a leader gives up its lead: when it is stuck or short of room, or seat 0 is fit
+ * again.
+ */
+final class Succession {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+  private static final int STEADY_IN_ELECTION_TIMEOUTS = 8;
+  private static final int MAX_LAG_ENTRIES = 8;
+
+  private final Peers peers;
+  private final long steadyNanos;
+  private long applied;
+  private long progressNanos = System.nanoTime();
+
+  Succession(Peers peers, Duration electionTimeout) {
+    this.peers = peers;
+    this.steadyNanos = STEADY_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
+  }
+
+  void review(Member member, boolean roomy) {
+    member
+        .tenure()
+        .filter(tenure -> isStuck(member, tenure))
+        .ifPresent(tenure -> tenure.end("it commits nothing"));
+    member.reviewLeadership();
+    try {
+      if (member.leadsInVain()) {
+        member.handOver(OptionalInt.empty());
+      } else if (!roomy) {
+        handToFirstFit(member, peers.others(), 0);
+      } else if (peers.seat() != 0) {
+        handToFirstFit(member, List.of(0), steadyNanos);
+      }
+    } catch (IOException e) {
+      LOG.debug("{} could not hand over", peers, e);
+    }
+  }
+
+  /** Ratis notices neither its own hung disk nor, as long as it is busy, that it is cut off. */
+  private boolean isStuck(Member member, Tenure tenure) {
+    long now = System.nanoTime();
+    if (!tenure.isWaiting() || member.applied().getIndex() != applied) {
+      applied = member.applied().getIndex();
+      progressNanos = now;
+    }
+    long stuckNanos = Math.min(now - progressNanos, tenure.ageNanos());
+    return !peers.alone() && Duration.ofNanos(stuckNanos).toMillis() > peers.patienceMs();
+  }
+
+  private void handToFirstFit(Member member, List<Integer> seats, long forNanos)
+      throws IOException {
+    for (int seat : seats) {
+      if (isFit(member, seat, forNanos)) {
+        LOG.info("{} hands the lead to seat {}", peers, seat);
+        member.handOver(OptionalInt.of(seat));
+        return;
+      }
+    }
+  }
+
+  private boolean isFit(Member member, int seat, long forNanos) throws IOException {
+    if (member.tenure().filter(tenure -> tenure.ageNanos() > forNanos).isEmpty()
+        || member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isEmpty()) {
+      return false;
+    }
+    Standing heir = Standing.ask(peers, seat);
+    return heir.phase() == Phase.FOLLOWING
+        && heir.roomy()
+        && heir.applied() >= applied - MAX_LAG_ENTRIES;
+  }
+}

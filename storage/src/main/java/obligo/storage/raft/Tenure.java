@@ -1,0 +1,156 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import obligo.storage.disk.Pieces;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.RaftServer.Division;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One term of leadership. Its commands enter the log in that term only, in order and with none left
+ * out: the first that cannot ends the tenure.
+ */
+public final class Tenure {
+  private static final Logger LOG = LoggerFactory.getLogger(Tenure.class);
+
+  /**
+   * The empty command. Once it is applied, this replica is known to have led when it was submitted.
+   * Ratis's own reads do not prove that: they skip the check if nothing was committed since the
+   * last.
+   */
+  private static final byte[] BARRIER = {};
+
+  private final Peers peers;
+  private final Division division;
+  private final long term;
+  private final ClientId client = ClientId.randomId();
+  private final Queue<CompletableFuture<List<byte[]>>> pending = new ArrayDeque<>();
+  private final long beganNanos = System.nanoTime();
+  private long calls;
+  private boolean over;
+  private CompletableFuture<?> lastBarrier = CompletableFuture.completedFuture(null);
+  private boolean barrierWaits;
+
+  Tenure(Peers peers, Division division, long term) {
+    this.peers = peers;
+    this.division = division;
+    this.term = term;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  long ageNanos() {
+    return System.nanoTime() - beganNanos;
+  }
+
+  public synchronized boolean isOver() {
+    return over;
+  }
+
+  synchronized boolean isWaiting() {
+    return !pending.isEmpty();
+  }
+
+  /** Gives the machine's replies once the command is applied, or fails if the tenure ends first. */
+  public CompletableFuture<List<byte[]>> submit(byte[] command) {
+    CompletableFuture<List<byte[]>> replies = new CompletableFuture<>();
+    List<ByteString> pieces = Pieces.cut(command);
+    // Ratis changes term under this lock.
+    synchronized (division) {
+      if (!enqueue(replies)) {
+        return CompletableFuture.failedFuture(ended());
+      }
+      if (division.getInfo().getCurrentTerm() != term || !pieces.stream().allMatch(this::append)) {
+        end("Ratis took no more entries in this term");
+      }
+    }
+    return replies;
+  }
+
+  public CompletableFuture<?> barrier() {
+    return submit(BARRIER);
+  }
+
+  /** A barrier for any number of callers: those who come while one is under way share the next. */
+  synchronized CompletableFuture<?> sharedBarrier(Executor writer) {
+    if (!barrierWaits) {
+      barrierWaits = true;
+      lastBarrier = lastBarrier.thenComposeAsync(_ -> nextSharedBarrier(), writer);
+    }
+    return lastBarrier;
+  }
+
+  private CompletableFuture<?> nextSharedBarrier() {
+    synchronized (this) {
+      barrierWaits = false;
+    }
+    return barrier();
+  }
+
+  /** The oldest pending command has been applied. */
+  void applied(List<byte[]> replies) {
+    CompletableFuture<List<byte[]>> oldest = dequeue();
+    if (oldest != null) {
+      oldest.complete(replies);
+    }
+  }
+
+  public void end(String reason) {
+    List<CompletableFuture<List<byte[]>>> orphans;
+    synchronized (this) {
+      if (!over) {
+        LOG.info("{} stops leading in term {}: {}", peers, term, reason);
+      }
+      over = true;
+      orphans = List.copyOf(pending);
+      pending.clear();
+    }
+    orphans.forEach(orphan -> orphan.completeExceptionally(ended()));
+  }
+
+  private synchronized boolean enqueue(CompletableFuture<List<byte[]>> replies) {
+    return !over && pending.add(replies);
+  }
+
+  private synchronized @Nullable CompletableFuture<List<byte[]>> dequeue() {
+    return pending.poll();
+  }
+
+  private boolean append(ByteString piece) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(division.getId())
+            .setGroupId(division.getMemberId().getGroupId())
+            .setCallId(++calls)
+            .setMessage(Message.valueOf(piece))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      // The entry is in the log when this returns, unless the reply already says otherwise.
+      CompletableFuture<RaftClientReply> reply =
+          ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+      return !reply.isDone() || reply.join().isSuccess();
+    } catch (IOException | RuntimeException e) {
+      return false;
+    }
+  }
+
+  private IOException ended() {
+    return new IOException("the leadership of term " + term + " is over");
+  }
+}

@@ -1,0 +1,151 @@
+package obligo.storage.journal;
+
+import static obligo.storage.Journals.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import obligo.model.Batch;
+import obligo.model.Batch.End;
+import obligo.model.Event;
+import obligo.model.Position;
+import obligo.storage.Journals;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  /** The contract's rules, one event and one epoch at a time. */
+  private static final class NaiveJournal {
+    final TreeMap<Long, List<Event>> events = new TreeMap<>();
+    final List<End> ends = new ArrayList<>();
+    final TreeSet<Long> restated = new TreeSet<>();
+    boolean closed;
+
+    List<Event> of(long epoch) {
+      return events.computeIfAbsent(epoch, _ -> new ArrayList<>());
+    }
+
+    Position next() {
+      return new Position(ends.size(), of(ends.size()).size());
+    }
+
+    boolean isOpen(long epoch) {
+      return !closed && epoch == ends.size();
+    }
+
+    boolean save(Batch batch) {
+      List<Event> saved = of(batch.epoch());
+      boolean fits = batch.epoch() <= ends.size() && batch.offset() <= saved.size();
+      int index = batch.offset();
+      for (Event event : batch.events()) {
+        fits &=
+            index < saved.size()
+                ? saved.get(index).equals(event)
+                : isOpen(batch.epoch()) && saved.add(event);
+        index++;
+      }
+      if (batch.restate() && restated.add(batch.epoch())) {
+        fits &= isOpen(batch.epoch());
+      }
+      for (long e = batch.epoch(); batch.end() != End.MORE && e <= batch.through(); e++) {
+        fits &= of(e).size() == (e == batch.epoch() ? index : 0);
+        fits &=
+            e < ends.size() ? ends.get((int) e) == batch.end() : isOpen(e) && ends.add(batch.end());
+      }
+      closed |= batch.close();
+      return fits && (!batch.close() || batch.next().equals(next()));
+    }
+
+    static NaiveJournal of(List<Batch> batches) {
+      NaiveJournal journal = new NaiveJournal();
+      batches.forEach(journal::save);
+      return journal;
+    }
+  }
+
+  private record InList(long first, List<Batch> batches) implements Admission.Saved {
+    @Override
+    public List<Batch> batchesOf(long epoch) {
+      return Batches.of(epoch, batches);
+    }
+  }
+
+  @Test
+  void admitsExactlyWhatTheContractDoesHoweverResendsAreCut() throws IOException {
+    int resendsAccepted = 0;
+    for (int seed = 0; seed < 3_000; seed++) {
+      Random random = new Random(seed);
+      List<Batch> sent = new ArrayList<>();
+      List<Batch> saved = new ArrayList<>();
+      for (int request = 0; request < 30; request++) {
+        NaiveJournal naive = NaiveJournal.of(sent);
+        Frontier before = saved.isEmpty() ? Frontier.START : Frontier.after(saved.getLast());
+        Admission admission = new Admission(before, new InList(0, saved));
+        List<Batch> batches = new ArrayList<>();
+        boolean fits = true;
+        for (int i = 1 + random.nextInt(3); i > 0 && fits; i--) {
+          Batch batch = nearby(naive.next(), random);
+          batches.add(batch);
+          fits = naive.save(batch);
+          assertThat(admits(admission, batch))
+              .as("seed %d: %s after %s", seed, batches, sent)
+              .isEqualTo(fits);
+        }
+        if (fits) {
+          resendsAccepted += batches.equals(admission.admitted()) ? 0 : 1;
+          sent.addAll(batches);
+          saved.addAll(admission.admitted());
+          assertThat(admission.frontier()).isEqualTo(new Frontier(naive.next(), naive.closed));
+        }
+      }
+      assertSameEpochs(seed, saved, NaiveJournal.of(sent));
+    }
+    assertThat(resendsAccepted).isGreaterThan(3_000);
+  }
+
+  @Test
+  void refusesWhatIsOlderThanTheRetention() throws IOException {
+    List<Batch> saved = List.of(Journals.epoch(0), Journals.epoch(1));
+    Admission admission = new Admission(Frontier.after(saved.getLast()), new InList(1, saved));
+    assertThat(admits(admission, Journals.epoch(0))).isFalse();
+    assertThat(admits(admission, Journals.epoch(1))).isTrue();
+  }
+
+  private static void assertSameEpochs(int seed, List<Batch> saved, NaiveJournal naive) {
+    for (int e = 0; e <= naive.ends.size(); e++) {
+      Batch whole = Batches.join(e, Batches.of(e, saved));
+      End end = e < naive.ends.size() ? naive.ends.get(e) : End.MORE;
+      assertThat(List.of(whole.events(), whole.end(), whole.restate()))
+          .as("seed %d, epoch %d", seed, e)
+          .isEqualTo(List.of(naive.of(e), end, naive.restated.contains((long) e)));
+    }
+  }
+
+  private static boolean admits(Admission admission, Batch batch) throws IOException {
+    try {
+      admission.admit(batch);
+      return true;
+    } catch (Admission.Refusal e) {
+      return false;
+    }
+  }
+
+  private static Batch nearby(Position at, Random random) {
+    boolean inOrder = random.nextInt(3) == 0;
+    long epoch = inOrder ? at.epoch() : Math.max(0, at.epoch() + 1 - random.nextInt(5));
+    int offset = inOrder ? at.offset() : random.nextInt(2) * random.nextInt(4);
+    long salt = random.nextInt(10) == 0 ? 50 : 0;
+    End end = List.of(End.SEAL, End.SEAL, End.MORE, End.MORE, End.GAP).get(random.nextInt(5));
+    return new Batch(
+        epoch,
+        offset,
+        events(epoch * 100 + offset + salt, random.nextLong(2) * random.nextLong(4)),
+        end,
+        epoch + (end == End.MORE ? 0 : random.nextLong(2) * random.nextLong(4)),
+        random.nextInt(8) == 0,
+        random.nextInt(25) == 0);
+  }
+}
