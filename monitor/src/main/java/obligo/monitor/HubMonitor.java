@@ -111,7 +111,7 @@ public final class HubMonitor implements Monitor {
       owner = recover();
     }
     post.deliver();
-    long poolsAtMs = pools.step();
+    long poolsAtMs = owner == null ? Long.MAX_VALUE : pools.step();
     gather();
     if (owner != null) {
       work(owner);
@@ -230,7 +230,7 @@ public final class HubMonitor implements Monitor {
     public void enclose(int participant, Consumer<byte[]> logMessages) {}
 
     @Override
-    public void asked(Question question, int obligations) {}
+    public void asked(int peer, Question question, int obligations) {}
 
     @Override
     public void noted(int peer, byte[] note) {

@@ -153,7 +153,7 @@ public final class NodeMonitor implements Monitor {
     if (settler.through() != settledBefore || pace.nowMs() >= reviewAtMs) {
       reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
       conversations.review();
-      pools.review(settler.next(), settler.closed());
+      pools.review();
       owner.progress();
     }
     respondent.step();
@@ -271,8 +271,8 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
-    public void asked(Question question, int obligations) {
-      pools.asked(question, obligations);
+    public void asked(int peer, Question question, int obligations) {
+      pools.asked(peer, question, obligations);
     }
 
     @Override

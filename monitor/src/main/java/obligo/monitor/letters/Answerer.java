@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import obligo.model.Event;
 import obligo.model.Field;
@@ -16,7 +17,7 @@ import obligo.monitor.logic.EpochSet;
 import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Probe;
-import obligo.monitor.settler.Settler;
+import obligo.monitor.settler.Settling;
 import obligo.monitor.settler.Watch;
 import obligo.monitor.time.Pace.Leg;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ public final class Answerer {
       };
 
   private final Line line;
-  private final Settler settler;
+  private final Settling settler;
   private final AskCodec askCodec = new AskCodec();
   private final AnswerCodec answerCodec = new AnswerCodec();
   private final Long2ObjectMap<RemoteWatch> withdrawable = new Long2ObjectOpenHashMap<>(0);
@@ -83,7 +84,7 @@ public final class Answerer {
   private int rateBits = Answers.UNKNOWN_RATE;
   private long owedFor = Long.MAX_VALUE;
 
-  Answerer(Line line, Settler settler) {
+  Answerer(Line line, Settling settler) {
     this.line = line;
     this.settler = settler;
   }
@@ -92,14 +93,20 @@ public final class Answerer {
     return askCodec.read(plans, in);
   }
 
-  /** Reads a letter and admits its obligations, if all are acceptable. Returns how many, or -1. */
-  public int admitIf(Predicate<Watch.Asked> acceptable, Plans plans, BitReader in) {
+  /**
+   * Reads a letter and admits its obligations, if all are acceptable.
+   *
+   * @param beforehand is told how many they are, and may read what follows them
+   */
+  public boolean admitIf(
+      Predicate<Watch.Asked> acceptable, IntConsumer beforehand, Plans plans, BitReader in) {
     Asks asks = read(plans, in);
     if (!asks.groups().stream().map(Asks.Group::asked).allMatch(acceptable)) {
-      return -1;
+      return false;
     }
+    beforehand.accept(asks.groups().stream().mapToInt(group -> group.items().size()).sum());
     admit(asks);
-    return asks.groups().stream().mapToInt(group -> group.items().size()).sum();
+    return true;
   }
 
   /** Hands a letter's obligations to the settler. Returns the work that it took. */
@@ -213,13 +220,14 @@ public final class Answerer {
   /** Rises at once and falls late, so that it seldom has to be sent. */
   private int rateBits() {
     int now = UnsentSlips.bitsOf((long) (1.4 * settler.eventsAnEpoch()));
-    if (now > rateBits || now < rateBits - 1) {
+    if (settler.eventsAnEpoch() >= 0 && (now > rateBits || now < rateBits - 1)) {
       rateBits = now;
     }
     return rateBits;
   }
 
-  private void owe(long newsEpoch) {
+  /** A letter must leave in time for news of this epoch. */
+  public void owe(long newsEpoch) {
     if (newsEpoch < owedFor) {
       owedFor = newsEpoch;
       line.hurry(Leg.ANSWER, newsEpoch);

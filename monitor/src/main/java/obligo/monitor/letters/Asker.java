@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import obligo.model.Event;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.logic.EpochSet;
@@ -61,7 +62,6 @@ public final class Asker extends Source {
   }
 
   private final Line line;
-  private final boolean standIn;
   private final UnsentSlips unsent;
   private Session session = new Session();
   private EpochSet gaps = EpochSet.NONE;
@@ -71,16 +71,10 @@ public final class Asker extends Source {
   /** How many open obligations need a progress mark in every epoch. */
   private int markHungry;
 
-  Asker(Line line, int fingerprintSetting, boolean standIn) {
+  Asker(Line line, int fingerprintSetting) {
     super(line.peer());
-    this.standIn = standIn;
     this.line = line;
     this.unsent = new UnsentSlips(fingerprintSetting);
-  }
-
-  @Override
-  public boolean isStandIn() {
-    return standIn;
   }
 
   @Override
@@ -104,13 +98,13 @@ public final class Asker extends Source {
   }
 
   @Override
-  protected void ask(Obligation obligation) {
+  public void ask(Obligation obligation) {
     markHungry += obligation.question().needsEveryMark() ? 1 : 0;
     ask(obligation, false);
   }
 
   @Override
-  protected void withdraw(Obligation obligation) {
+  public void withdraw(Obligation obligation) {
     markHungry -= obligation.question().needsEveryMark() ? 1 : 0;
     if (obligation.ticket() instanceof Slip slip) {
       retire(slip);
@@ -154,8 +148,8 @@ public final class Asker extends Source {
         .forEach(obligation -> ask(obligation, false));
   }
 
-  /** Returns how many obligations it wrote. */
-  public int write(BitWriter out) {
+  /** Returns the triggers of the obligations that it wrote, in their order. */
+  public List<Event> write(BitWriter out) {
     List<Asks.Group> groups =
         unsent.take(session.rateBits, session.sent.exposed(), !session.keysRepeat);
     List<Slip> slips = new ArrayList<>();
@@ -179,7 +173,7 @@ public final class Asker extends Source {
     session.withdrawn.clear();
     session.sent.add(slips);
     session.unheard.enqueue(session.sent.serials());
-    return slips.size();
+    return slips.stream().map(Slip::trigger).toList();
   }
 
   public void read(BitReader in) {

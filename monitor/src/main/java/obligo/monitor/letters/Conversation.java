@@ -10,6 +10,7 @@ import obligo.monitor.bits.BitWriter;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.survey.Channel;
+import obligo.monitor.settler.Settling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ public final class Conversation implements Correspondent {
 
   public Asker asker() {
     if (asker == null) {
-      asker = new Asker(line, all.fingerprintSetting(), false);
+      asker = new Asker(line, all.fingerprintSetting());
       all.activate(this);
     }
     return asker;
@@ -77,10 +78,10 @@ public final class Conversation implements Correspondent {
   }
 
   public Asker askerOfPool() {
-    return new Asker(line, all.fingerprintSetting(), true);
+    return new Asker(line, all.fingerprintSetting());
   }
 
-  public Answerer answererFor(Settler settler) {
+  public Answerer answererFor(Settling settler) {
     return new Answerer(line, settler);
   }
 
@@ -88,11 +89,8 @@ public final class Conversation implements Correspondent {
     topics.add(topic);
   }
 
-  /** Ends a topic, after what it still has to say. */
   public void drop(Topic topic) {
-    if (topics.remove(topic) && topic.hasNote()) {
-      tell(topic.writeNote());
-    }
+    topics.remove(topic);
   }
 
   /** Sends a note at once. */
@@ -151,7 +149,7 @@ public final class Conversation implements Correspondent {
       notes.clear();
     }
     if (asks) {
-      all.countObligations(0, asker().write(out));
+      all.countObligations(0, asker().write(out).size());
     }
     return out.finish();
   }
@@ -248,7 +246,7 @@ public final class Conversation implements Correspondent {
     Settler settler = all.settler();
     for (Asks.Group group : asks.groups()) {
       all.countObligations(group.items().size(), 0);
-      all.listener().asked(group.asked().question(), group.items().size());
+      all.listener().asked(line.peer(), group.asked().question(), group.items().size());
     }
     if (settler == null
         || asks.groups().isEmpty()

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Conversations {
   /** What a monitor hears of its conversations. */
   public interface Listener {
-    void asked(Question question, int obligations);
+    void asked(int peer, Question question, int obligations);
 
     /** The peer asks for diaries. */
     void subscribed(int peer, Subscription subscription);

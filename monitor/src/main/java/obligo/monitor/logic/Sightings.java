@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * What one node has reported for one obligation. For a probe of events, a sighting is how many
- * matched in an epoch. For a probe of a state, it is the value from that epoch on; the value before
+ * matched in an epoch; a pool's come in any order, and may be ahead of its mark. For a probe of a state, it is the value from that epoch on; the value before
  * the first sighting is {@link #OFF}.
  */
 public final class Sightings {
@@ -75,6 +75,17 @@ public final class Sightings {
     for (int i = 0; i < size; i++) {
       boolean stillInForce = ofState && amount(i) != OFF && (i + 1 == size || epoch(i + 1) > epoch);
       if (epoch(i) >= epoch || stillInForce) {
+        set(kept++, epoch(i), what(i));
+      }
+    }
+    size = kept;
+  }
+
+  /** Drops the events of this epoch and later ones. */
+  public void forgetFrom(long epoch) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      if (epoch(i) < epoch) {
         set(kept++, epoch(i), what(i));
       }
     }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import obligo.language.Literal;
 import obligo.language.Place;
 import obligo.model.Event;
@@ -103,7 +102,7 @@ final class Cases {
     return opened;
   }
 
-  /** Asks the members of groups whatever was left with stand-ins that are gone. */
+  /** Asks anew whatever was left with stand-ins that are gone. */
   void replaceDissolved() {
     if (standIns.takeDissolved()) {
       visitBefore(
@@ -167,9 +166,13 @@ final class Cases {
     for (int i = 0; i < open.obligations.length; i++) {
       Obligation orphan = open.obligations[i][0];
       if (orphan.source().isDissolved() && !orphan.isReleased()) {
-        orphan.release();
+        for (Obligation each : open.obligations[i]) {
+          if (!each.isReleased()) {
+            each.release();
+          }
+        }
         open.obligations[i] = ask(orphan.question(), open, open.firstRead());
-        open.wake(orphan.source().mark() + 1);
+        open.wake(open.anchor());
       }
     }
   }
@@ -177,18 +180,34 @@ final class Cases {
   private Obligation[] ask(Question question, Case asking, long resume) {
     return switch (question.strand().place()) {
       case Place.Here() -> new Obligation[] {ask(sources.apply(self), question, asking, resume)};
-      case Place.Addressed(Field field) ->
-          new Obligation[] {
-            ask(sources.apply((int) asking.trigger.words()[field.slot()]), question, asking, resume)
-          };
-      case Place.Named named -> {
-        long first = Math.max(resume, asking.anchor() + question.first());
-        Source standIn = standIns.standIn(question, asking.trigger, first);
-        Stream<Source> asked =
-            standIn == null ? named.members().stream().map(sources::apply) : Stream.of(standIn);
-        yield asked.map(source -> ask(source, question, asking, resume)).toArray(Obligation[]::new);
+      case Place.Addressed(Field field) -> {
+        int node = (int) asking.trigger.words()[field.slot()];
+        Source standIn = node == self ? null : standIn(question, asking, resume);
+        Source source = standIn == null ? sources.apply(node) : standIn;
+        yield new Obligation[] {ask(source, question, asking, resume)};
       }
+      case Place.Named named -> askGroup(named.members(), question, asking, resume);
     };
+  }
+
+  /** A stand-in comes first, where {@link #replaceDissolved} looks for it. */
+  private Obligation[] askGroup(List<Integer> group, Question question, Case asking, long resume) {
+    Source standIn = standIn(question, asking, resume);
+    List<Integer> members = standIn == null ? group : standIn.leftOut();
+    Obligation[] asked = new Obligation[members.size() + (standIn == null ? 0 : 1)];
+    int count = 0;
+    if (standIn != null) {
+      asked[count++] = ask(standIn, question, asking, resume);
+    }
+    for (int member : members) {
+      asked[count++] = ask(sources.apply(member), question, asking, resume);
+    }
+    return asked;
+  }
+
+  private @Nullable Source standIn(Question question, Case asking, long resume) {
+    long first = Math.max(resume, asking.anchor() + question.first());
+    return standIns.standIn(question, asking.trigger, first);
   }
 
   private Obligation ask(Source source, Question question, Case asking, long resume) {

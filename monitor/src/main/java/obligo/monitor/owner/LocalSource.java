@@ -67,10 +67,6 @@ public final class LocalSource extends Source {
     }
   }
 
-  @Override
-  public boolean isStandIn() {
-    return false;
-  }
 
   @Override
   public boolean congested() {

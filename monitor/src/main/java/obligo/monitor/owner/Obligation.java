@@ -121,6 +121,9 @@ public final class Obligation extends Agenda.Entry implements Witness {
     if (question.ofState() && sightings.size() > 0) {
       // A settler says nothing of a key that starts off.
       sightings.setState(resume(), question.probes().getFirst().id(), Sightings.OFF);
+    } else if (sightings.size() > 0) {
+      // A pool's sightings can be ahead of its mark, and those will be told again.
+      sightings.forgetFrom(resume());
     }
   }
 

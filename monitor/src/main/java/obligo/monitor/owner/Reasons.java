@@ -71,7 +71,7 @@ final class Reasons {
       return nodes.get(statement.node());
     }
     Source source = ((Obligation) witness).source();
-    return source.isStandIn() ? "a member" : nodes.get(source.node());
+    return source.isGroup() ? "a member" : nodes.get(source.node());
   }
 
   /** The epochs of the probe's events, or those from which its state was on. */

@@ -2,6 +2,7 @@ package obligo.monitor.owner;
 
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.List;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.time.Agenda;
 
@@ -25,9 +26,16 @@ public abstract class Source implements Waits.Awaited {
 
   /** Whether it stands in for a group. Its {@link #node} is then a hub. */
   @Override
-  public abstract boolean isStandIn();
+  public boolean isGroup() {
+    return false;
+  }
 
-  /** A stand-in will answer no more, so what it was asked must be put to the group's members. */
+  /** The members of its group for which it does not speak. */
+  public List<Integer> leftOut() {
+    return List.of();
+  }
+
+  /** A stand-in will answer no more, so what it was asked must be asked anew. */
   public final void dissolve() {
     dissolved = true;
   }

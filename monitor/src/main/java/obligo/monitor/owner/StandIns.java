@@ -4,7 +4,7 @@ import obligo.model.Event;
 import obligo.monitor.plan.Question;
 import org.jspecify.annotations.Nullable;
 
-/** Sources that stand in for all the members of a group, for as long as they last. */
+/** Sources that stand in for other nodes, one or a group at a time, for as long as they last. */
 public interface StandIns {
   /** One that can answer this question from the epoch {@code first} on, if there is one. */
   @Nullable Source standIn(Question question, Event trigger, long first);

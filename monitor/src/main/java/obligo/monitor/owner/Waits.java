@@ -17,7 +17,7 @@ public final class Waits {
 
     long mark();
 
-    default boolean isStandIn() {
+    default boolean isGroup() {
       return false;
     }
   }
@@ -79,7 +79,7 @@ public final class Waits {
             rows.forEach(
                 (plan, row) -> {
                   for (int rule = 0; rule < row.length; rule++) {
-                    if (row[rule] > 0 && !source.isStandIn()) {
+                    if (row[rule] > 0 && !source.isGroup()) {
                       visitor.accept(source, plan, rule, row[rule]);
                     }
                   }

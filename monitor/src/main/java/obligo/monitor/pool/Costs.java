@@ -7,21 +7,29 @@ final class Costs {
 
   static final double GAIN_TO_STAY = 0.7;
 
-  /** An obligation's fingerprint, sent to one member. */
-  private static final int ASK_BYTES = 4;
+  /** What a pool costs for each owner, whether or not that asks anything. */
+  static final int MARKS_BYTES = 20;
 
-  /** A pool's obligations come in thin flows, so they are relayed. */
-  private static final int POOLED_ASK_BYTES = 8;
+  /** What it costs for each member, besides the events. */
+  static final int FEEDING_BYTES = 100;
 
-  /** A member sends each hub a packet in each epoch. */
-  private static final int PACKET_BYTES = 130;
+  /** A fingerprint and its answer. */
+  private static final int OBLIGATION_BYTES = 5;
+
+  private static final int DIGEST_BYTES = 16;
+  private static final int HEADERS_BYTES = 16;
+  private static final int PACKETS_BYTES = 2 * 136;
+  private static final int RELAY_HOPS = 2;
+  private static final double MOST_LETTERS_AN_EPOCH = 0.5;
 
   private Costs() {}
 
-  /** What a pool saves, over what it costs, if it takes this many asks and bytes an epoch. */
-  static double gain(int members, double asks, double fedBytes) {
-    return asks
-        * (ASK_BYTES * members - POOLED_ASK_BYTES)
-        / (fedBytes + (double) PACKET_BYTES * members);
+  /** What one owner's obligations to one settler cost, with their answers, by the better route. */
+  static double asking(double obligations, int keyBytes) {
+    double letters = Math.min(obligations, MOST_LETTERS_AN_EPOCH);
+    double payload =
+        Math.min(keyBytes * obligations, OBLIGATION_BYTES * obligations + DIGEST_BYTES * letters)
+            + HEADERS_BYTES * letters;
+    return Math.min(RELAY_HOPS * payload, payload + PACKETS_BYTES * letters);
   }
 }

@@ -1,5 +1,7 @@
 package obligo.monitor.pool;
 
+import static obligo.model.Epochs.FOREVER;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,139 +10,118 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
-import obligo.monitor.Seating;
-import obligo.monitor.Tuning.Pooling;
-import obligo.monitor.bits.BitWriter;
-import obligo.monitor.letters.Conversation;
 import obligo.monitor.letters.Conversations;
+import org.jspecify.annotations.Nullable;
 
-/** A member's side: says when it would rather feed a pool than be asked, and then feeds it. */
+/** A member's side: sends the pools that it feeds each epoch, as soon as that is saved. */
 final class Feeds {
-  private static final int WANT_EVERY_EPOCHS = 8;
+  /** A hub that has not taken this many notes is gone. If it comes back, it will subscribe again. */
+  private static final int MOST_UNSENT = 128;
 
-  /** A hub that has not taken this many notes is gone, or soon will close the pool anyway. */
-  private static final int MOST_UNSENT = 64;
+  /** So that a feed which begins in the past holds up nothing else for long. */
+  private static final int EPOCHS_A_STEP = 16;
+
+  private static final byte[] NO_EVENTS = {};
 
   private static final class Feed {
     final int hub;
     final long ticket;
-    final Subject subject;
     long next;
 
-    Feed(int hub, long ticket, Subject subject, long next) {
+    Feed(int hub, long ticket, long next) {
       this.hub = hub;
       this.ticket = ticket;
-      this.subject = subject;
       this.next = next;
     }
   }
 
   private final Layout layout;
-  private final Pooling pooling;
   private final SavedEpochs journal;
   private final Conversations conversations;
-  private final List<Feed> feeds = new ArrayList<>();
-  private final Map<Subject, Long> asked = new LinkedHashMap<>();
-  private long countedFrom;
+  private final Map<Subject, List<Feed>> feeds = new LinkedHashMap<>();
 
-  Feeds(Seating seating, SavedEpochs journal, Conversations conversations) {
-    this.layout = seating.layout();
-    this.pooling = seating.tuning().pooling();
+  Feeds(Layout layout, SavedEpochs journal, Conversations conversations) {
+    this.layout = layout;
     this.journal = journal;
     this.conversations = conversations;
   }
 
-  void countAsks(Subject subject, int obligations) {
-    asked.merge(subject, (long) obligations, Long::sum);
+  boolean has(int hub, Subject subject) {
+    return feeds.getOrDefault(subject, List.of()).stream().anyMatch(feed -> feed.hub == hub);
   }
 
-  void subscribe(int hub, long ticket, Subject subject, long from) {
-    feeds.add(new Feed(hub, ticket, subject, from));
+  void subscribe(int hub, Note.Subscribe order, @Nullable Subject subject) {
+    long from = Math.max(order.from(), order.withPast() ? journal.first() : journal.next());
+    Feed feed = new Feed(hub, order.ticket(), from);
+    if (subject == null) {
+      tell(feed, new Note.End(feed.ticket));
+    } else {
+      feeds.computeIfAbsent(subject, _ -> new ArrayList<>()).add(feed);
+      send(feed, from, false, NO_EVENTS);
+      step();
+    }
   }
 
   void end(int hub, long ticket) {
-    feeds.removeIf(feed -> feed.hub == hub && feed.ticket == ticket);
+    feeds.values().forEach(each -> each.removeIf(feed -> feed.hub == hub && feed.ticket == ticket));
   }
 
   void restarted(int hub) {
-    feeds.removeIf(feed -> feed.hub == hub);
+    feeds.values().forEach(each -> each.removeIf(feed -> feed.hub == hub));
   }
 
-  /** Feeds the epochs before {@code next}. */
-  void step(long next, boolean closed) {
-    feeds.removeIf(feed -> !send(feed, next, closed));
-    if (next - countedFrom >= WANT_EVERY_EPOCHS) {
-      double epochs = (double) (next - countedFrom);
-      asked.forEach((subject, obligations) -> wantIfCheaper(subject, obligations / epochs, next));
-      asked.clear();
-      countedFrom = next;
-    }
+  void step() {
+    // In this order, since an epoch may be saved in between.
+    boolean closed = journal.closed();
+    long next = journal.next();
+    feeds.values().removeIf(List::isEmpty);
+    feeds.forEach(
+        (subject, ofSubject) -> {
+          ofSubject.removeIf(this::endIfStuck);
+          ofSubject.stream()
+              .map(feed -> feed.next)
+              .distinct()
+              .toList()
+              .forEach(from -> sendFrom(from, next, subject, ofSubject));
+          for (Feed feed : ofSubject) {
+            if (closed && feed.next >= next && feed.next < FOREVER) {
+              send(feed, FOREVER, true, NO_EVENTS);
+            }
+          }
+        });
   }
 
-  /** False if the feed has ended. */
-  private boolean send(Feed feed, long next, boolean closed) {
-    Conversation conversation = conversations.with(feed.hub);
-    int partition = layout.partitionOf(feed.hub);
-    while (feed.next < next
-        && feed.next >= journal.first()
-        && conversation.unsentNotes() < MOST_UNSENT) {
-      Batch epoch = journal.read(feed.next);
-      if (epoch.end() == Batch.End.MORE) {
-        break;
+  /** Each epoch is read and shared out once, for all the feeds that have come to it. */
+  private void sendFrom(long from, long next, Subject subject, List<Feed> ofSubject) {
+    long at = from;
+    for (int left = EPOCHS_A_STEP; left > 0 && at < next; left--) {
+      Batch epoch = journal.read(at);
+      List<List<Event>> parts = subject.divide(epoch.events(), layout);
+      for (Feed feed : ofSubject) {
+        if (feed.next == at) {
+          List<Event> part = parts.get(subject.isAtGroup() ? layout.partitionOf(feed.hub) : 0);
+          send(feed, epoch.through() + 1, epoch.end() != Batch.End.SEAL, subject.write(part));
+        }
       }
-      feed.next = epoch.through() + 1;
-      conversation.tell(
-          Note.FEED.write(
-              feed.ticket,
-              out -> {
-                out.writeSmall(epoch.through() - epoch.epoch());
-                out.write(epoch.end() == Batch.End.GAP);
-                feed.subject.write(shareOf(epoch, feed.subject, partition), out);
-              }));
-    }
-    if (closed || feed.next < next) {
-      conversation.tell(Note.end(feed.ticket));
-      return false;
-    }
-    return true;
-  }
-
-  /** Supposes that the other members have as much to feed as this one. The hub will know better. */
-  private void wantIfCheaper(Subject subject, double asksAnEpoch, long next) {
-    if (journal.first() >= next) {
-      return; // No epoch is left to take a sample of.
-    }
-    BitWriter sample = new BitWriter();
-    subject.write(shareOf(journal.read(next - 1), subject, 0), sample);
-    int members = subject.members.size();
-    double gain =
-        Costs.gain(
-            members, asksAnEpoch / layout.partitions(), (double) members * sample.finish().length);
-    if (pooling == Pooling.WHEN_CHEAPER && gain < Costs.GAIN_TO_OPEN) {
-      return;
-    }
-    for (int partition = 0; partition < layout.partitions(); partition++) {
-      int hub = layout.hub(partition);
-      boolean fed =
-          feeds.stream().anyMatch(feed -> feed.hub == hub && feed.subject.equals(subject));
-      if (!fed && conversations.with(hub).unsentNotes() == 0) {
-        conversations
-            .with(hub)
-            .tell(
-                Note.WANT.write(
-                    0,
-                    out -> {
-                      subject.writeName(out);
-                      out.writeSmall(next);
-                      out.writeSmall((long) Math.ceil(asksAnEpoch));
-                    }));
-      }
+      at = epoch.through() + 1;
     }
   }
 
-  private List<Event> shareOf(Batch epoch, Subject subject, int partition) {
-    return epoch.events().stream()
-        .filter(event -> subject.partitionOf(event, layout.partitions()) == partition)
-        .toList();
+  private boolean endIfStuck(Feed feed) {
+    boolean stuck =
+        feed.next < journal.first() || conversations.with(feed.hub).unsentNotes() >= MOST_UNSENT;
+    if (stuck) {
+      tell(feed, new Note.End(feed.ticket));
+    }
+    return stuck;
+  }
+
+  private void send(Feed feed, long next, boolean gap, byte[] events) {
+    tell(feed, new Note.Feed(feed.ticket, feed.next, next, gap, events));
+    feed.next = next;
+  }
+
+  private void tell(Feed feed, Note note) {
+    conversations.with(feed.hub).tell(note.encode());
   }
 }

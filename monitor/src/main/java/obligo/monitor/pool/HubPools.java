@@ -3,28 +3,46 @@ package obligo.monitor.pool;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import obligo.model.Epochs;
+import obligo.model.BadInput;
+import obligo.model.Layout;
 import obligo.monitor.Seating;
-import obligo.monitor.bits.BitReader;
+import obligo.monitor.Tuning;
+import obligo.monitor.Tuning.Pooling;
 import obligo.monitor.letters.Conversations;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.time.Pace;
 
 /**
- * A hub's pools. It opens one when a member finds that it is asked more than it would have to feed.
+ * A hub's pools. One opens when its members find that they are asked more than they would have to
+ * feed, or unasked if its group is large. Either way it closes if it turns out not to pay.
  */
 public final class HubPools {
-  /** How long a subject rests after its pool has closed. */
-  private static final int REST_EPOCHS = 50;
+  /**
+   * Asking so many members, even for the second that it takes to find out the cost, can overload
+   * them. Feeding in vain for a few seconds cannot.
+   */
+  private static final int LARGE_GROUP = 8;
+
+  /** For how many epochs a member's wish counts. */
+  private static final int WISH_EPOCHS = 10;
+
+  private record Wish(long saving, long untilMs) {}
 
   private final Pool.Setting setting;
+  private final Tuning tuning;
+  private final Layout layout;
   private final Subjects subjects;
+  private final long[] tickets;
   private final Map<Subject, Pool> pools = new LinkedHashMap<>();
+  private final Map<Subject, Map<Integer, Wish>> wishes = new HashMap<>();
   private final Map<Subject, Long> restsUntilMs = new HashMap<>();
-  private long tickets;
+  private int versionSeen;
 
   public HubPools(Seating seating, Plans plans, Conversations conversations, Pace pace) {
-    this.setting = new Pool.Setting(seating, plans, conversations, pace, () -> ++tickets);
+    this.tuning = seating.tuning();
+    this.layout = seating.layout();
+    this.tickets = new long[layout.nodes()];
+    this.setting = new Pool.Setting(seating, plans, conversations, pace, node -> tickets[node]++);
     this.subjects = new Subjects(plans);
   }
 
@@ -33,18 +51,18 @@ public final class HubPools {
     return pools.values().stream().anyMatch(Pool::isServing);
   }
 
-  public void read(int peer, byte[] bytes) {
-    BitReader in = new BitReader(bytes);
-    Note note = Note.read(in);
-    long ticket = Note.readTicket(in);
-    if (note == Note.WANT) {
-      want(peer, in);
-      return;
+  public void read(int node, byte[] bytes) {
+    if (layout.isHub(node)) {
+      throw new BadInput("A hub sent a note that only nodes do");
     }
-    for (Pool pool : pools.values()) {
-      if (pool.read(peer, note, ticket, in)) {
-        return;
+    Note note = Note.decode(bytes);
+    if (note instanceof Note.Want(Subject.Name name, long saving)) {
+      Subject subject = subjects.named(name);
+      if (subject != null) {
+        want(node, subject, saving);
       }
+    } else {
+      pools.values().forEach(pool -> pool.read(node, note));
     }
   }
 
@@ -54,15 +72,20 @@ public final class HubPools {
 
   /** Returns when to call again. */
   public long step() {
+    if (versionSeen != setting.plans().latestVersion() && setting.plans().areReady() && tuning.pooling() != Pooling.NEVER) {
+      versionSeen = setting.plans().latestVersion();
+      int least = tuning.pooling() == Pooling.ALWAYS ? LARGE_GROUP / 2 : LARGE_GROUP;
+      subjects.all(versionSeen).stream()
+          .filter(subject -> subject.group.size() >= least && !pools.containsKey(subject))
+          .forEach(this::open);
+    }
     long nextMs = Long.MAX_VALUE;
     for (var open = pools.entrySet().iterator(); open.hasNext(); ) {
       var entry = open.next();
       long dueMs = entry.getValue().step();
       if (entry.getValue().isOver()) {
         entry.getValue().close();
-        restsUntilMs.put(
-            entry.getKey(),
-            setting.pace().nowMs() + (long) REST_EPOCHS * setting.seating().tuning().epochMs());
+        restsUntilMs.put(entry.getKey(), inEpochs(Spans.of(tuning).lag()));
         open.remove();
       } else {
         nextMs = Math.min(nextMs, dueMs);
@@ -71,17 +94,35 @@ public final class HubPools {
     return nextMs;
   }
 
-  private void want(int peer, BitReader in) {
-    Subject subject = subjects.readName(in);
-    long epoch = in.readSmall();
-    double asks = (double) in.readSmall() / setting.seating().layout().partitions();
-    in.require(epoch <= 2 * Epochs.MAX);
-    if (subject != null
-        && subject.members.contains(peer)
-        && !pools.containsKey(subject)
-        && setting.pace().nowMs() >= restsUntilMs.getOrDefault(subject, Long.MIN_VALUE)) {
-      pools.put(subject, new Pool(setting, subject, epoch, asks));
-      setting.pace().preferOddEpochs(true);
+  private void want(int node, Subject subject, long saving) {
+    long nowMs = setting.pace().nowMs();
+    Pool pool = pools.get(subject);
+    if (pool != null) {
+      pool.invite(node);
+      return;
     }
+    Map<Integer, Wish> recent = wishes.computeIfAbsent(subject, _ -> new LinkedHashMap<>());
+    recent.put(node, new Wish(saving, inEpochs(WISH_EPOCHS)));
+    recent.values().removeIf(wish -> wish.untilMs < nowMs);
+    boolean pays =
+        tuning.pooling() == Pooling.ALWAYS
+            || recent.values().stream().mapToLong(Wish::saving).sum()
+                > Costs.GAIN_TO_OPEN * Costs.MARKS_BYTES * layout.nodes();
+    if (pays && nowMs >= restsUntilMs.getOrDefault(subject, Long.MIN_VALUE)) {
+      recent.keySet().forEach(open(subject)::invite);
+      wishes.remove(subject);
+    }
+  }
+
+  private Pool open(Subject subject) {
+    int self = setting.seating().self().participant();
+    Pool pool = new Pool(setting, Share.of(subject, self, layout));
+    pools.put(subject, pool);
+    setting.pace().preferOddEpochs(true);
+    return pool;
+  }
+
+  private long inEpochs(int epochs) {
+    return setting.pace().nowMs() + (long) epochs * tuning.epochMs();
   }
 }

@@ -1,16 +1,16 @@
 package obligo.monitor.pool;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Seating;
 import obligo.monitor.Tuning.Pooling;
-import obligo.monitor.bits.BitReader;
-import obligo.monitor.letters.Asker;
 import obligo.monitor.letters.Conversation;
 import obligo.monitor.letters.Conversations;
 import obligo.monitor.owner.Source;
@@ -22,59 +22,39 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's dealings with pools: as an owner that asks them, and as a member that feeds them. */
 public final class NodePools implements StandIns {
-  /** A pool has forgotten older epochs, so an owner that is catching up asks the members. */
-  private static final int RECENT_EPOCHS = 16;
-
-  /** The keys of a subject that one hub pools. */
-  private record Share(Subject subject, int hub) {}
-
-  private record Account(long ticket, long from, Asker asker) implements Conversation.Topic {
-    @Override
-    public boolean hasNote() {
-      return asker.hasLetter();
-    }
-
-    @Override
-    public byte[] writeNote() {
-      return Note.ASKS.write(ticket, asker::write);
-    }
-  }
-
+  private final Seating seating;
   private final Layout layout;
-  private final Pooling pooling;
+  private final Spans spans;
   private final Subjects subjects;
   private final Conversations conversations;
   private final Pace pace;
   private final Feeds feeds;
-  private final Map<Share, Account> accounts = new LinkedHashMap<>();
+  private final Demand demand;
+  private final List<Patron> patrons = new ArrayList<>();
+  private final Map<Subject, @Nullable Patron[]> byPartition = new IdentityHashMap<>();
   private boolean anyDissolved;
 
   public NodePools(
       Seating seating, Plans plans, SavedEpochs journal, Conversations conversations, Pace pace) {
+    this.seating = seating;
     this.layout = seating.layout();
-    this.pooling = seating.tuning().pooling();
+    this.spans = Spans.of(seating.tuning());
     this.subjects = new Subjects(plans);
     this.conversations = conversations;
     this.pace = pace;
-    this.feeds = new Feeds(seating, journal, conversations);
+    this.feeds = new Feeds(layout, journal, conversations);
+    this.demand = new Demand(seating, journal);
   }
 
   @Override
   public @Nullable Source standIn(Question question, Event trigger, long first) {
-    Subject subject = accounts.isEmpty() ? null : subjects.of(question);
-    if (subject == null) {
+    Subject subject = patrons.isEmpty() ? null : subjects.of(question);
+    @Nullable Patron[] ofSubject = subject == null ? null : byPartition.get(subject);
+    if (subject == null || ofSubject == null) {
       return null;
     }
-    int hub =
-        layout.hub(Subject.partitionOf(question.strand().keyHash(trigger), layout.partitions()));
-    Account account = accounts.get(new Share(subject, hub));
-    if (account == null) {
-      return null;
-    }
-    long now = Math.max(pace.epoch(), account.asker.ended());
-    return first >= Math.max(account.from, now - subject.lookBack - RECENT_EPOCHS)
-        ? account.asker
-        : null;
+    Patron patron = ofSubject[subject.partitionAsked(trigger, layout)];
+    return patron == null ? null : patron.standIn(trigger, first, spans);
   }
 
   @Override
@@ -84,76 +64,92 @@ public final class NodePools implements StandIns {
     return any;
   }
 
-  /** This node has been asked so many obligations of one question. */
-  public void asked(Question question, int obligations) {
-    Subject subject = pooling == Pooling.NEVER ? null : subjects.of(question);
+  /** An owner has asked this node so many obligations of one question. */
+  public void asked(int owner, Question question, int obligations) {
+    Subject subject = seating.tuning().pooling() == Pooling.NEVER ? null : subjects.of(question);
     if (subject != null) {
-      feeds.countAsks(subject, obligations);
+      demand.count(subject, owner, obligations);
     }
   }
 
   public void read(int hub, byte[] bytes) {
-    BitReader in = new BitReader(bytes);
-    in.require(layout.isHub(hub));
-    Note note = Note.read(in);
-    long ticket = Note.readTicket(in);
-    switch (note) {
-      case SUBSCRIBE, OFFER -> accept(hub, note, ticket, in);
-      case ANSWERS -> {
-        for (Account account : accounts.values()) {
-          if (account.asker.node() == hub && account.ticket == ticket) {
-            account.asker.read(in);
+    if (!layout.isHub(hub)) {
+      throw new BadInput("Participant " + hub + " keeps no pools");
+    }
+    switch (Note.decode(bytes)) {
+      case Note.Letter(long ticket, byte[] body) -> {
+        for (Patron patron : patrons) {
+          if (patron.share.hub() == hub && patron.ticket == ticket) {
+            anyDissolved |= patron.read(body);
           }
         }
       }
-      case END -> {
+      case Note.Offer(long ticket, Subject.Name name) -> accept(hub, ticket, subjects.named(name));
+      case Note.Subscribe subscribe ->
+          feeds.subscribe(hub, subscribe, subjects.named(subscribe.subject()));
+      case Note.End(long ticket) -> {
         feeds.end(hub, ticket);
-        dissolve(account -> account.asker.node() == hub && account.ticket == ticket);
+        leave(patron -> patron.share.hub() == hub && patron.ticket == ticket);
       }
-      case ASKS, FEED, WANT -> in.require(false);
+      case Note.Feed _, Note.Want _ -> throw new BadInput("A hub sent a note that is for hubs");
     }
   }
 
   public void restarted(int hub) {
     feeds.restarted(hub);
-    dissolve(account -> account.asker.node() == hub);
+    leave(patron -> patron.share.hub() == hub);
   }
 
-  /** Time has passed, and the epochs before {@code next} have ended here. */
-  public void review(long next, boolean closed) {
-    feeds.step(next, closed);
-    if (!accounts.isEmpty()) {
-      dissolve(account -> conversations.isOverdue(account.asker.node()));
-    }
-    accounts.values().forEach(account -> account.asker.review());
+  /** Time has passed, and epochs may have been saved. */
+  public void review() {
+    feeds.step();
+    demand.review(
+        (hub, subject, saving) -> {
+          Conversation conversation = conversations.with(hub);
+          if (!feeds.has(hub, subject) && conversation.unsentNotes() == 0) {
+            conversation.tell(new Note.Want(subject.name, saving).encode());
+          }
+        });
+    leave(this::isForsaken);
+    patrons.forEach(patron -> patron.asker.review());
   }
 
-  private void accept(int hub, Note note, long ticket, BitReader in) {
-    Subject subject = subjects.readName(in);
-    long from = in.readSmall();
+  /** A hub that is only slow gets the time that a member would. */
+  private boolean isForsaken(Patron patron) {
+    boolean silent = conversations.isOverdue(patron.share.hub());
+    patron.silentFromMs = silent ? Math.min(patron.silentFromMs, pace.nowMs()) : Long.MAX_VALUE;
+    return silent
+        && pace.nowMs() - patron.silentFromMs >= (long) spans.lag() * seating.tuning().epochMs() / 2;
+  }
+
+  private void accept(int hub, long ticket, @Nullable Subject subject) {
     Conversation conversation = conversations.with(hub);
     if (subject == null) {
-      conversation.tell(Note.end(ticket));
-    } else if (note == Note.SUBSCRIBE) {
-      feeds.subscribe(hub, ticket, subject, from);
-    } else if (!accounts.containsKey(new Share(subject, hub))) {
-      Account account = new Account(ticket, from, conversation.askerOfPool());
-      conversation.raise(account);
-      accounts.put(new Share(subject, hub), account);
+      conversation.tell(new Note.End(ticket).encode());
+      return;
+    }
+    leave(patron -> patron.share.hub() == hub && patron.share.subject().equals(subject));
+    Patron patron = new Patron(ticket, Share.of(subject, hub, layout), conversation.askerOfPool());
+    conversation.raise(patron);
+    patrons.add(patron);
+    place(patron.share, patron);
+  }
+
+  private void leave(Predicate<Patron> ended) {
+    for (Patron patron : patrons.stream().filter(ended).toList()) {
+      Conversation conversation = conversations.with(patron.share.hub());
+      patrons.remove(patron);
+      place(patron.share, null);
+      patron.dissolve();
+      conversation.drop(patron);
+      conversation.tell(new Note.End(patron.ticket).encode());
+      anyDissolved = true;
     }
   }
 
-  private void dissolve(Predicate<Account> ended) {
-    for (var entry : List.copyOf(accounts.entrySet())) {
-      Account account = entry.getValue();
-      if (ended.test(account)) {
-        Conversation conversation = conversations.with(account.asker.node());
-        accounts.remove(entry.getKey());
-        account.asker.dissolve();
-        conversation.drop(account);
-        conversation.tell(Note.end(account.ticket));
-        anyDissolved = true;
-      }
-    }
+  private void place(Share share, @Nullable Patron patron) {
+    byPartition.computeIfAbsent(share.subject(), _ -> new Patron[layout.partitions()])[
+            layout.partitionOf(share.hub())] =
+        patron;
   }
 }

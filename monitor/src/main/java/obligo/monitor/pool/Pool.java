@@ -1,85 +1,70 @@
 package obligo.monitor.pool;
 
-import java.util.HashMap;
+import static obligo.model.Epochs.FOREVER;
+import static obligo.monitor.pool.Members.NO_TICKET;
+
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
-import obligo.model.Epochs;
+import java.util.function.IntToLongFunction;
 import obligo.monitor.Seating;
 import obligo.monitor.Tuning.Pooling;
-import obligo.monitor.bits.BitReader;
-import obligo.monitor.letters.Answerer;
 import obligo.monitor.letters.Conversation;
 import obligo.monitor.letters.Conversations;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.settler.Settler;
 import obligo.monitor.time.Pace;
 
-/** One hub's share of the keys of one subject: a settler that stands in for all the members. */
+/** One hub's share of one subject: its members' feeds, and the owners that it answers for them. */
 final class Pool {
-  /** Owners are let in only once the members have kept up for this many epochs. */
-  private static final int TRIAL_EPOCHS = 4;
+  /** How long a group's pool waits for its last members, before it serves without them. */
+  private static final int MUSTER_EPOCHS = 10;
 
-  private static final int REVIEW_EPOCHS = 64;
+  /** How often it turns again to nodes that have declined or left. */
+  private static final int RETRY_EPOCHS = 4;
 
-  /** Past this, what the other members have seen would reach owners too late. */
-  private static final int STALL_EPOCHS = 3;
+  /** In hundredths of an epoch: how long the end of an epoch waits for the slower feeds. */
+  private static final int WAIT_FOR_FEEDS = 40;
 
-  private static final int MOST_BACKLOG = 256;
+  /** The same: how far apart marks are owed, when a member that is catching up brings them. */
+  private static final int BETWEEN_MARKS = 30;
 
-  /** What all the pools of a hub share. */
+  /** Watches and events together. */
+  private static final int MOST_HELD = 6_000_000;
+
+  /**
+   * What all the pools of a hub share.
+   *
+   * @param tickets gives a new one for a node
+   */
   record Setting(
-      Seating seating, Plans plans, Conversations conversations, Pace pace, LongSupplier tickets) {}
-
-  private record Customer(long ticket, Answerer answerer, Conversation conversation)
-      implements Conversation.Topic {
-    @Override
-    public boolean hasNote() {
-      return answerer.hasLetter();
-    }
-
-    @Override
-    public byte[] writeNote() {
-      return Note.ANSWERS.write(ticket, answerer::write);
-    }
-
-    void dismiss() {
-      conversation.drop(this);
-      conversation.tell(Note.end(ticket));
-      answerer.forget();
-    }
-  }
+      Seating seating,
+      Plans plans,
+      Conversations conversations,
+      Pace pace,
+      IntToLongFunction tickets) {}
 
   private final Setting setting;
-  private final Subject subject;
-  private final PoolJournal journal;
-  private final Settler settler;
-  private final Map<Integer, Long> memberTickets = new HashMap<>();
+  private final Share share;
+  private final Spans spans;
+  private final Members members;
   private final Map<Integer, Customer> customers = new LinkedHashMap<>();
-  private final long start;
-  private long stallsAtMs = Long.MAX_VALUE;
-  private long reviewedAt;
-  private double asks;
-  private long fedBytes;
+  private boolean serving;
+  private boolean stirred;
   private boolean over;
+  private long musterFrom = FOREVER;
+  private long beatenLevel;
+  private long beatAtMs = Long.MAX_VALUE;
+  private long markAtMs = Long.MIN_VALUE;
+  private long retryAtMs = Long.MIN_VALUE;
+  private long weighedAt;
+  private long feedingBytes;
 
-  /** {@code asksAnEpoch} is what a member expects it to be asked. */
-  Pool(Setting setting, Subject subject, long start, double asksAnEpoch) {
+  Pool(Setting setting, Share share) {
     this.setting = setting;
-    this.subject = subject;
-    this.start = start;
-    journal = new PoolJournal(subject.members.size(), start);
-    settler =
-        Settler.ofEventsFrom(
-            start, journal, setting.plans, setting.seating.tuning().segmentEpochs());
-    reviewedAt = start;
-    asks = asksAnEpoch * TRIAL_EPOCHS;
-    for (int member : subject.members) {
-      long ticket = setting.tickets.getAsLong();
-      memberTickets.put(member, ticket);
-      announce(member, Note.SUBSCRIBE, ticket, start);
-    }
+    this.share = share;
+    this.spans = Spans.of(setting.seating.tuning());
+    this.members = new Members(share, spans);
   }
 
   boolean isOver() {
@@ -87,114 +72,183 @@ final class Pool {
   }
 
   boolean isServing() {
-    return !customers.isEmpty();
+    return serving;
+  }
+
+  /** Asks a node to feed it, if that is a member which does not. */
+  void invite(int node) {
+    int member = share.memberOf(node);
+    if (member >= 0 && members.ticketOf(member) == NO_TICKET) {
+      subscribe(member);
+    }
   }
 
   /** Takes a note, if its ticket is one of this pool's. */
-  boolean read(int peer, Note note, long ticket, BitReader in) {
-    Customer customer = customers.get(peer);
-    if (customer != null && customer.ticket == ticket) {
-      int taken =
-          note == Note.ASKS
-              ? customer.answerer.admitIf(
-                  asked -> subject.covers(asked.question()) && asked.first() >= journal.first(),
-                  setting.plans,
-                  in)
-              : -1;
-      asks += Math.max(0, taken);
-      if (taken < 0) {
-        customers.remove(peer);
-        customer.dismiss();
+  void read(int node, Note note) {
+    Customer customer = customers.get(node);
+    long asOwner = customer == null ? NO_TICKET : customer.ticket;
+    int member = share.memberOf(node);
+    long asMember = member < 0 ? NO_TICKET : members.ticketOf(member);
+    switch (note) {
+      case Note.Letter(long ticket, byte[] body) when customer != null && ticket == asOwner -> {
+        if (!customer.read(body, setting.plans)) {
+          dismiss(node);
+          offer(node);
+        }
       }
-      return true;
+      case Note.Feed feed when feed.ticket() == asMember -> {
+        members.take(member, feed);
+        feedingBytes += feed.events().length + Costs.FEEDING_BYTES;
+        stirred = true;
+      }
+      case Note.End(long ticket) when ticket == asOwner -> dismiss(node);
+      case Note.End(long ticket) when ticket == asMember -> {
+        members.setTicket(member, NO_TICKET);
+        stirred = true;
+      }
+      default -> {}
     }
-    if (memberTickets.getOrDefault(peer, -1L) != ticket) {
-      return false;
-    }
-    over |= note != Note.FEED || journal.backlog() > MOST_BACKLOG;
-    if (!over) {
-      long following = in.readSmall();
-      in.require(following <= Epochs.MAX);
-      boolean gap = in.readBit();
-      journal.feed(subject.members.indexOf(peer), subject.read(in), gap, following);
-      fedBytes += in.position();
-    }
-    return true;
   }
 
-  void restarted(int peer) {
-    Customer customer = customers.remove(peer);
-    if (customer != null) {
-      customer.answerer.forget();
+  /** A member's new monitor feeds on from where the old one stopped, so nobody need ask again. */
+  void restarted(int node) {
+    int member = share.memberOf(node);
+    if (member >= 0 && members.ticketOf(member) != NO_TICKET) {
+      subscribe(member);
     }
-    over |= memberTickets.containsKey(peer);
+    if (customers.containsKey(node)) {
+      customers.remove(node).answerer.forget();
+      offer(node);
+    }
   }
 
-  /** Settles what has been fed. Returns when it must be looked at again. */
+  /** Returns when it must be looked at again. */
   long step() {
-    Pace pace = setting.pace;
-    int epochMs = setting.seating.tuning().epochMs();
-    if (settler.next() < journal.next()) {
-      while (settler.next() < journal.next()) {
-        settler.advance();
-      }
-      stallsAtMs = Long.MAX_VALUE;
-      pace.beat(settler.ended());
-      journal.releaseBefore(settler.next() - subject.lookBack - REVIEW_EPOCHS);
-      for (Customer customer : customers.values()) {
-        customer.answerer.review();
-        customer.answerer.limitBacklog();
-      }
-      if (settler.next() - reviewedAt >= (reviewedAt == start ? TRIAL_EPOCHS : REVIEW_EPOCHS)) {
-        review();
-      }
+    long nowMs = setting.pace.nowMs();
+    if (stirred) {
+      stirred = false;
+      members.review();
+      review();
     }
-    if (journal.backlog() > 0) {
-      stallsAtMs = Math.min(stallsAtMs, pace.nowMs() + (long) STALL_EPOCHS * epochMs);
+    if (nowMs >= retryAtMs && !over) {
+      retryAtMs = nowMs + (long) RETRY_EPOCHS * setting.seating.tuning().epochMs();
+      retry();
     }
-    over |= pace.nowMs() >= stallsAtMs;
-    return stallsAtMs;
+    boolean beaten = beat(nowMs);
+    if (members.hasNews() && (beaten || nowMs >= markAtMs)) {
+      markAtMs = nowMs + setting.pace.patientMs(BETWEEN_MARKS);
+      long news = members.takeNews();
+      customers.values().forEach(customer -> customer.answerer.owe(news));
+    }
+    return Math.min(beatAtMs, members.hasNews() ? markAtMs : Long.MAX_VALUE);
   }
 
   void close() {
-    List.copyOf(customers.values()).forEach(Customer::dismiss);
-    memberTickets.forEach(
-        (member, ticket) -> setting.conversations.with(member).tell(Note.end(ticket)));
-  }
-
-  /** Ends the pool if it does not pay, or else offers it to the owners that lack it. */
-  private void review() {
-    double epochs = (double) (settler.next() - reviewedAt);
-    double gain = Costs.gain(subject.members.size(), asks / epochs, fedBytes / epochs);
-    boolean always = setting.seating.tuning().pooling() == Pooling.ALWAYS;
-    over |= always ? asks == 0 : gain < (isServing() ? Costs.GAIN_TO_STAY : Costs.GAIN_TO_OPEN);
-    reviewedAt = settler.next();
-    asks = 0;
-    fedBytes = 0;
-    for (int node = 0; !over && node < setting.seating.layout().nodes(); node++) {
-      customers.computeIfAbsent(node, this::offer);
+    List.copyOf(customers.keySet()).forEach(this::dismiss);
+    for (int member = 0; member < share.members().size(); member++) {
+      if (members.ticketOf(member) != NO_TICKET) {
+        tell(share.members().get(member), new Note.End(members.ticketOf(member)));
+      }
     }
   }
 
-  private Customer offer(int node) {
-    Conversation conversation = setting.conversations.with(node);
-    Customer customer =
-        new Customer(setting.tickets.getAsLong(), conversation.answererFor(settler), conversation);
-    conversation.raise(customer);
-    announce(node, Note.OFFER, customer.ticket, start);
-    return customer;
+  /** Tells the pace that an epoch has ended, once all have fed it or the slowest are late. */
+  private boolean beat(long nowMs) {
+    long level = members.roll.level();
+    if (level > beatenLevel) {
+      beatAtMs = Math.min(beatAtMs, nowMs + setting.pace.patientMs(WAIT_FOR_FEEDS));
+      if (nowMs >= beatAtMs || members.roll.mark() >= level - 1) {
+        beatenLevel = level;
+        beatAtMs = Long.MAX_VALUE;
+        setting.pace.beat(level - 1);
+        customers.values().forEach(customer -> customer.answerer.limitBacklog());
+        over |= members.matcher.watches() + members.matcher.events() > MOST_HELD;
+        return true;
+      }
+    }
+    return false;
   }
 
-  private void announce(int node, Note note, long ticket, long epoch) {
-    setting
-        .conversations
-        .with(node)
-        .tell(
-            note.write(
-                ticket,
-                out -> {
-                  subject.writeName(out);
-                  out.writeSmall(epoch);
-                }));
+  private void review() {
+    long level = members.roll.level();
+    int in = members.countIn();
+    if (!serving && in > 0) {
+      musterFrom = Math.min(musterFrom, level);
+      serving =
+          !share.subject().isAtGroup()
+              || in == share.members().size()
+              || level >= musterFrom + MUSTER_EPOCHS;
+      weighedAt = Math.max(level, share.subject().start);
+      retryAtMs = serving ? Long.MIN_VALUE : retryAtMs;
+    } else if (serving && level >= weighedAt + spans.review()) {
+      over |= !pays((double) (level - weighedAt));
+      weighedAt = level;
+      feedingBytes = 0;
+      customers.values().forEach(customer -> Arrays.fill(customer.asked, 0));
+    }
+  }
+
+  /** Whether the last epochs would have cost about as much, or more, without it. */
+  private boolean pays(double epochs) {
+    int keyBytes = share.subject().keyBytes;
+    int witnesses = share.subject().isAtGroup() ? members.countIn() : 1;
+    double direct = 0;
+    double pooled = feedingBytes / epochs + (double) Costs.MARKS_BYTES * customers.size();
+    for (Customer customer : customers.values()) {
+      for (int asked : customer.asked) {
+        direct += witnesses * Costs.asking(asked / epochs, keyBytes);
+      }
+      pooled += Costs.asking(Arrays.stream(customer.asked).sum() / epochs, keyBytes);
+    }
+    if (setting.seating.tuning().pooling() == Pooling.ALWAYS) {
+      return direct > 0;
+    }
+    double askingAgain = (double) members.matcher.watches() * witnesses * keyBytes / spans.kept();
+    return direct + askingAgain >= Costs.GAIN_TO_STAY * pooled;
+  }
+
+  private void retry() {
+    if (share.subject().isAtGroup()) {
+      share.members().forEach(this::invite);
+    }
+    for (int node = 0; serving && node < setting.seating.layout().nodes(); node++) {
+      if (!customers.containsKey(node)) {
+        offer(node);
+      }
+    }
+  }
+
+  /** A group's pool can take over what is open only if its new member feeds the recent past too. */
+  private void subscribe(int member) {
+    Roll.Line line = members.roll.line(member);
+    if (line.next == FOREVER) {
+      return; // It has closed, and fed all that there is.
+    }
+    int node = share.members().get(member);
+    boolean withPast = line.isIn() || (serving && share.subject().isAtGroup());
+    long from = withPast ? Math.max(line.next, members.oldest()) : line.next;
+    members.setTicket(member, setting.tickets.applyAsLong(node));
+    tell(node, new Note.Subscribe(members.ticketOf(member), share.subject().name, from, withPast));
+  }
+
+  private void offer(int node) {
+    Conversation conversation = setting.conversations.with(node);
+    Customer customer =
+        new Customer(setting.tickets.applyAsLong(node), share, members, conversation);
+    customers.put(node, customer);
+    conversation.raise(customer);
+    tell(node, new Note.Offer(customer.ticket, share.subject().name));
+    customer.answerer.owe(0);
+  }
+
+  private void dismiss(int node) {
+    Customer customer = customers.remove(node);
+    if (customer != null) {
+      customer.dismiss();
+    }
+  }
+
+  private void tell(int node, Note note) {
+    setting.conversations.with(node).tell(note.encode());
   }
 }

@@ -1,5 +1,6 @@
 package obligo.monitor.pool;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -9,7 +10,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import obligo.language.Place;
-import obligo.monitor.bits.BitReader;
 import obligo.monitor.logic.Term;
 import obligo.monitor.logic.Terms;
 import obligo.monitor.plan.Plan;
@@ -41,17 +41,16 @@ public final class Subjects {
     return of(question.version()).get(question.strand());
   }
 
-  /** Null if the name is of a version that has not reached us. */
-  @Nullable Subject readName(BitReader in) {
-    long version = in.readSmall() + 1;
-    long probe = in.readSmall();
-    if (version > plans.latestVersion()) {
-      return null;
-    }
-    return of((int) version).values().stream()
-        .filter(subject -> subject.probe == probe)
-        .findAny()
-        .orElse(null);
+  /** In the order of their names. */
+  List<Subject> all(int version) {
+    return of(version).values().stream().sorted(comparingInt(each -> each.name.probe())).toList();
+  }
+
+  /** Null if the name is of a version that has not reached us, or is still being compiled. */
+  @Nullable Subject named(Subject.Name name) {
+    return name.version() > plans.latestVersion() - (plans.areReady() ? 0 : 1)
+        ? null
+        : all(name.version()).stream().filter(each -> each.name.equals(name)).findAny().orElse(null);
   }
 
   private IdentityHashMap<Strand, Subject> of(int version) {
@@ -67,17 +66,24 @@ public final class Subjects {
         .collect(groupingBy(Probe::strand))
         .forEach(
             (strand, probes) -> {
-              if (strand.place() instanceof Place.Named group
-                  && group.members().size() >= LEAST_MEMBERS
+              if (hasManyNodes(strand.place())
                   && probes.stream()
                       .noneMatch(
                           probe ->
                               byNode.get(probe.id()) || probe.need().first() < -LONGEST_LOOK_BACK)
                   && hasOneKeyForEachType(probes)) {
-                subjects.put(strand, new Subject(plan, probes, group.members()));
+                subjects.put(strand, new Subject(plan, probes));
               }
             });
     return subjects;
+  }
+
+  private static boolean hasManyNodes(Place place) {
+    return switch (place) {
+      case Place.Named group -> group.members().size() >= LEAST_MEMBERS;
+      case Place.Addressed _ -> true;
+      case Place.Here _ -> false;
+    };
   }
 
   /** A pool does not say which member an event came from, so it cannot count nodes. */

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
@@ -25,7 +24,7 @@ import obligo.monitor.time.Agenda;
  * that it needs of the epochs up to {@link #through}: that is what makes silence about them a
  * proof.
  */
-public final class Settler {
+public final class Settler implements Settling {
   /** How many events are matched together. */
   private static final int BUNCH = 128;
 
@@ -46,49 +45,32 @@ public final class Settler {
   private int plansInHistory;
   private EpochSet gaps = EpochSet.NONE;
   private long next;
-  private long ended;
+  private long ended = -1;
   private boolean closed;
   private double eventsAnEpoch;
   private int epochsInMean;
 
   public Settler(SavedEpochs journal, Plans plans, int segmentEpochs) {
-    this(
-        journal,
-        plans,
-        segmentEpochs,
-        plans.rulebook().versions().getFirst().ruleSet().states(),
-        0);
-  }
-
-  /** One that knows no states, for a journal that begins at this epoch. */
-  public static Settler ofEventsFrom(
-      long start, SavedEpochs journal, Plans plans, int segmentEpochs) {
-    return new Settler(journal, plans, segmentEpochs, List.of(), start);
-  }
-
-  private Settler(
-      SavedEpochs journal, Plans plans, int segmentEpochs, List<State> declared, long start) {
-    this.next = start;
-    this.ended = start - 1;
     this.journal = journal;
     this.plans = plans;
     this.segmentEpochs = segmentEpochs;
-    this.states = new States(declared);
+    this.states = new States(plans.rulebook().versions().getFirst().ruleSet().states());
     this.stateWatches = new StateWatches(states);
     plans.rulebook().schema().types().forEach(_ -> watchedIndexes.add(new ArrayList<>()));
     this.histories = newHistories(List.of());
   }
 
-  /** The last epoch that a batch has ended, or -1. */
+  @Override
   public long ended() {
     return ended;
   }
 
+  @Override
   public boolean closed() {
     return closed;
   }
 
-  /** The progress mark. */
+  @Override
   public long through() {
     return closed ? FOREVER : next - 1;
   }
@@ -98,11 +80,12 @@ public final class Settler {
     return next;
   }
 
+  @Override
   public EpochSet gaps() {
     return gaps;
   }
 
-  /** A recent mean, from which owners choose the length of their fingerprints. */
+  @Override
   public double eventsAnEpoch() {
     return eventsAnEpoch;
   }
@@ -131,7 +114,7 @@ public final class Settler {
     return asked.anchor() >= next - segmentEpochs || asked.resume() >= next - segmentEpochs;
   }
 
-  /** Answers these watches for the past, and keeps them for what is to come. Returns its work. */
+  @Override
   public long admit(List<? extends Watch> watches) {
     if (plansInHistory != plans.compiled().size()) {
       histories = newHistories(histories);
@@ -160,6 +143,7 @@ public final class Settler {
     return work;
   }
 
+  @Override
   public void withdraw(Watch watch) {
     if (watch.isScheduled()) {
       expiries.cancel(watch);

@@ -48,6 +48,9 @@ public abstract class Watch extends Agenda.Entry {
 
   private long takenIn = -1;
 
+  /** Where a {@link Matcher} keeps it. */
+  char lane;
+
   @Nullable Watch nextInBucket;
   @Nullable Watch previousInBucket;
 
@@ -123,6 +126,14 @@ public abstract class Watch extends Agenda.Entry {
     }
     taken[counter]++;
     return true;
+  }
+
+  /**
+   * The same for matches that come in any order of epochs. One that is earlier than some match
+   * before it may be among the earliest, however many those are, so it is always taken.
+   */
+  final boolean takeInAnyOrder(int slot, long epoch) {
+    return epoch < takenIn || take(slot, epoch, false);
   }
 
   /** Whether searching the history further could add nothing for the probe in this slot. */
