@@ -1,5 +1,7 @@
 package obligo.backtest;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * parallel, and a run is the same whether they do or not.
  */
 public final class VirtualMonitor {
+  /** The wall clock would charge a monitor for the collector, and for other programs. */
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   /** A monitor that always has work left must not stop time. */
   private static final int MOST_TURNS_A_MILLISECOND = 200;
 
@@ -115,7 +120,7 @@ public final class VirtualMonitor {
     if (!awake()) {
       return;
     }
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     try {
       while (!inbox.isEmpty()) {
         inbox.remove().run();
@@ -126,7 +131,7 @@ public final class VirtualMonitor {
     } catch (RuntimeException e) {
       thrown = e;
     }
-    busyNanos += System.nanoTime() - startNanos;
+    busyNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
   }
 
   /** Lets the turn's effects happen, sets the alarm, and returns what the monitor threw. */

@@ -9,8 +9,8 @@ import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.settler.Settler;
-import obligo.monitor.survey.Channel;
 import obligo.monitor.settler.Settling;
+import obligo.monitor.survey.Channel;
 import org.jspecify.annotations.Nullable;
 
 /**

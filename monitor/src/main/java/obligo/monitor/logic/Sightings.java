@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * What one node has reported for one obligation. For a probe of events, a sighting is how many
- * matched in an epoch; a pool's come in any order, and may be ahead of its mark. For a probe of a state, it is the value from that epoch on; the value before
- * the first sighting is {@link #OFF}.
+ * matched in an epoch; a pool's come in any order, and may be ahead of its mark. For a probe of a
+ * state, it is the value from that epoch on; the value before the first sighting is {@link #OFF}.
  */
 public final class Sightings {
   public static final int OFF = 0;

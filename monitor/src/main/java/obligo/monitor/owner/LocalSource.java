@@ -67,7 +67,6 @@ public final class LocalSource extends Source {
     }
   }
 
-
   @Override
   public boolean congested() {
     return false;

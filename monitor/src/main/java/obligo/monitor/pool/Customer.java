@@ -11,8 +11,8 @@ import obligo.monitor.settler.Settling;
 import obligo.monitor.settler.Watch;
 
 /**
- * An owner, as a pool serves it. The marks and gaps that its verdicts rest on are those of the roll;
- * the mark in the answers only tells it which fingerprints it may forget.
+ * An owner, as a pool serves it. The marks and gaps that its verdicts rest on are those of the
+ * roll; the mark in the answers only tells it which fingerprints it may forget.
  */
 final class Customer implements Conversation.Topic, Settling {
   final long ticket;

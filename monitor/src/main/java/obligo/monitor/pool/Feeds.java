@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A member's side: sends the pools that it feeds each epoch, as soon as that is saved. */
 final class Feeds {
-  /** A hub that has not taken this many notes is gone. If it comes back, it will subscribe again. */
+  /**
+   * A hub that has not taken this many notes is gone. If it comes back, it will subscribe again.
+   */
   private static final int MOST_UNSENT = 128;
 
   /** So that a feed which begins in the past holds up nothing else for long. */

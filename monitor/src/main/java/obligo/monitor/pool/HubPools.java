@@ -72,7 +72,9 @@ public final class HubPools {
 
   /** Returns when to call again. */
   public long step() {
-    if (versionSeen != setting.plans().latestVersion() && setting.plans().areReady() && tuning.pooling() != Pooling.NEVER) {
+    if (versionSeen != setting.plans().latestVersion()
+        && setting.plans().areReady()
+        && tuning.pooling() != Pooling.NEVER) {
       versionSeen = setting.plans().latestVersion();
       int least = tuning.pooling() == Pooling.ALWAYS ? LARGE_GROUP / 2 : LARGE_GROUP;
       subjects.all(versionSeen).stream()

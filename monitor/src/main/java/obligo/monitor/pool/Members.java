@@ -124,7 +124,9 @@ final class Members {
     }
   }
 
-  /** Follows the feeds that have come: moves the level on, and takes members in or leaves them out. */
+  /**
+   * Follows the feeds that have come: moves the level on, and takes members in or leaves them out.
+   */
   void review() {
     raiseLevel();
     for (int index = 0; index < members.size(); index++) {

@@ -119,7 +119,8 @@ public final class NodePools implements StandIns {
     boolean silent = conversations.isOverdue(patron.share.hub());
     patron.silentFromMs = silent ? Math.min(patron.silentFromMs, pace.nowMs()) : Long.MAX_VALUE;
     return silent
-        && pace.nowMs() - patron.silentFromMs >= (long) spans.lag() * seating.tuning().epochMs() / 2;
+        && pace.nowMs() - patron.silentFromMs
+            >= (long) spans.lag() * seating.tuning().epochMs() / 2;
   }
 
   private void accept(int hub, long ticket, @Nullable Subject subject) {
@@ -148,7 +149,8 @@ public final class NodePools implements StandIns {
   }
 
   private void place(Share share, @Nullable Patron patron) {
-    byPartition.computeIfAbsent(share.subject(), _ -> new Patron[layout.partitions()])[
+    byPartition
+            .computeIfAbsent(share.subject(), _ -> new Patron[layout.partitions()])[
             layout.partitionOf(share.hub())] =
         patron;
   }

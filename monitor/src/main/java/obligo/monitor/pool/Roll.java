@@ -22,7 +22,9 @@ import obligo.monitor.logic.EpochSet;
  * </pre>
  */
 final class Roll {
-  /** One member's. While it is in, the pool has all its events from {@code from} up to {@code next}. */
+  /**
+   * One member's. While it is in, the pool has all its events from {@code from} up to {@code next}.
+   */
   static final class Line {
     /** {@code FOREVER} while it is out. */
     long from = FOREVER;

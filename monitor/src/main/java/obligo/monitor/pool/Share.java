@@ -8,8 +8,9 @@ import obligo.model.Event;
 import obligo.model.Layout;
 
 /**
- * The part of a subject that one hub pools. At a group, that is some of the keys of all the members,
- * in one lane. At an addressed node, it is all the keys of the hub's own nodes, in a lane for each.
+ * The part of a subject that one hub pools. At a group, that is some of the keys of all the
+ * members, in one lane. At an addressed node, it is all the keys of the hub's own nodes, in a lane
+ * for each.
  *
  * @param members ascending; a member's number is its place here
  */

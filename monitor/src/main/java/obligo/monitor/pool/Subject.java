@@ -79,8 +79,7 @@ final class Subject {
     strand = probes.getFirst().strand();
     group = strand.place() instanceof Place.Named named ? named.members() : List.of();
     keyBytes = strand.key().stream().mapToInt(Subject::usualBytes).sum();
-    lookBack =
-        probes.stream().mapToLong(each -> Math.max(0, -each.need().first())).max().orElse(0);
+    lookBack = probes.stream().mapToLong(each -> Math.max(0, -each.need().first())).max().orElse(0);
     byType = new Kind[schema.types().size()];
     List<Probe.Events> targets = probes.stream().map(each -> (Probe.Events) each.target()).toList();
     for (int type :
@@ -178,7 +177,8 @@ final class Subject {
     List<Field> key = targets.getFirst().index().fields();
     Stream<Field> tested =
         targets.stream().flatMap(target -> target.otherTests().stream()).map(FieldTest::field);
-    List<List<FieldTest>> filters = targets.stream().map(Subject::constantTests).distinct().toList();
+    List<List<FieldTest>> filters =
+        targets.stream().map(Subject::constantTests).distinct().toList();
     return new Kind(
         type,
         key,

@@ -50,7 +50,10 @@ public final class Subjects {
   @Nullable Subject named(Subject.Name name) {
     return name.version() > plans.latestVersion() - (plans.areReady() ? 0 : 1)
         ? null
-        : all(name.version()).stream().filter(each -> each.name.equals(name)).findAny().orElse(null);
+        : all(name.version()).stream()
+            .filter(each -> each.name.equals(name))
+            .findAny()
+            .orElse(null);
   }
 
   private IdentityHashMap<Strand, Subject> of(int version) {

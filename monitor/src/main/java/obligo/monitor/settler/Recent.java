@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.List;
 import obligo.model.Event;
 
-/** The events that members have lately fed, by the hashes of their keys. Epochs come in any order. */
+/**
+ * The events that members have lately fed, by the hashes of their keys. Epochs come in any order.
+ */
 final class Recent {
   interface Visitor {
     void accept(Watch watch, int member, long epoch, Event event);
@@ -112,8 +114,7 @@ final class Recent {
         for (int row = newest[bucket] - 1; row >= 0; row = older[row] - 1) {
           if (watch.mayHaveKey(hashes[row])) {
             int origin = origins[row];
-            visitor.accept(
-                watch, origin / BLOCK_EPOCHS, first + origin % BLOCK_EPOCHS, event(row));
+            visitor.accept(watch, origin / BLOCK_EPOCHS, first + origin % BLOCK_EPOCHS, event(row));
           }
         }
       }
