@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives a woken case its turn: decides what can be decided, and has it await the rest. */
 final class Judge {
   /** How long an answer may be on its way. */
-  private static final int ANSWER_EPOCHS = 2;
+  private static final int ANSWER_EPOCHS = 3;
 
   private final Plans plans;
   private final Docket docket;
