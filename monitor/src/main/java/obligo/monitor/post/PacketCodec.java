@@ -150,6 +150,7 @@ record PacketCodec(int participants, int from, int to) {
     if (!plain) {
       out.write(handling.urgent());
       out.write(handling.detour());
+      out.write(handling.inKind());
       out.write(handling.prompt());
       out.write(continued);
     }
@@ -172,7 +173,7 @@ record PacketCodec(int participants, int from, int to) {
     Parcel.Handling handling =
         plain
             ? Parcel.Handling.PLAIN
-            : new Parcel.Handling(in.readBit(), in.readBit(), in.readBit());
+            : new Parcel.Handling(in.readBit(), in.readBit(), in.readBit(), in.readBit());
     boolean continued = !plain && in.readBit();
     int sender = in.readAtMost(Integer.MAX_VALUE - 1) + 1;
     int receiver = unknownSecond(in.readAtMost(Integer.MAX_VALUE));

@@ -23,11 +23,12 @@ record Parcel(
    * What the sender asks of hubs and of the receiver.
    *
    * @param urgent whether it has no time left to wait at a hub
-   * @param detour whether the sender has given up on the usual route for now
+   * @param detour whether it is to pass one hub only
+   * @param inKind whether it does so only because the receiver's parcels did
    * @param prompt whether the sender expects an acknowledgement soon
    */
-  record Handling(boolean urgent, boolean detour, boolean prompt) {
-    static final Handling PLAIN = new Handling(false, false, false);
+  record Handling(boolean urgent, boolean detour, boolean inKind, boolean prompt) {
+    static final Handling PLAIN = new Handling(false, false, false, false);
   }
 
   /** About as many bytes as it adds to a packet. */
@@ -36,7 +37,7 @@ record Parcel(
   }
 
   Parcel urgently() {
-    Handling hurried = new Handling(true, handling.detour, handling.prompt);
+    Handling hurried = new Handling(true, handling.detour, handling.inKind, handling.prompt);
     return new Parcel(origin, destination, sender, receiver, hurried, acknowledged, piece);
   }
 }

@@ -26,12 +26,12 @@ final class Peer {
 
   private static final int MOST_LAZY_PIECES = 12;
   private static final int RIDE_EVERY_MS = 1_200;
-  private static final int DETOUR_MS = 10_000;
   private static final int RESPONSIVE_MS = 4_000;
 
   final int participant;
   final Correspondent correspondent;
   private final Pace pace;
+  private final Detour detour = new Detour();
   private Stream stream = new Stream();
   private int incarnation;
   private long letterDueMs = NEVER;
@@ -47,8 +47,6 @@ final class Peer {
   private long sentPromptlyThrough;
 
   private int timeouts;
-  private Route rerouted = Route.USUAL;
-  private long reroutedUntilMs = Long.MIN_VALUE;
   private long responsiveUntilMs = Long.MIN_VALUE;
   private boolean greeted;
 
@@ -83,7 +81,7 @@ final class Peer {
   }
 
   Route route() {
-    return pace.nowMs() < reroutedUntilMs ? rerouted : Route.USUAL;
+    return detour.route(pace.nowMs());
   }
 
   private boolean onDetour() {
@@ -123,9 +121,9 @@ final class Peer {
 
   void receive(Parcel parcel) {
     Stream.Piece piece = parcel.piece();
-    boolean detour = parcel.handling().detour();
-    if (detour && piece != null && !onDetour() && timeouts == 0) {
-      reroute(Route.DETOUR, Timing.PROMPT.resendMs);
+    boolean inTrouble = parcel.handling().detour() && !parcel.handling().inKind();
+    if (inTrouble && piece != null && timeouts == 0) {
+      detour.replyInKind(pace.nowMs());
     }
     if (parcel.acknowledged() != Parcel.ABSENT) {
       responsiveUntilMs = pace.nowMs() + RESPONSIVE_MS;
@@ -141,7 +139,7 @@ final class Peer {
       } else {
         planAcknowledgement();
       }
-      if (detour || (repeated && parcel.handling().prompt())) {
+      if (inTrouble || (repeated && parcel.handling().prompt())) {
         acknowledgeBy(pace.soonMs());
       }
     }
@@ -167,7 +165,7 @@ final class Peer {
       return;
     }
     timeouts++;
-    reroute(Route.afterTimeouts(timeouts), DETOUR_MS);
+    detour.take(Route.afterTimeouts(timeouts), pace.nowMs());
     resendAtMs = NEVER;
     greeted = false;
     stream.rewind();
@@ -197,7 +195,10 @@ final class Peer {
     long acknowledged = takeAcknowledgement(!pieces.isEmpty());
     Parcel.Handling handling =
         new Parcel.Handling(
-            greets || (urgent && !pieces.isEmpty()), onDetour(), prompt && !pieces.isEmpty());
+            greets || (urgent && !pieces.isEmpty()),
+            onDetour(),
+            detour.isInKind(pace.nowMs()),
+            prompt && !pieces.isEmpty());
     if (pieces.isEmpty() && (greets || acknowledged != Parcel.ABSENT)) {
       out.accept(
           new Parcel(self, participant, ownIncarnation, incarnation, handling, acknowledged, null));
@@ -254,11 +255,6 @@ final class Peer {
         hurry(pace.soonMs());
       }
     }
-  }
-
-  private void reroute(Route route, int forMs) {
-    rerouted = route;
-    reroutedUntilMs = pace.nowMs() + forMs;
   }
 
   private void acknowledgeBy(long deadlineMs) {

@@ -91,6 +91,20 @@ class PostTest {
     assertThat(network.readBy(2)).containsExactly("hello");
   }
 
+  @Test
+  void aDetourEndsSoonAfterTheTroubleDoes() {
+    network.lose((from, to) -> from == FAR_HUB && to == 2);
+    converse(6);
+    assertThat(network.linksUsed()).contains("2-4");
+    network.lose((_, _) -> false);
+    converse(10);
+
+    network.linksUsed().clear();
+    converse(2);
+
+    assertThat(network.linksUsed()).containsExactlyInAnyOrder("0-4", "4-5", "2-5");
+  }
+
   @FuzzTest(maxDuration = "60s")
   void anyPacketIsTakenOrRefused(byte[] packet) {
     Post post = new PostalNetwork(0, 0, 1, 1).post(NEAR_HUB);
@@ -100,6 +114,15 @@ class PostTest {
       post.flush();
     } catch (BadInput | Deposed _) {
       // The two ways in which a packet may be refused.
+    }
+  }
+
+  private void converse(int seconds) {
+    for (int i = 0; i < 5 * seconds; i++) {
+      network.write(0, 2, "ask");
+      network.run(100);
+      network.write(2, 0, "answer");
+      network.run(100);
     }
   }
 
