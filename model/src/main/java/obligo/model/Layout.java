@@ -45,6 +45,6 @@ public record Layout(List<Integer> partitionOfNode, int partitions) {
   public int ownerOfGlobalRule(String name) {
     // Names that differ in a last digit have hashes that are close, so those are scattered first.
     long scattered = Integer.toUnsignedLong(name.hashCode() * 0x9E3779B9);
-    return hub((int) (scattered * partitions >>> Integer.SIZE));
+    return hub((int) ((scattered * partitions) >>> Integer.SIZE));
   }
 }

@@ -97,14 +97,14 @@ final class Forecasts {
   private boolean describe(Sightings all, int probe, int place, long anchor) {
     for (int i = 0; i < all.size(); i++) {
       if (all.probe(i) == probe) {
-        long epoch = all.epoch(i) - anchor + (1 << EPOCH_BITS - 1);
+        long epoch = all.epoch(i) - anchor + (1 << (EPOCH_BITS - 1));
         long amount = all.amount(i) + 1L; // So that no sighting looks like none.
         if (sightings == MOST_SIGHTINGS
             || (epoch >>> EPOCH_BITS | place >>> PROBE_BITS | amount >>> AMOUNT_BITS) != 0) {
           return false;
         }
         long packed = (epoch << PROBE_BITS | place) << AMOUNT_BITS | amount;
-        key[WINDOW + sightings / 2] |= packed << sightings % 2 * Integer.SIZE;
+        key[WINDOW + sightings / 2] |= packed << (sightings % 2 * Integer.SIZE);
         sightings++;
       }
     }

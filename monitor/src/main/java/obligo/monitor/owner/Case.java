@@ -172,7 +172,7 @@ final class Case implements Knowledge, Obligation.Reader {
         await(obligation, awaited[place], lastChance);
         needed |= !obligation.isReleased();
       }
-      if (needed || (mayBeQuoted(strand[0].question().strand()))) {
+      if (needed || mayBeQuoted(strand[0].question().strand())) {
         if (kept != place) {
           obligations[kept] = strand;
         }

@@ -3,7 +3,6 @@ package obligo.monitor.survey;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.time.Pace;
@@ -15,7 +14,7 @@ public final class Respondent {
   private final Settler settler;
   private final Pace pace;
   private final List<Subscription> subscriptions = new ArrayList<>(1);
-  private final Map<Subscription, Diarist> diarists = new IdentityHashMap<>(1);
+  private final IdentityHashMap<Subscription, Diarist> diarists = new IdentityHashMap<>(1);
 
   public Respondent(int self, Plans plans, Settler settler, Pace pace) {
     this.self = self;
