@@ -55,6 +55,7 @@ public final class Backtest {
   }
 
   private void feed() {
+    cluster.sharePlans();
     cluster.start();
     IntStream.range(0, ledgers.size()).forEach(this::takeNext);
     while (!heads.isEmpty()) {

@@ -20,6 +20,7 @@ public final class MemoryPartition {
   private final VerdictSink sink;
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
   private Register register;
+  private long busyNanos;
 
   MemoryPartition(VirtualTime time, Supplier<Register> emptyRegister, VerdictSink sink) {
     this.time = time;
@@ -28,7 +29,12 @@ public final class MemoryPartition {
     this.register = emptyRegister.get();
   }
 
-  Register register() {
+  /** The processor time that the register and its sink have taken. */
+  public long busyNanos() {
+    return busyNanos;
+  }
+
+  public Register register() {
     return register;
   }
 
@@ -64,7 +70,10 @@ public final class MemoryPartition {
   private void commitWhatIsDue() {
     while (!inFlight.isEmpty() && inFlight.element().commitAtMs() <= time.nowMs()) {
       Proposal proposal = inFlight.remove();
-      proposal.onReply().accept(register.apply(proposal.command(), sink));
+      long startNanos = ThreadTime.nanos();
+      byte[] reply = register.apply(proposal.command(), sink);
+      busyNanos += ThreadTime.nanos() - startNanos;
+      proposal.onReply().accept(reply);
     }
   }
 }

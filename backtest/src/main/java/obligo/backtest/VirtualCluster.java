@@ -22,6 +22,7 @@ import obligo.monitor.NodeMonitor;
 import obligo.monitor.Seating;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
+import obligo.monitor.plan.Plannings;
 import obligo.storage.journal.Admission;
 import obligo.verdicts.Proposal;
 import obligo.verdicts.Register;
@@ -52,6 +53,7 @@ public final class VirtualCluster {
   private final List<MemoryPartition> partitions = new ArrayList<>();
   private final @Nullable VirtualMonitor[][] seats;
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
+  private @Nullable Plannings sharedPlannings;
   private boolean localJournals;
   private long checkpoints;
 
@@ -96,6 +98,13 @@ public final class VirtualCluster {
   /** Says, before the start, that each journal has one replica, which may {@link #loseDisk}. */
   public void useLocalJournals() {
     localJournals = true;
+  }
+
+  /**
+   * Says, before the start, that the rules are compiled once, and not by each monitor for itself.
+   */
+  public void sharePlans() {
+    sharedPlannings = new Plannings();
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -233,6 +242,7 @@ public final class VirtualCluster {
             replica.term(),
             nonces.nextLong(),
             known,
+            sharedPlannings == null ? new Plannings() : sharedPlannings,
             plan.tuning(),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)));
     if (layout.isHub(participant)) {

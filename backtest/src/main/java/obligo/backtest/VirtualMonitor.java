@@ -1,7 +1,5 @@
 package obligo.backtest;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * parallel, and a run is the same whether they do or not.
  */
 public final class VirtualMonitor {
-  /** The wall clock would charge a monitor for the collector, and for other programs. */
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A monitor that always has work left must not stop time. */
   private static final int MOST_TURNS_A_MILLISECOND = 200;
@@ -72,7 +68,7 @@ public final class VirtualMonitor {
     return monitor;
   }
 
-  /** The real time that has been spent in the monitor. */
+  /** The processor time that the monitor has taken, without the collector's. */
   public long busyNanos() {
     return busyNanos;
   }
@@ -120,7 +116,7 @@ public final class VirtualMonitor {
     if (!awake()) {
       return;
     }
-    long startNanos = THREADS.getCurrentThreadCpuTime();
+    long startNanos = ThreadTime.nanos();
     try {
       while (!inbox.isEmpty()) {
         inbox.remove().run();
@@ -131,7 +127,7 @@ public final class VirtualMonitor {
     } catch (RuntimeException e) {
       thrown = e;
     }
-    busyNanos += THREADS.getCurrentThreadCpuTime() - startNanos;
+    busyNanos += ThreadTime.nanos() - startNanos;
   }
 
   /** Lets the turn's effects happen, sets the alarm, and returns what the monitor threw. */

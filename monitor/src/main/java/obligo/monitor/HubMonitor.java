@@ -69,7 +69,7 @@ public final class HubMonitor implements Monitor {
     this.seating = seating;
     self = seating.self().participant();
     pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
-    plans = new Plans(seating.rulebook(), seating.spare());
+    plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
     reporter = Reports.open(seating);
     registrar =
         new Registrar(

@@ -60,7 +60,7 @@ public final class NodeMonitor implements Monitor {
     this.journal = journal;
     hub = seating.layout().hubOf(seating.self().participant());
     pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
-    plans = new Plans(seating.rulebook(), seating.spare());
+    plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
     reporter = Reports.open(seating);
     settler = new Settler(journal, plans, tuning.segmentEpochs());
     post =

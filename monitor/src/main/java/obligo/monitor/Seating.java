@@ -3,6 +3,7 @@ package obligo.monitor;
 import java.util.concurrent.Executor;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
+import obligo.monitor.plan.Plannings;
 
 /**
  * What a monitor is told when its replica takes the lead.
@@ -21,5 +22,6 @@ public record Seating(
     long term,
     long nonce,
     Rulebook rulebook,
+    Plannings plannings,
     Tuning tuning,
     Executor spare) {}

@@ -15,23 +15,18 @@ import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Deferred;
-import obligo.model.Field;
 import obligo.verdicts.Proposal;
-import obligo.verdicts.Register;
 import org.jspecify.annotations.Nullable;
 
 /** The plans of a rulebook's versions. Each is compiled when it is first needed. */
 public final class Plans {
-  private record IndexKey(int eventType, List<Field> fields) {}
-
   private static final int SHARED_QUESTIONS = 1 << 12;
 
   private final @Nullable Question[] questions = new Question[SHARED_QUESTIONS];
   private final Executor spare;
-  private final Map<Integer, Deferred<Plan>> plannings = new HashMap<>();
+  private final Plannings plannings;
   private final Map<Integer, Plan> byVersion = new HashMap<>();
   private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
-  private final Map<IndexKey, KeyIndex> indexes = new HashMap<>();
   private final List<Plan> compiled = new ArrayList<>();
   private final Set<String> globalRules = new HashSet<>();
   private int versionsScanned;
@@ -40,12 +35,13 @@ public final class Plans {
   private long lookBack;
 
   public Plans(Rulebook rulebook) {
-    this(rulebook, Runnable::run);
+    this(rulebook, new Plannings(), Runnable::run);
   }
 
   /** Versions that it learns of later are compiled by {@code spare}, to be ready at their start. */
-  public Plans(Rulebook rulebook, Executor spare) {
+  public Plans(Rulebook rulebook, Plannings plannings, Executor spare) {
     this.rulebook = rulebook;
+    this.plannings = plannings;
     this.spare = spare;
     newest = planning(rulebook.version());
     version(rulebook.version());
@@ -168,22 +164,6 @@ public final class Plans {
   }
 
   private Deferred<Plan> planning(int number) {
-    Rulebook.Version version = rulebook.version(number);
-    return plannings.computeIfAbsent(
-        number,
-        _ ->
-            new Deferred<>(
-                () -> {
-                  if (number > 1) {
-                    Register.prepareFor(version);
-                  }
-                  return new Planner(this::index).plan(version);
-                }));
-  }
-
-  /** The spare thread calls this too. */
-  private synchronized KeyIndex index(int eventType, List<Field> fields) {
-    return indexes.computeIfAbsent(
-        new IndexKey(eventType, fields), _ -> new KeyIndex(indexes.size(), eventType, fields));
+    return plannings.of(rulebook.version(number));
   }
 }

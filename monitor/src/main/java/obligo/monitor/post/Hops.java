@@ -1,9 +1,8 @@
 package obligo.monitor.post;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +26,7 @@ final class Hops {
   private final Pace pace;
   private final Routes routes;
   private final Int2ObjectMap<Hop> hops = new Int2ObjectOpenHashMap<>();
-  private final Int2IntMap seats = new Int2IntOpenHashMap();
+  private final byte[] seats;
   private final Set<Hop> busy = new LinkedHashSet<>();
   private long dueMs = Peer.NEVER;
 
@@ -36,6 +35,8 @@ final class Hops {
     this.self = self;
     this.wire = wire;
     this.pace = pace;
+    this.seats = new byte[layout.participants()];
+    Arrays.fill(seats, (byte) Address.EVERY_SEAT);
     this.routes = new Routes(layout, self, relay, to -> wire.prepare(new Address(to, seatOf(to))));
   }
 
@@ -44,11 +45,11 @@ final class Hops {
   }
 
   int seatOf(int participant) {
-    return seats.getOrDefault(participant, Address.EVERY_SEAT);
+    return seats[participant];
   }
 
   void locate(int participant, int seat) {
-    seats.put(participant, seat);
+    seats[participant] = (byte) seat;
   }
 
   /** The participant has a new monitor, which is not to blame for the silence of the last. */

@@ -50,8 +50,9 @@ final class Peer {
   private long responsiveUntilMs = Long.MIN_VALUE;
   private boolean greeted;
 
-  Peer(int participant, Correspondent correspondent, Pace pace) {
+  Peer(int participant, int incarnation, Correspondent correspondent, Pace pace) {
     this.participant = participant;
+    this.incarnation = incarnation;
     this.correspondent = correspondent;
     this.pace = pace;
   }

@@ -40,6 +40,7 @@ public final class Post {
   private final Office office;
   private final Hops hops;
   private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+  private final int[] incarnations;
   private final Set<Peer> busyPeers = new LinkedHashSet<>();
   private final Queue<Arrival> arrivals = new ArrayDeque<>();
   private final Queue<Runnable> beforeLease = new ArrayDeque<>(0);
@@ -51,6 +52,7 @@ public final class Post {
     this.self = self;
     this.pace = pace;
     this.office = office;
+    this.incarnations = new int[layout.participants()];
     this.hops = new Hops(layout, self, relay, wire, pace);
   }
 
@@ -102,12 +104,17 @@ public final class Post {
       }
       return;
     }
-    Peer peer = peer(participant);
-    if (itsIncarnation > peer.incarnation()) {
+    if (itsIncarnation > incarnations[participant]) {
+      // Most pairs of nodes never write to each other, so a lease alone does not make them peers.
+      boolean involvesHub = layout.isHub(self) || layout.isHub(participant);
+      Peer peer = involvesHub ? peer(participant) : peers.get(participant);
+      incarnations[participant] = itsIncarnation;
       hops.replace(participant, seat);
-      peer.restart(itsIncarnation);
-      watch(peer);
-    } else if (itsIncarnation == peer.incarnation() && seat != Address.EVERY_SEAT) {
+      if (peer != null) {
+        peer.restart(itsIncarnation);
+        watch(peer);
+      }
+    } else if (itsIncarnation == incarnations[participant] && seat != Address.EVERY_SEAT) {
       hops.locate(participant, seat);
     }
   }
@@ -240,6 +247,9 @@ public final class Post {
 
   private Peer peer(int participant) {
     return peers.computeIfAbsent(
-        participant, _ -> new Peer(participant, office.correspondent(participant), pace));
+        participant,
+        _ ->
+            new Peer(
+                participant, incarnations[participant], office.correspondent(participant), pace));
   }
 }

@@ -14,16 +14,23 @@ import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Layout;
+import obligo.monitor.plan.Plannings;
 
 /**
  * What is fixed when a cluster is born, and the same at all its processes.
  *
  * @param rulebook holds the first version only; later ones are in the log
+ * @param plannings so that a replica which takes the lead finds the rules compiled
  * @param digest of the rest. Nodes, seats and rules travel and are stored as numbers, so a process
  *     with another digest would misread them
  */
 public record Cluster(
-    Layout layout, Seats seats, Rulebook rulebook, Vocabulary vocabulary, byte[] digest) {
+    Layout layout,
+    Seats seats,
+    Rulebook rulebook,
+    Plannings plannings,
+    Vocabulary vocabulary,
+    byte[] digest) {
 
   /** Compiles the rules of a deployment whose paths are absolute. */
   public static Cluster of(Deployment deployment) {
@@ -40,6 +47,7 @@ public record Cluster(
         deployment.layout(),
         new Seats(deployment),
         Rulebook.of(rules),
+        new Plannings(),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes()),
         digest(deployment, folder));
   }

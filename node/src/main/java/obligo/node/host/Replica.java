@@ -81,7 +81,15 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     long rank = group().seats().size() == 1 ? 0 : term;
     boolean alone = cluster.seats().of(address.participant()).size() == 1;
     return new Seating(
-        cluster.layout(), address, alone, rank, RANDOM.nextLong(), rulebook, tuning, Spare.THREAD);
+        cluster.layout(),
+        address,
+        alone,
+        rank,
+        RANDOM.nextLong(),
+        rulebook,
+        cluster.plannings(),
+        tuning,
+        Spare.THREAD);
   }
 
   ProcessReport.Replica report(Optional<Lead> lead) {

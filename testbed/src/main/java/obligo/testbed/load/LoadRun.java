@@ -12,6 +12,7 @@ import obligo.backtest.VirtualTime;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
+import obligo.monitor.Monitor;
 import obligo.monitor.Tuning;
 import obligo.node.baseline.Baseline;
 import obligo.node.baseline.Collector;
@@ -20,6 +21,7 @@ import obligo.testbed.workload.Ledger;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sheet;
 import obligo.testbed.workload.Sizing;
+import obligo.verdicts.Register;
 
 /** One workload on one healthy {@link VirtualCluster}. What it measures leaves out the warm-up. */
 final class LoadRun {
@@ -39,6 +41,8 @@ final class LoadRun {
   private final List<Collector> collectors;
   private final SplittableRandom saveTimes;
   private final long[] monitorNanos;
+  private final long[] registerNanos;
+  private final long[] events;
   private Baseline baseline = Baseline.ZERO;
   private long clusterNanos;
 
@@ -66,9 +70,11 @@ final class LoadRun {
                     verdict,
                     time.nowMs() + Sites.SUBSCRIBER_MS));
     this.ledgers = nodes().mapToObj(workload::ledger).toList();
-    this.collectors = nodes().mapToObj(_ -> new Collector(workload.rules())).toList();
+    this.collectors = nodes().parallel().mapToObj(_ -> new Collector(workload.rules())).toList();
     this.saveTimes = new SplittableRandom(seed);
     this.monitorNanos = new long[layout.participants()];
+    this.registerNanos = new long[layout.participants()];
+    this.events = new long[layout.participants()];
   }
 
   /** The workload whose steady part has this size. */
@@ -79,6 +85,7 @@ final class LoadRun {
 
   /** Runs every epoch, and tells of each when it is over. */
   void run(IntConsumer afterEpoch) {
+    cluster.sharePlans();
     cluster.start();
     cluster.runFor(START_MS + EPOCH_MS);
     for (int epoch = 0; epoch < workload.sizing().epochs(); epoch++) {
@@ -87,12 +94,15 @@ final class LoadRun {
         baseline = Baseline.ZERO;
         clusterNanos = 0;
         Arrays.setAll(monitorNanos, this::busyNanos);
+        Arrays.setAll(registerNanos, this::registerBusyNanos);
+        Arrays.fill(events, 0);
       }
       runEpoch(epoch);
       afterEpoch.accept(epoch);
     }
     meter.count(false);
     Arrays.setAll(monitorNanos, participant -> busyNanos(participant) - monitorNanos[participant]);
+    Arrays.setAll(registerNanos, each -> registerBusyNanos(each) - registerNanos[each]);
   }
 
   private void runEpoch(int epoch) {
@@ -110,6 +120,8 @@ final class LoadRun {
             .toList();
     for (int node : nodes().toArray()) {
       baseline = baseline.plus(sent.get(node).baseline());
+      events[node] += sent.get(node).baseline().events();
+      events[layout.hubOf(node)] += sent.get(node).baseline().events();
       // Disks do not finish in step, and a relay would gain unfairly if they did.
       long saveMs = Sites.SAVE_MS / 2L * saveTimes.nextInt(1, 5);
       time.after(saveMs, () -> cluster.save(node, sent.get(node).batch()));
@@ -152,9 +164,31 @@ final class LoadRun {
     return clusterNanos;
   }
 
-  /** Real time in one participant's monitor. */
+  /** Processor time in one participant's monitor. */
   long monitorNanos(int participant) {
     return monitorNanos[participant];
+  }
+
+  /** Processor time in a hub's register. */
+  long registerNanos(int participant) {
+    return registerNanos[participant];
+  }
+
+  /** A node's own, or those of all a hub's nodes. */
+  long events(int participant) {
+    return events[participant];
+  }
+
+  Monitor monitor(int participant) {
+    return cluster.leader(participant).orElseThrow().monitor();
+  }
+
+  Register register(int hub) {
+    return cluster.partitionOf(hub).register();
+  }
+
+  private long registerBusyNanos(int participant) {
+    return layout.isHub(participant) ? cluster.partitionOf(participant).busyNanos() : 0;
   }
 
   private long busyNanos(int participant) {

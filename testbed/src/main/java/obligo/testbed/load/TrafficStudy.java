@@ -1,10 +1,8 @@
 package obligo.testbed.load;
 
 import java.io.PrintStream;
+import java.util.List;
 import java.util.Locale;
-import java.util.function.IntPredicate;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
 import obligo.monitor.Tuning;
@@ -37,6 +35,7 @@ public final class TrafficStudy {
     int epochs = workload.sizing().epochs();
     run.run(epoch -> progress.printf("\repoch %d of %d", epoch + 1, epochs));
     progress.println();
+    List<String> loads = Loads.table(run, workload, seconds);
     run.finish();
     print(
         "%d nodes and %d hubs; %,d events in %d s after warm-up, %.1f central bytes each",
@@ -48,7 +47,7 @@ public final class TrafficStudy {
     printFlows();
     print("shares:   %s, with the log's copies estimated", report().shares());
     print("%s", run.scorecard().summary());
-    printParticipants();
+    loads.forEach(out::println);
     return run.scorecard().wrong();
   }
 
@@ -76,42 +75,6 @@ public final class TrafficStudy {
             .map(tally -> new Traffic(tally.packets, tally.bytes(), 0))
             .reduce(new Traffic(2 * FOLLOWERS * proposals.packets, 0, copyBytes), Traffic::plus);
     return new Report(JournalMode.LOCAL, run.scorecard().instances(), run.baseline(), traffic);
-  }
-
-  private void printParticipants() {
-    print(
-        "%-14s %19s %19s %19s %19s",
-        "median / max", "packets in+out/s", "kB in+out/s", "peers", "monitor ms/s");
-    IntPredicate isHub = run.layout()::isHub;
-    printKind("regions", isHub.negate().and(node -> !workload.isSettlementNode(node)));
-    printKind("settlement", isHub.negate().and(workload::isSettlementNode));
-    printKind("hubs", isHub);
-    print(
-        "all monitors together: %.1f cores",
-        participants().mapToLong(run::monitorNanos).sum() / 1e9 / seconds);
-  }
-
-  private void printKind(String name, IntPredicate kind) {
-    Meter meter = run.meter();
-    if (participants().anyMatch(kind)) {
-      print(
-          "%-14s %19s %19s %19s %19s",
-          name,
-          spread(kind, p -> (double) meter.portOf(p).traffic().packets / seconds),
-          spread(kind, p -> meter.portOf(p).traffic().bytes() / 1e3 / seconds),
-          spread(kind, p -> meter.portOf(p).peers().cardinality()),
-          spread(kind, p -> run.monitorNanos(p) / 1e6 / seconds));
-    }
-  }
-
-  private String spread(IntPredicate kind, IntToDoubleFunction figure) {
-    double[] sorted = participants().filter(kind).mapToDouble(figure).sorted().toArray();
-    return String.format(
-        Locale.ROOT, "%.0f / %.0f", sorted[sorted.length / 2], sorted[sorted.length - 1]);
-  }
-
-  private IntStream participants() {
-    return IntStream.range(0, run.layout().participants());
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of its own.
