@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that make a cluster. */
-final class ClusterOptions {
+public final class ClusterOptions {
   @Option(
       names = "--journal",
       paramLabel = "MODE",
@@ -35,18 +35,19 @@ final class ClusterOptions {
       description = "A node or group under heavy load, to be given a larger JVM.")
   List<String> busy = new ArrayList<>();
 
-  LocalCluster start(WorkloadFolder workload, Path data) throws IOException, InterruptedException {
+  public LocalCluster start(WorkloadFolder workload, Path data)
+      throws IOException, InterruptedException {
     var folder = new DataFolder(data);
     Settings base = folder.holdsCluster() ? folder.deployment().settings() : Settings.DEFAULT;
     return LocalCluster.start(workload, data, settings(base), busyNodes(workload.topology()));
   }
 
-  Settings settings(Settings base) {
+  public Settings settings(Settings base) {
     return base.withJournal(journal == null ? base.journal() : journal)
         .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes());
   }
 
-  Set<String> busyNodes(Topology topology) {
+  public Set<String> busyNodes(Topology topology) {
     return busy.stream()
         .flatMap(
             place ->

@@ -1,2 +1,2 @@
-/** The commands. */
+/** The program, and what its commands share. The commands are grouped by who runs them. */
 package obligo.cli;

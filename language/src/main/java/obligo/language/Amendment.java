@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import obligo.formats.TopologyJson;
+import obligo.language.compiler.Compilation;
+import obligo.language.compiler.Declarations;
 import obligo.model.BadInput;
 import obligo.model.Deferred;
 import obligo.model.Topology;

@@ -8,7 +8,7 @@ import obligo.model.BadInput;
 public final class BadRules extends BadInput {
   private final transient List<Diagnostic> diagnostics;
 
-  BadRules(List<Diagnostic> diagnostics) {
+  public BadRules(List<Diagnostic> diagnostics) {
     super(diagnostics.stream().map(Diagnostic::toString).collect(Collectors.joining("\n")));
     this.diagnostics = List.copyOf(diagnostics);
   }

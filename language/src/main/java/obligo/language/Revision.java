@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 import obligo.formats.ByteReader;
 import obligo.formats.Sha256;
 import obligo.formats.TopologyJson;
+import obligo.language.compiler.Compilation;
+import obligo.language.compiler.Declarations;
 import obligo.model.Topology;
 
 /**

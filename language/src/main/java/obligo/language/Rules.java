@@ -1,6 +1,9 @@
 package obligo.language;
 
 import java.util.List;
+import obligo.language.compiler.Compilation;
+import obligo.language.compiler.Declarations;
+import obligo.language.compiler.Formatter;
 import obligo.model.Topology;
 
 /** Compiles and formats rules. */

@@ -3,6 +3,8 @@ package obligo.language;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import obligo.language.compiler.DeclarationReader;
+import obligo.language.compiler.ScenarioChecker;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 

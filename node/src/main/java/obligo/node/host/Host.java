@@ -61,7 +61,7 @@ public final class Host implements AutoCloseable {
     // Holding a port first keeps a second process of this name away from the folder.
     Packets packets = new Packets(monitoring, cluster.seats(), this::deliver);
     Path folder = Path.of(deployment.process(name).data());
-    DataFolder.claim(folder, name, cluster.digest());
+    FolderClaim.claim(folder, name, cluster.digest());
     Calls calls = new Calls(copy);
     Store opened = new Store(storeSettings(folder, deployment), calls);
     store = opened;

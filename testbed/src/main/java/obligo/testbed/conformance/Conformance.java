@@ -15,7 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import obligo.cli.BacktestCommand;
+import obligo.cli.author.BacktestCommand;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;

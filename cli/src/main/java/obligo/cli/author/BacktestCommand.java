@@ -1,0 +1,57 @@
+package obligo.cli.author;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import obligo.backtest.Backtest;
+import obligo.cli.Subcommand;
+import obligo.formats.VerdictFrame;
+import obligo.formats.VerdictJson;
+import obligo.formats.Versions;
+import obligo.formats.Vocabulary;
+import obligo.language.Rule;
+import obligo.language.RuleSet;
+import obligo.language.TraceFiles;
+import obligo.language.WorkloadFolder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo backtest}. */
+@Command(
+    name = "backtest",
+    description = "Print the verdicts of a folder's trace, from one process with no disks.",
+    footer = {"", "Example:", "  ./obligo backtest examples/response | grep broken"})
+public final class BacktestCommand implements Subcommand {
+  @Parameters(paramLabel = "FOLDER", description = "Holds topology.json, the rules and trace/.")
+  Path folder = Path.of("");
+
+  @Option(names = "--allow-undeclared", description = "Let events of undeclared types through.")
+  boolean allowUndeclared;
+
+  @Override
+  public Integer call() throws IOException {
+    print(WorkloadFolder.load(folder), allowUndeclared, System.out);
+    return 0;
+  }
+
+  /** Writes every verdict of a folder as a line of JSON. */
+  public static void print(WorkloadFolder folder, boolean allowUndeclared, OutputStream out)
+      throws IOException {
+    RuleSet rules = folder.ruleSet();
+    var vocabulary = new Vocabulary(rules.schema(), rules.topology(), allowUndeclared);
+    List<String> names = rules.rules().stream().map(Rule::name).toList();
+    var lines =
+        new VerdictJson(
+            vocabulary,
+            Versions.of(new VerdictFrame.Version(1, 0, names)),
+            new BufferedOutputStream(out, 1 << 16));
+    try (var files = new TraceFiles(folder, vocabulary)) {
+      Backtest.run(rules, files.ledgers(), lines);
+    } finally {
+      lines.flush();
+    }
+  }
+}

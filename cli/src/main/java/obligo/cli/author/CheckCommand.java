@@ -1,0 +1,70 @@
+package obligo.cli.author;
+
+import static obligo.cli.Words.counted;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.cli.Subcommand;
+import obligo.formats.Json;
+import obligo.language.RuleSet;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.monitor.explain.Outline;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo check}. */
+@Command(
+    name = "check",
+    description = "Check a folder's rules against its topology.",
+    footer = {
+      "",
+      "Examples:",
+      "  ./obligo check examples/response",
+      "  ./obligo check examples/chain --plan"
+    })
+public final class CheckCommand implements Subcommand {
+  /** Which hub owns a rule is the same in every cluster that has two partitions or more. */
+  private static final Layout HUBS = new Layout(List.of(), 2);
+
+  @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and the rules.")
+  Path folder = Path.of("");
+
+  @Option(
+      names = "--plan",
+      description = "Say where each rule is judged, what travels, and whether it can stay cheap.")
+  boolean plan;
+
+  @Option(names = "--rule", paramLabel = "NAME", description = "Give the plan of just this rule.")
+  List<String> names = new ArrayList<>();
+
+  @Override
+  public Integer call() {
+    RuleSet rules = WorkloadFolder.load(folder).ruleSet();
+    if (plan || !names.isEmpty()) {
+      System.out.print(PlanText.of(chosen(Outline.of(rules, HUBS))));
+      return 0;
+    }
+    System.out.printf(
+        "ok: %s, %s and %s, on %s%n",
+        counted(rules.rules().size(), "rule"),
+        counted(rules.schema().types().size(), "event"),
+        counted(rules.states().size(), "state"),
+        counted(rules.topology().nodes().size(), "node"));
+    return 0;
+  }
+
+  private List<Outline> chosen(List<Outline> all) {
+    return names.isEmpty() ? all : names.stream().map(name -> named(name, all)).toList();
+  }
+
+  private static Outline named(String name, List<Outline> all) {
+    return all.stream()
+        .filter(each -> each.rule().rule().name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new BadInput("there is no rule " + Json.quote(name)));
+  }
+}

@@ -1,0 +1,77 @@
+package obligo.cli.deploy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.cli.ClusterOptions;
+import obligo.cli.Subcommand;
+import obligo.cli.cluster.DataFolder;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.PortPlan;
+import obligo.node.deployment.Settings;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo place}. */
+@Command(
+    name = "place",
+    description = {
+      "Spread a cluster over machines, and write its deployment, certificates and token.",
+      "Copy DIR to each machine, and run ./obligo machine there."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  ./obligo place examples/response --data cluster \\",
+      "    --machine m1,east,10.0.0.1 --machine m2,east,10.0.0.2 --machine 10.0.0.3"
+    })
+public final class PlaceCommand implements Subcommand {
+  @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and the rules.")
+  Path folder = Path.of("");
+
+  @Option(names = "--data", required = true, paramLabel = "DIR", description = "Where to write.")
+  Path data = Path.of("");
+
+  @Option(
+      names = "--machine",
+      required = true,
+      paramLabel = "NAME[,SITE[,HOST]]",
+      description = "A machine. Its site is main and its host is its name, unless they are given.")
+  List<String> machines = new ArrayList<>();
+
+  @Option(names = "--insecure", description = "Serve clients without TLS, even beyond loopback.")
+  boolean insecure;
+
+  @Mixin ClusterOptions options = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    WorkloadFolder workload = WorkloadFolder.load(folder);
+    List<Machine> parsed = machines.stream().map(Machine::parse).toList();
+    var target = new DataFolder(Files.createDirectories(data));
+    if (target.holdsCluster()) {
+      throw new BadInput(data + " holds a cluster already; use another --data");
+    }
+    var topology = workload.topology();
+    Deployment deployment =
+        target.create(
+            workload,
+            Placement.plan(
+                DataFolder.WORKLOAD,
+                Placement.spread(topology.nodes(), options.busyNodes(topology), parsed),
+                parsed,
+                options.settings(Settings.DEFAULT).withClientTls(!insecure).withInsecure(insecure),
+                PortPlan.counting()));
+    target.writeToken(target.operatorToken(deployment));
+    System.out.println(target.deploymentFile());
+    return 0;
+  }
+}

@@ -1,0 +1,56 @@
+package obligo.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import obligo.cli.ClusterOptions;
+import obligo.cli.Subcommand;
+import obligo.cli.cluster.LocalCluster;
+import obligo.language.WorkloadFolder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo up}. */
+@Command(
+    name = "up",
+    description = {
+      "Start every process on this machine, and run until interrupted.",
+      "Once all serve, DIR/token and DIR/processes.json appear. A DIR that holds a cluster resumes."
+    },
+    footer = {"", "Example:", "  ./obligo up examples/response --data /tmp/obligo"})
+public final class UpCommand implements Subcommand {
+  @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and the rules.")
+  Path folder = Path.of("");
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where data is kept.")
+  Path data = Path.of("");
+
+  @Option(names = "--restart", description = "Start a process again when it ends.")
+  boolean restart;
+
+  @Mixin ClusterOptions options = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (LocalCluster cluster = options.start(WorkloadFolder.load(folder), data)) {
+      var deployment = cluster.deployment();
+      System.err.printf(
+          """
+          all serve, until Ctrl-C
+            console    %s
+            token      %s
+            processes  %s
+          """,
+          deployment.processes().getLast().url(deployment.settings()),
+          cluster.folder().tokenFile(),
+          cluster.folder().processesFile());
+      cluster.watch(restart);
+    }
+    return 0;
+  }
+}

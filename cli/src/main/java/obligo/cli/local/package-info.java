@@ -1,0 +1,2 @@
+/** Commands that run a folder on a cluster of processes on this machine. */
+package obligo.cli.local;

@@ -1,0 +1,51 @@
+package obligo.cli.operate;
+
+import java.io.IOException;
+import obligo.cli.Subcommand;
+import obligo.node.inquiry.Findings;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo find}. */
+@Command(
+    name = "find",
+    description = "Find the events that have a value, their instances, and the verdicts of those.",
+    footer = {
+      "",
+      "Examples:",
+      "  ./obligo find 6f1c2a4e-8d1b-4c57-9a63-0b7e5d2f9c10 --data DIR",
+      "  ./obligo find 4200 --node r000 --from 100 --to 200 --data DIR"
+    })
+public final class FindCommand implements Subcommand {
+  @Parameters(paramLabel = "VALUE", description = "The value of any field, such as an id.")
+  String value = "";
+
+  @Option(names = "--node", paramLabel = "NODE,...", description = "Search only these nodes.")
+  @Nullable String nodes;
+
+  @Option(names = "--from", paramLabel = "EPOCH", description = "Search no earlier epochs.")
+  @Nullable Long from;
+
+  @Option(names = "--to", paramLabel = "EPOCH", description = "Search no later epochs.")
+  @Nullable Long to;
+
+  @Option(names = "--limit", paramLabel = "N", description = "The newest N events. Default: 20.")
+  @Nullable Integer limit;
+
+  @Mixin InquiryOptions inquiry = new InquiryOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    inquiry
+        .with("key", value)
+        .with("node", nodes)
+        .with("from", from)
+        .with("to", to)
+        .with("limit", limit)
+        .print("/v1/instances", Findings.class, InquiryText::of);
+    return 0;
+  }
+}

@@ -1,0 +1,180 @@
+package obligo.cli.operate;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.formats.Json;
+import obligo.monitor.explain.Story;
+import obligo.monitor.explain.Storyteller;
+import obligo.node.inquiry.Explanation;
+import obligo.node.inquiry.Findings;
+
+/** What {@code explain} and {@code find} print. */
+final class InquiryText {
+  private static final int SIGHTINGS_SHOWN = 8;
+
+  /** A question and its answers. Most nodes of a group have the same. */
+  private record Exchange(String question, List<String> answers) {}
+
+  private final StringBuilder out = new StringBuilder();
+
+  private InquiryText() {}
+
+  static String of(Explanation told) {
+    InquiryText text = new InquiryText();
+    text.heading(told);
+    text.obligations(told.obligations());
+    text.steps(told);
+    return text.withNotes(told.notes());
+  }
+
+  static String of(Findings findings) {
+    InquiryText text = new InquiryText();
+    if (findings.events().isEmpty()) {
+      text.line("No event that was searched has the value %s.", Json.quote(findings.key()));
+    }
+    for (Findings.Event found : findings.events()) {
+      text.line(
+          "--node %s --epoch %d --index %d  %s",
+          found.node(), found.epoch(), found.index(), event(found.event()));
+      for (Findings.Instance instance : found.instances()) {
+        text.line(
+            "  %-10s  %s%s",
+            instance.verdict() == null ? "no verdict" : instance.verdict(),
+            instance.rule(),
+            instance.reason() == null ? "" : ": " + instance.reason());
+      }
+    }
+    return text.withNotes(findings.notes());
+  }
+
+  private void heading(Explanation told) {
+    line(
+        "%s%s, epoch %d%s: %s%s",
+        told.rule(),
+        told.node() == null ? "" : " at " + told.node(),
+        told.epoch(),
+        told.index() == null ? "" : ", index " + told.index(),
+        told.outcome(),
+        told.decidedAt() == null ? "" : " at epoch " + told.decidedAt());
+    if (!told.description().isEmpty()) {
+      line("  %s", told.description());
+    }
+    line("  rule     on %s expect %s", told.on(), told.formula());
+    line("  judged   at %s, under version %d of the rules", told.owner(), told.version());
+    if (told.trigger() != null) {
+      line("  trigger  %s", event(told.trigger()));
+    }
+    Explanation.Logged logged = told.logged();
+    if (logged != null) {
+      line(
+          "  logged   %s%s",
+          logged.verdict(), logged.reason() == null ? "" : ": " + logged.reason());
+    }
+  }
+
+  private void obligations(List<Story.Obligation> obligations) {
+    Map<Exchange, List<String>> nodes =
+        obligations.stream()
+            .collect(
+                groupingBy(
+                    InquiryText::exchange,
+                    LinkedHashMap::new,
+                    mapping(Story.Obligation::node, toList())));
+    out.append(nodes.isEmpty() ? "" : "\n");
+    nodes.forEach(
+        (exchange, names) -> {
+          line("Asked %s about %s", Storyteller.listed(names), exchange.question);
+          exchange.answers.forEach(answer -> line("  %s", answer));
+        });
+  }
+
+  private static Exchange exchange(Story.Obligation asked) {
+    List<Story.Sighting> all = asked.sightings();
+    List<String> answers = new ArrayList<>();
+    if (all.size() > SIGHTINGS_SHOWN) {
+      answers.add("...");
+    }
+    all.stream()
+        .skip(Math.max(0, all.size() - SIGHTINGS_SHOWN))
+        .forEach(each -> answers.add(sighting(each)));
+    asked.gaps().forEach(gap -> answers.add(epochs(gap.from(), gap.to()) + ": a gap, or closed"));
+    Long through = asked.answeredThrough();
+    if (through == null) {
+      answers.add("no answer");
+    } else if (through >= asked.from()) {
+      answers.add((answers.isEmpty() ? "no sighting" : "nothing else") + " through " + through);
+    } else if (answers.isEmpty()) {
+      answers.add("nothing yet");
+    }
+    String window =
+        asked.to() == null
+            ? "from " + asked.from() + " on"
+            : "in " + epochs(asked.from(), asked.to());
+    return new Exchange(asked.atom() + " " + window, answers);
+  }
+
+  private static String sighting(Story.Sighting seen) {
+    if (seen.count() == null) {
+      return "from " + seen.epoch() + ": " + seen.state();
+    }
+    return "%d: %s, index %d%s"
+        .formatted(
+            seen.epoch(),
+            seen.event() == null ? "an event" : event(seen.event()),
+            seen.index(),
+            seen.count() > 1 ? ", and " + (seen.count() - 1) + " more" : "");
+  }
+
+  private void steps(Explanation told) {
+    if (told.steps().isEmpty()) {
+      return;
+    }
+    line("\nLeft to prove after each epoch, with windows counted from %d:", told.epoch());
+    long next = told.epoch();
+    for (Story.Step step : told.steps()) {
+      if (step.from() > next) {
+        line("  (%d steps left out)", told.stepsLeftOut());
+      }
+      String epochs = epochs(step.from(), step.epoch());
+      if (!step.news().isEmpty()) {
+        line("  %-12s [%s]", epochs, String.join("; ", step.news()));
+      }
+      line("  %-12s %s", step.news().isEmpty() ? epochs : "", step.residual());
+      next = step.epoch() + 1;
+    }
+  }
+
+  private String withNotes(List<String> notes) {
+    out.append(notes.isEmpty() ? "" : "\n");
+    notes.forEach(note -> line("%s", note));
+    return out.toString();
+  }
+
+  private static String epochs(long from, long to) {
+    return from == to ? String.valueOf(from) : from + ".." + to;
+  }
+
+  /** As a scenario writes one. */
+  private static String event(Map<String, Object> members) {
+    return members.entrySet().stream()
+        .filter(member -> !member.getKey().equals("type"))
+        .map(member -> member.getKey() + " = " + value(member.getValue()))
+        .collect(joining(", ", members.get("type") + "(", ")"));
+  }
+
+  private static String value(Object value) {
+    return value instanceof String text ? Json.write(json -> json.writeString(text)) : "" + value;
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private void line(String format, Object... values) {
+    out.append(format.formatted(values)).append('\n');
+  }
+}

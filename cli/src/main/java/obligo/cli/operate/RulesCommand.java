@@ -1,0 +1,183 @@
+package obligo.cli.operate;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import obligo.cli.ConnectionOptions;
+import obligo.cli.Subcommand;
+import obligo.client.Operator;
+import obligo.formats.Json;
+import obligo.formats.TopologyJson;
+import obligo.language.Difference;
+import obligo.language.RuleFile;
+import obligo.language.RuleSet;
+import obligo.language.RuleSetJson;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.report.ReportJson;
+import obligo.node.report.RuleChange;
+import obligo.node.report.RuleVersions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code ./obligo rules}. */
+@Command(
+    name = "rules",
+    description = "Show or change the rules and groups of a running cluster.",
+    subcommands = {RulesCommand.Apply.class, RulesCommand.Show.class},
+    footer = {
+      "",
+      "Examples:",
+      "  ./obligo rules show --data /tmp/obligo",
+      "  ./obligo rules apply my-rules --data /tmp/obligo"
+    })
+public final class RulesCommand implements Subcommand {
+  private static final String PATH = "/v1/rules";
+
+  @Override
+  public Integer call() {
+    throw new BadInput("say 'rules apply' or 'rules show'; see ./obligo rules --help");
+  }
+
+  private static RuleVersions versions(Operator operator) {
+    return ReportJson.read(operator.get(PATH), RuleVersions.class);
+  }
+
+  /** {@code ./obligo rules apply}. */
+  @Command(
+      name = "apply",
+      description = "Show what would change, and change all of it or none, from one epoch on.",
+      footer = {"", "Example:", "  ./obligo rules apply my-rules --data /tmp/obligo --dry-run"})
+  static final class Apply implements Callable<Integer> {
+    /** A minute, at the usual pace. Until a version starts, no later one can. */
+    private static final long LONG_WAIT_EPOCHS = 600;
+
+    @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and all the rules.")
+    Path folder = Path.of("");
+
+    @Mixin ConnectionOptions cluster = new ConnectionOptions();
+
+    @Option(names = "--dry-run", description = "Only show what would change.")
+    boolean dryRun;
+
+    @Option(
+        names = "--base",
+        paramLabel = "VERSION",
+        description = "Refuse unless the rules are at this version.")
+    @Nullable Integer base;
+
+    @Option(
+        names = "--allow-late-start",
+        description = "Apply rules that look over 600 epochs further back, and so start as late.")
+    boolean allowLateStart;
+
+    @Override
+    public Integer call() throws IOException {
+      RuleSet rules = WorkloadFolder.load(folder).ruleSet();
+      var operator = new Operator(cluster.endpoints());
+      int from = base != null ? base : versions(operator).version();
+      RuleChange planned = post(operator, from, rules, true);
+      if (planned.difference().changesNothing()) {
+        System.out.println("nothing to change: these are the rules of version " + from);
+        return 0;
+      }
+      describe(planned);
+      if (dryRun) {
+        System.out.println("nothing was applied; the rules stay at version " + from);
+        return 0;
+      }
+      if (planned.extraLookBack() > LONG_WAIT_EPOCHS && !allowLateStart) {
+        throw new BadInput(
+            "no other change could start before this one does; if that is fine, add --allow-late-start");
+      }
+      System.err.println("agreeing on an epoch with every partition of the verdict log");
+      RuleChange made = post(operator, from, rules, false);
+      System.out.printf("version %d starts at epoch %d%n", made.version(), made.start());
+      return 0;
+    }
+
+    private static RuleChange post(Operator operator, int base, RuleSet rules, boolean dryRun) {
+      String body =
+          Json.write(
+              out -> {
+                out.writeStartObject()
+                    .writeNumberProperty("base", base)
+                    .writeBooleanProperty("dry_run", dryRun);
+                RuleSetJson.write(rules, out);
+                out.writeEndObject();
+              });
+      return ReportJson.read(operator.post(PATH, body), RuleChange.class);
+    }
+
+    private static void describe(RuleChange change) {
+      Difference difference = change.difference();
+      for (Difference.Group group : difference.groups()) {
+        list("+ node %s in group " + group.name(), group.joining());
+        list("- node %s in group " + group.name(), group.leaving());
+      }
+      list("+ rule %s", difference.added());
+      list("~ rule %s", difference.changed());
+      list("~ rule %s (description or labels only)", difference.reworded());
+      list("- rule %s", difference.removed());
+      if (change.extraLookBack() > 0) {
+        System.out.printf(
+            "the rules look %d epochs further back, so they may start that much later%n",
+            change.extraLookBack());
+      }
+    }
+
+    private static void list(String line, List<String> names) {
+      names.forEach(name -> System.out.println(line.formatted(name)));
+    }
+  }
+
+  /** {@code ./obligo rules show}. */
+  @Command(
+      name = "show",
+      description = "Print the versions and their first epochs as comments, and then the rules.",
+      footer = {"", "Example:", "  ./obligo rules show --data /tmp/obligo --version 1 --into old"})
+  static final class Show implements Callable<Integer> {
+    @Mixin ConnectionOptions cluster = new ConnectionOptions();
+
+    @Option(names = "--version", paramLabel = "N", description = "Default: the newest.")
+    @Nullable Integer version;
+
+    @Option(
+        names = "--into",
+        paramLabel = "FOLDER",
+        description = "Write them as a new folder, which can be edited and applied.")
+    @Nullable Path into;
+
+    @Override
+    public Integer call() throws IOException {
+      if (into != null && Files.exists(into)) {
+        throw new BadInput(into + " is there already; give --into a name for a new folder");
+      }
+      var operator = new Operator(cluster.endpoints());
+      RuleVersions versions = versions(operator);
+      int shown = Objects.requireNonNullElse(version, versions.version());
+      Json version = Json.parse(operator.get(PATH + "/" + shown));
+      String topology = TopologyJson.toText(TopologyJson.from(version.get("topology")));
+      List<String> texts = RuleSetJson.sources(version).stream().map(RuleFile::text).toList();
+      for (RuleVersions.Version each : versions.versions()) {
+        System.out.printf(
+            "# version %d, from epoch %d: %d rules%s%n",
+            each.version(), each.start(), each.rules(), each.version() == shown ? " (shown)" : "");
+      }
+      if (into == null) {
+        System.out.printf("# topology: %s%n%n", topology);
+        texts.forEach(text -> System.out.println(text.stripTrailing()));
+      } else {
+        Files.writeString(Files.createDirectories(into).resolve("topology.json"), topology + "\n");
+        Files.write(into.resolve("rules.obl"), texts);
+      }
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package obligo.cli.operate;
+
+import java.io.IOException;
+import obligo.cli.ConnectionOptions;
+import obligo.cli.Subcommand;
+import obligo.client.Operator;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ReportJson;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ./obligo status}. */
+@Command(
+    name = "status",
+    description = "Say which nodes are behind, and how many instances of which rules wait on each.",
+    footer = {"", "Example:", "  ./obligo status --data /tmp/obligo"})
+public final class StatusCommand implements Subcommand {
+  @Mixin ConnectionOptions cluster = new ConnectionOptions();
+
+  @Option(names = "--all", description = "List every node and every rule.")
+  boolean all;
+
+  @Option(names = "--json", description = "Print the whole status as JSON.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    String text = new Operator(cluster.endpoints()).get("/v1/status");
+    System.out.print(
+        json
+            ? text.strip() + "\n"
+            : new StatusText(ReportJson.read(text, ClusterStatus.class), all).text());
+    return 0;
+  }
+}

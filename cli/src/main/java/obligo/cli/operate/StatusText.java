@@ -1,0 +1,105 @@
+package obligo.cli.operate;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ClusterStatus.Member;
+import obligo.node.report.ClusterStatus.Node;
+
+/** A cluster's status on one screen, with the worst first. With {@code all}, nothing is cut. */
+record StatusText(ClusterStatus status, boolean all) {
+  private static final int NODES_TO_SHOW = 20;
+  private static final int RULES_TO_SHOW = 3;
+
+  String text() {
+    var out = new StringBuilder();
+    processes(out);
+    partitions(out);
+    nodes(out);
+    if (status.settled()) {
+      out.append("\nEvery instance so far has its verdict in the log.\n");
+    }
+    return out.toString();
+  }
+
+  private void processes(StringBuilder out) {
+    List<Member> members = status.processes();
+    long up = members.stream().filter(Member::up).count();
+    out.append(up + " of " + members.size() + " processes are up\n");
+    for (Member member : members) {
+      if (!member.up()) {
+        out.append("  " + member.name() + " on " + member.machine() + " does not answer\n");
+      }
+      member
+          .replicas()
+          .forEach(
+              (replica, phase) -> {
+                if (!phase.equals("leading") && !phase.equals("following")) {
+                  out.append(
+                      "  %s: its replica of %s is %s%n"
+                          .formatted(member.name(), replica, phase.replace('_', ' ')));
+                }
+              });
+    }
+  }
+
+  private void partitions(StringBuilder out) {
+    var leaderless = status.partitions().stream().filter(each -> each.ledBy() == null).toList();
+    int count = status.partitions().size();
+    out.append((count - leaderless.size()) + " of " + count + " partitions of the log are led\n");
+    leaderless.forEach(each -> out.append("  partition " + each.partition() + " has no leader\n"));
+  }
+
+  private void nodes(StringBuilder out) {
+    List<Node> worstFirst =
+        status.nodes().stream()
+            .sorted(
+                comparingLong(
+                        (Node node) -> requireNonNullElse(node.behindEpochs(), Long.MAX_VALUE))
+                    .thenComparingLong(StatusText::waiting)
+                    .reversed())
+            .toList();
+    int width = worstFirst.stream().mapToInt(node -> node.name().length()).reduce(9, Math::max);
+    String row = "%-" + width + "s  %-" + width + "s  %10s  %8s  %10s  %s%n";
+    out.append('\n')
+        .append(
+            row.formatted("NODE", "SERVED BY", "NEXT EPOCH", "BEHIND", "OPEN", "WAITING ON IT"));
+    int shown = all ? worstFirst.size() : Math.min(NODES_TO_SHOW, worstFirst.size());
+    for (Node node : worstFirst.subList(0, shown)) {
+      var position = node.position();
+      out.append(
+          row.formatted(
+              node.name(),
+              requireNonNullElse(node.servedBy(), "nobody"),
+              node.closed() ? "closed" : position == null ? "?" : position.epoch(),
+              Objects.toString(node.behindEpochs(), "?"),
+              Objects.toString(node.openInstances(), "?"),
+              waitingByRule(node)));
+    }
+    if (shown < worstFirst.size()) {
+      out.append("and " + (worstFirst.size() - shown) + " more, none further behind; see --all\n");
+    }
+  }
+
+  private String waitingByRule(Node node) {
+    if (node.waiting().isEmpty()) {
+      return "0";
+    }
+    int hidden = all ? 0 : Math.max(0, node.waiting().size() - RULES_TO_SHOW);
+    return node.waiting().entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(node.waiting().size() - hidden)
+        .map(rule -> rule.getKey() + " " + rule.getValue())
+        .collect(
+            joining(", ", waiting(node) + " (", hidden == 0 ? ")" : ", and " + hidden + " more)"));
+  }
+
+  private static long waiting(Node node) {
+    return node.waiting().values().stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,61 @@
+package obligo.cli.operate;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import obligo.cli.ConnectionOptions;
+import obligo.cli.Subcommand;
+import obligo.client.Subscriber;
+import obligo.formats.VerdictQuery;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code ./obligo verdicts}. */
+@Command(
+    name = "verdicts",
+    description = "Print the verdict log, one JSON object a line.",
+    footer = {"", "Example:", "  ./obligo verdicts --data /tmp/obligo --follow --only broken"})
+public final class VerdictsCommand implements Subcommand {
+  @Mixin ConnectionOptions cluster = new ConnectionOptions();
+
+  @Option(names = "--follow", description = "Go on printing verdicts as they are logged.")
+  boolean follow;
+
+  @Option(names = "--after", paramLabel = "CURSOR", description = "Resume after this verdict.")
+  String after = "";
+
+  @Option(names = "--only", paramLabel = "VERDICT", description = "met, broken or undecided.")
+  List<String> only = new ArrayList<>();
+
+  @Option(names = "--rule", paramLabel = "NAME", description = "Only this rule's.")
+  List<String> rules = new ArrayList<>();
+
+  @Option(names = "--node", paramLabel = "NAME", description = "Only those that it triggered.")
+  List<String> nodes = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    VerdictQuery query =
+        VerdictQuery.parse(
+            Map.of(
+                "follow", String.valueOf(follow),
+                "after", after,
+                "only", String.join(",", only),
+                "rule", String.join(",", rules),
+                "node", String.join(",", nodes)));
+    try (var subscriber = new Subscriber(cluster.endpoints(), query)) {
+      // System.out would hide that its reader has gone, and "--follow | head" would never end.
+      subscriber.printTo(new FileOutputStream(FileDescriptor.out));
+    } catch (UncheckedIOException e) {
+      if (!String.valueOf(e.getMessage()).contains("Broken pipe")) {
+        throw e;
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,66 @@
+package obligo.cli.author;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import obligo.language.Rules;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.monitor.explain.Outline;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlanTextTest {
+  private static final String DECLARATIONS =
+      """
+      event ask(id: uuid, size: int, tag: text, peer: node)
+      event reply(id: uuid, size: int, tag: text)
+      """;
+
+  @Test
+  void rulesThatDifferOnlyInTheirNumbersAreDescribedOnce() {
+    assertThat(
+            plan(
+                """
+                rule r for each d in 20..24 on q: ask(size > $d) at all
+                  expect eventually[0,$d] reply(id == q.id) at q.peer
+                """))
+        .isEqualTo(
+            """
+            r_20, r_21, r_22 and 2 more
+              such as  on q: ask(size > 20) at all expect eventually[0,20] reply(id == q.id) at q.peer
+              judged   at the node of each ask, in all
+              reads    20 to 24 epochs ahead
+              asks     q.peer about reply, in an obligation that 5 rules share
+              travels  the key q.id (as a fingerprint where that is shorter); back come sightings
+
+            5 rules of 1 kind; all can stay cheap
+            """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          q: ask at a | eventually[0,5] reply(id == q.id) at all                       | all 3 nodes.*a hub
+          q: ask at a | eventually[0,5] reply(size > q.size) at here                   | there is no key
+          q: ask at a | eventually[0,5] reply(id == q.id, tag != q.tag) at b           | q.tag must travel
+          q: ask at a | not ask(id == q.id) at b until[0,9] reply(id == q.id) at c     | mark in every epoch
+          q: ask at a | once[0,36000] reply(id == q.id) at here                        | looks back
+          epoch       | eventually reply at b                                          | no deadline
+          """)
+  void aRuleThatCannotStayCheapIsToldWhyAndHowToMendIt(String on, String expect, String reason) {
+    assertThat(plan("rule r on " + on + " expect " + expect))
+        .containsPattern("COSTLY .*" + reason + ".*\n  to mend ")
+        .endsWith("1 cannot stay cheap\n");
+  }
+
+  private static String plan(String rules) {
+    Topology topology = new Topology(List.of("a", "b", "c"), Map.of());
+    return PlanText.of(
+        Outline.of(Rules.compile(DECLARATIONS + rules, topology), new Layout(List.of(0, 1, 2), 3)));
+  }
+}

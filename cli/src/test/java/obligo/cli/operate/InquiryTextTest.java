@@ -1,0 +1,72 @@
+package obligo.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import obligo.node.inquiry.Explanation;
+import obligo.node.inquiry.Findings;
+import obligo.node.report.ReportJson;
+import org.junit.jupiter.api.Test;
+
+class InquiryTextTest {
+  @Test
+  void nodesThatAnsweredAlikeAreToldOfOnce() {
+    String json =
+        """
+        {"rule": "r", "description": "", "version": 1, "epoch": 4, "owner": "partition 0",
+         "on": "epoch", "formula": "next up at all", "outcome": "met", "decided_at": 5,
+         "logged": {"rule": "r", "verdict": "met"},
+         "obligations": [
+           {"node": "a", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "sightings": []},
+           {"node": "b", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "sightings": []},
+           {"node": "c", "atom": "up", "from": 4, "to": 5, "gaps": [], "sightings": []},
+           {"node": "d", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [{"from": 4, "to": 4}],
+            "sightings": [{"epoch": 5, "count": 2, "index": 0, "event": {"type": "up", "tag": "5%"}}]}],
+         "steps": [{"from": 4, "epoch": 4, "news": [], "residual": "next up at all"},
+                   {"from": 5, "epoch": 5, "news": ["d: up 2 times"], "residual": "true"}],
+         "steps_left_out": 0, "notes": ["No answer came from c."]}
+        """;
+
+    assertThat(InquiryText.of(ReportJson.read(json, Explanation.class)))
+        .isEqualTo(
+            """
+            r, epoch 4: met at epoch 5
+              rule     on epoch expect next up at all
+              judged   at partition 0, under version 1 of the rules
+              logged   met
+
+            Asked a, b about up in 4..5
+              no sighting through 5
+            Asked c about up in 4..5
+              no answer
+            Asked d about up in 4..5
+              5: up(tag = "5%"), index 0, and 1 more
+              4: a gap, or closed
+              nothing else through 5
+
+            Left to prove after each epoch, with windows counted from 4:
+              4            next up at all
+              5            [d: up 2 times]
+                           true
+
+            No answer came from c.
+            """);
+  }
+
+  @Test
+  void anEventIsGivenWithTheOptionsThatExplainItsInstances() {
+    String json =
+        """
+        {"key": "7", "notes": [], "events": [
+          {"node": "a", "epoch": 2, "index": 1, "event": {"type": "ask", "id": 7},
+           "instances": [{"rule": "r", "verdict": "broken", "reason": "no reply"}, {"rule": "s"}]}]}
+        """;
+
+    assertThat(InquiryText.of(ReportJson.read(json, Findings.class)))
+        .isEqualTo(
+            """
+            --node a --epoch 2 --index 1  ask(id = 7)
+              broken      r: no reply
+              no verdict  s
+            """);
+  }
+}

@@ -1,0 +1,42 @@
+package obligo.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import obligo.model.Position;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ClusterStatus.Member;
+import obligo.node.report.ClusterStatus.Node;
+import obligo.node.report.ClusterStatus.Partition;
+import org.junit.jupiter.api.Test;
+
+class StatusTextTest {
+  @Test
+  void theNodeThatHoldsOthersUpComesFirstWithTheRulesThatWait() {
+    var waiting = Map.of("a", 1L, "b", 40L, "c", 7L, "d", 2L);
+    var status =
+        new ClusterStatus(
+            false,
+            List.of(
+                new Member("r0", "m1", "", true, Map.of("r0", "leading", "s0", "at_gate")),
+                new Member("s0", "m2", "", false, Map.of())),
+            List.of(
+                new Node("r0", "r0", new Position(18, 0), false, 17L, 50L, 0L, Map.of()),
+                new Node("s0", null, null, false, null, null, null, waiting)),
+            List.of(new Partition(0, null, null, null)));
+    assertThat(new StatusText(status, false).text())
+        .isEqualTo(
+            """
+            1 of 2 processes are up
+              r0: its replica of s0 is at gate
+              s0 on m2 does not answer
+            0 of 1 partitions of the log are led
+              partition 0 has no leader
+
+            NODE       SERVED BY  NEXT EPOCH    BEHIND        OPEN  WAITING ON IT
+            s0         nobody              ?         ?           ?  50 (b 40, c 7, d 2, and 1 more)
+            r0         r0                 18         0          50  0
+            """);
+  }
+}
