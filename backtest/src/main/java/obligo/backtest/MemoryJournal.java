@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
@@ -21,6 +22,9 @@ public final class MemoryJournal {
   /** Released batches are kept up to this size, to recognise one that a ledger sends again. */
   private static final int RETAINED_EVENTS = 20_000;
 
+  /** As many as a real journal keeps decoded. */
+  private static final int RECENT_BATCHES = 4;
+
   private final List<Batch> batches = new ArrayList<>();
   private Frontier frontier = Frontier.START;
   private long first;
@@ -30,6 +34,15 @@ public final class MemoryJournal {
   /** The oldest epoch that is not released. */
   public long first() {
     return first;
+  }
+
+  /** Keeps all but the newest batches as bytes, as a real journal keeps them out of the heap. */
+  public void pack(BatchBytes codec) {
+    for (int i = batches.size() - RECENT_BATCHES - 1;
+        i >= 0 && !(batches.get(i).events() instanceof PackedEvents);
+        i--) {
+      batches.set(i, PackedEvents.pack(batches.get(i), codec));
+    }
   }
 
   Position position() {

@@ -147,8 +147,15 @@ abstract sealed class Axis {
     }
 
     private int cellOf(long value) {
-      int found = Arrays.binarySearch(tops, value);
-      return found >= 0 ? found : -found - 1;
+      int low = 0;
+      for (int left = tops.length + 1; left > 1; left -= left >> 1) {
+        int half = left >> 1;
+        long top = tops[low + half - 1];
+        // All ones if top < value, whatever overflows: a branch here could not be predicted.
+        long below = ((top - value) ^ ((top ^ value) & ((top - value) ^ top))) >> 63;
+        low += half & (int) below;
+      }
+      return low;
     }
 
     @Override

@@ -1,8 +1,11 @@
 package obligo.verdicts;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 
 /**
@@ -42,17 +45,32 @@ final class DecisionCodec {
   private static final int TIMINGS = 8;
   private static final int HINTS = 3;
 
+  /** How many patterns of early instances are told apart. */
+  private static final int PATTERNS = 256;
+
   private final Odds sparse = new Odds(1);
   private final Odds numbers = new Odds(2 * Coder.NUMBER_CONTEXTS);
   private final Odds phases = new Odds(2 * AGES * PHASES);
   private final Odds entries = new Odds(SITUATIONS * HISTORIES);
   private final Odds slots = new Odds(Habit.KINDS * TIMINGS * HINTS * PHASES * 4);
+  private final Odds usual = new Odds(PATTERNS);
+  private final Customs customs = new Customs(PATTERNS);
 
   /** How entries have fared in this record, for each situation: answers lag alike on all pages. */
   private final byte[] history = new byte[SITUATIONS];
 
-  List<Odds> odds() {
-    return List.of(sparse, numbers, phases, entries, slots);
+  void save(ByteWriter out) {
+    odds().forEach(each -> each.save(out));
+    customs.save(out);
+  }
+
+  void load(ByteReader in) {
+    odds().forEach(each -> each.load(in));
+    customs.load(in);
+  }
+
+  private List<Odds> odds() {
+    return List.of(sparse, numbers, phases, entries, slots, usual);
   }
 
   void beginRecord() {
@@ -83,6 +101,9 @@ final class DecisionCodec {
     private final int[] habits;
     private final int[] outlooks;
     private final int age;
+
+    /** Scratch: the slots of each kind. */
+    private final long[] ofKind = new long[Habit.KINDS];
 
     Pass(Coder coder, Decisions decisions, int[] habits, int age) {
       this.coder = coder;
@@ -138,38 +159,97 @@ final class DecisionCodec {
       return stirring;
     }
 
-    /** A bit for each open instance of a touched entry. */
+    /** Which open instances of a touched entry are decided. */
     private void slots(int entry) {
-      int phase = phase(outlooks[entry]);
-      int earliest = deadline(outlooks[entry]);
       int[] rules = page.rules(entry);
       int first = page.firstInstance(entry);
       int end = first + rules.length;
-      var hints = new Hints();
       int least = Integer.MAX_VALUE;
       int all = 0;
       for (int from = first; from < end; from += 64) {
+        long open = wereOpen(from, end);
         long given = Bits.read(decisions.decided, from, end);
-        long coded = 0;
-        for (long open = wereOpen(from, end); open != 0; open &= open - 1) {
-          int place = Long.numberOfTrailingZeros(open);
-          int habit = habits[rules[from - first + place]];
-          int kind = habit & (Habit.KINDS - 1);
-          int deadline = habit >> Habit.KIND_BITS;
-          int timing = deadline > age ? Math.min(age, 2) : 3 + Math.min(age - deadline, 4);
-          int hint = hints.about(kind, deadline, deadline <= age);
-          int context = ((kind * TIMINGS + timing) * HINTS + hint) * PHASES + phase;
-          context = context * 4 + hints.anyDecided * 2 + (deadline == earliest ? 1 : 0);
-          int bit = coder.bit(slots, context, (int) (given >>> place) & 1);
-          hints.learn(kind, deadline, deadline <= age, bit);
-          coded |= (long) bit << place;
-          least = Math.min(least, bit == 0 ? habit : Integer.MAX_VALUE);
-          all |= bit == 0 ? habit : 0;
-        }
+        long coded = open == 0 ? 0 : slots(outlooks[entry], rules, from - first, open, given);
         Bits.set(decisions.decided, from, coded);
+        for (long left = open & ~coded; left != 0; left &= left - 1) {
+          int habit = habits[rules[from - first + Long.numberOfTrailingZeros(left)]];
+          least = Math.min(least, habit);
+          all |= habit;
+        }
       }
       touched.set(entry);
       outlooks[entry] = outlookOf(least, all);
+    }
+
+    /**
+     * Up to 64 slots. Those that wait for a remote deadline that has come take a bit each. The
+     * others are <b>early</b>, and one bit says that they go as is the custom for their kinds.
+     */
+    private long slots(int outlook, int[] rules, int from, long open, long given) {
+      long due = 0;
+      int kinds = 0;
+      // No branches: none of these tests could be predicted.
+      for (long left = open; left != 0; left &= left - 1) {
+        int place = Long.numberOfTrailingZeros(left);
+        int habit = habits[rules[from + place]];
+        int kind = habit & (Habit.KINDS - 1);
+        int isDue = ~(age - (habit >> Habit.KIND_BITS)) >>> 31 & kind / Habit.REMOTE;
+        due |= (long) isDue << place;
+        kinds |= (1 - isDue) << kind;
+        ofKind[kind] |= 1L << place;
+      }
+      int pattern = patternOf(kinds, phase(outlook), due != 0);
+      long customary = take(kinds, customs.decidedKinds(pattern)) & ~due;
+      if (kinds == 0 || coder.flag(usual, pattern, (given & ~due) == customary)) {
+        customs.kept(pattern);
+        return customary | oneByOne(outlook, rules, from, due, given, customary != 0);
+      }
+      long coded = oneByOne(outlook, rules, from, open, given, false);
+      customs.broken(pattern, kindsOf(rules, from, coded & ~due));
+      return coded;
+    }
+
+    private int patternOf(int kinds, int phase, boolean anyDue) {
+      int situation = (Math.min(age, 2) * PHASES + phase) * 2 + (anyDue ? 1 : 0);
+      return HashCommon.murmurHash3(situation << Habit.KINDS | kinds) & (PATTERNS - 1);
+    }
+
+    /** The slots of the wanted kinds. It leaves {@link #ofKind} empty. */
+    private long take(int kinds, int wanted) {
+      long slots = 0;
+      for (int left = kinds & wanted; left != 0; left &= left - 1) {
+        slots |= ofKind[Integer.numberOfTrailingZeros(left)];
+      }
+      Arrays.fill(ofKind, 0);
+      return slots;
+    }
+
+    private int kindsOf(int[] rules, int from, long slots) {
+      int kinds = 0;
+      for (; slots != 0; slots &= slots - 1) {
+        kinds |= 1 << (habits[rules[from + Long.numberOfTrailingZeros(slots)]] & (Habit.KINDS - 1));
+      }
+      return kinds;
+    }
+
+    private long oneByOne(
+        int outlook, int[] rules, int from, long open, long given, boolean anyDecided) {
+      var hints = new Hints(anyDecided);
+      long coded = 0;
+      for (; open != 0; open &= open - 1) {
+        int place = Long.numberOfTrailingZeros(open);
+        int habit = habits[rules[from + place]];
+        int kind = habit & (Habit.KINDS - 1);
+        int deadline = habit >> Habit.KIND_BITS;
+        int timing = deadline > age ? Math.min(age, 2) : 3 + Math.min(age - deadline, 4);
+        int hint = hints.about(kind, deadline, deadline <= age);
+        int context = ((kind * TIMINGS + timing) * HINTS + hint) * PHASES + phase(outlook);
+        context = context * 4 + hints.anyDecided * 2 + (deadline == deadline(outlook) ? 1 : 0);
+        int bit = coder.bit(slots, context, (int) (given >>> place) & 1);
+        hints.learn(kind, deadline, deadline <= age, bit);
+        coded |= (long) bit << place;
+      }
+      return coded;
     }
 
     private int outlook(int entry) {
@@ -227,6 +307,10 @@ final class DecisionCodec {
     private int byKind;
     private int latestDecided = -1;
     private int earliestWaiting = Integer.MAX_VALUE;
+
+    Hints(boolean anyDecided) {
+      this.anyDecided = anyDecided ? 1 : 0;
+    }
 
     /** Deadlines pass in order. Before its deadline, a rule goes with the others of its kind. */
     int about(int kind, int deadline, boolean due) {

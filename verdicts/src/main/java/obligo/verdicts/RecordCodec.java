@@ -136,7 +136,7 @@ final class RecordCodec {
     entryCodec.save(out);
     counts.save(out);
     checkpointBytes.save(out);
-    decisionCodec.odds().forEach(odds -> odds.save(out));
+    decisionCodec.save(out);
     failureCodec.save(out);
   }
 
@@ -145,7 +145,7 @@ final class RecordCodec {
     entryCodecAt(in.readAtMost(Epochs.FOREVER)).load(in);
     counts.load(in);
     checkpointBytes.load(in);
-    decisionCodec.odds().forEach(odds -> odds.load(in));
+    decisionCodec.load(in);
     failureCodec.load(in);
   }
 

@@ -23,7 +23,7 @@ import obligo.verdicts.Message.Envelope;
  * deterministic, and lets each instance's verdict through once.
  */
 public final class Register {
-  private static final int SNAPSHOT_FORMAT = 4;
+  private static final int SNAPSHOT_FORMAT = 5;
 
   private final Layout layout;
   private final int partition;

@@ -77,7 +77,9 @@ final class Sieve {
    * they trigger the same rules as {@code cells}: they say less, and so take fewer bits.
    */
   void sift(int[] cells, int[] floors, IntArrayList found) {
-    found.addElements(found.size(), passed);
+    for (int rule : passed) {
+      found.add(rule);
+    }
     for (Candidate candidate : checked) {
       if (holds(candidate, cells, floors)) {
         found.add(candidate.rule);

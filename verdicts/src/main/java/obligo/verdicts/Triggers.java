@@ -36,6 +36,9 @@ final class Triggers {
    */
   private int[][] shared = new int[256][];
 
+  /** The rest of their hashes, which spare a look at a list that no cache holds. */
+  private byte[] tags = new byte[shared.length];
+
   Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Version version) {
     this.version = version;
     catalog = Catalog.of(version.ruleSet());
@@ -123,6 +126,7 @@ final class Triggers {
   void expect(long entries) {
     if (entries / 32 > shared.length && shared.length < MAX_SHARED) {
       shared = new int[4 * shared.length][];
+      tags = new byte[shared.length];
     }
   }
 
@@ -135,10 +139,13 @@ final class Triggers {
     }
     int place = sum & (shared.length - 1);
     int[] sorted = sorted(rules, count);
-    if (!Arrays.equals(shared[place], sorted)) {
-      shared[place] = sorted;
+    byte tag = (byte) (sum >>> 24);
+    if (tags[place] == tag && Arrays.equals(shared[place], sorted)) {
+      return shared[place];
     }
-    return shared[place];
+    shared[place] = sorted;
+    tags[place] = tag;
+    return sorted;
   }
 
   /** A few distinct numbers are sorted fastest by counting, which has no branch to mispredict. */

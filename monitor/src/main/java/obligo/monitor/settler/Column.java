@@ -11,42 +11,92 @@ import obligo.monitor.plan.Keys;
 
 /**
  * The events of one type in one segment of epochs, in order. It only grows and is forgotten whole,
- * so its indexes never delete.
+ * so its indexes never delete. A row is an {@link Excerpt}, and no object: the collector would have
+ * to copy each of those.
  */
 final class Column {
-  private final List<Event> events;
+  private static final int FIRST_ROWS = 4;
+
+  private final Excerpt excerpt;
+  private long[] words = {};
+  private String[] texts = {};
+  private int capacity;
+  private int size;
+
+  /** How many rows belong to epochs that have ended. */
+  private int ended;
+
   private final List<Chains> indexes = new ArrayList<>();
 
   /** The epochs that have events, ascending, and the first row of each. */
   private final LongArrayList epochs = new LongArrayList();
 
   private final IntArrayList firstRows = new IntArrayList();
-  private final int expectedRows;
 
-  Column(int expectedRows) {
-    this.expectedRows = expectedRows;
-    this.events = new ArrayList<>(expectedRows);
+  Column(Excerpt excerpt, int expectedRows) {
+    this.excerpt = excerpt;
+    reserve(Math.max(FIRST_ROWS, expectedRows));
   }
 
   int size() {
-    return events.size();
+    return size;
   }
 
-  void add(long epoch, Event event) {
-    if (epochs.isEmpty() || epochs.topLong() != epoch) {
-      epochs.add(epoch);
-      firstRows.add(events.size());
+  void add(Event event) {
+    if (size == capacity) {
+      reserve(size + size / 2);
     }
-    events.add(event);
+    int[] slots = excerpt.words();
+    for (int i = 0; i < slots.length; i++) {
+      words[size * slots.length + i] = event.words()[slots[i]];
+    }
+    slots = excerpt.texts();
+    for (int i = 0; i < slots.length; i++) {
+      texts[size * slots.length + i] = event.texts()[slots[i]];
+    }
+    size++;
   }
 
+  /** The rows since the last call are those of this epoch. */
+  void end(long epoch) {
+    if (size > ended) {
+      epochs.add(epoch);
+      firstRows.add(ended);
+      ended = size;
+    }
+  }
+
+  /** An event with the fields that probes test. */
   Event event(int row) {
-    return events.get(row);
+    Event event = excerpt.blank();
+    fill(event, row);
+    return event;
   }
 
   long epoch(int row) {
-    int found = Arrays.binarySearch(firstRows.elements(), 0, firstRows.size(), row);
-    return epochs.getLong(found >= 0 ? found : -found - 2);
+    int[] firsts = firstRows.elements();
+    int low = 0;
+    for (int left = firstRows.size(); left > 1; left -= left >> 1) {
+      low += (left >> 1) & ~((row - firsts[low + (left >> 1)]) >> 31); // No branch to mispredict.
+    }
+    return epochs.getLong(low);
+  }
+
+  private void fill(Event blank, int row) {
+    int[] slots = excerpt.words();
+    for (int i = 0; i < slots.length; i++) {
+      blank.words()[slots[i]] = words[row * slots.length + i];
+    }
+    slots = excerpt.texts();
+    for (int i = 0; i < slots.length; i++) {
+      blank.texts()[slots[i]] = texts[row * slots.length + i];
+    }
+  }
+
+  private void reserve(int rows) {
+    capacity = rows;
+    words = Arrays.copyOf(words, Math.multiplyExact(rows, excerpt.words().length));
+    texts = Arrays.copyOf(texts, Math.multiplyExact(rows, excerpt.texts().length));
   }
 
   /** The rows of these epochs, to be searched by this index. */
@@ -56,7 +106,7 @@ final class Column {
 
   private int firstRowFrom(long epoch) {
     if (epoch > epochs.topLong()) {
-      return events.size();
+      return size;
     }
     // Exact unless some epochs had no events, and then it is too far on.
     int guess = Math.clamp(epoch - epochs.getLong(0), 0, epochs.size() - 1);
@@ -96,14 +146,14 @@ final class Column {
       }
     }
 
-    /** Leaves in {@code rows}, newest first, those that may have the watch's key. */
+    /** Leaves in {@code rows}, newest first, those whose hash begins as the watch's does. */
     void find(Watch watch, IntArrayList rows) {
       rows.clear();
       int spareBits = spareBits(watch);
       int firstBucket = chains.bucket(watch.keyHash) >>> spareBits << spareBits;
       for (int bucket = firstBucket; bucket < firstBucket + (1 << spareBits); bucket++) {
-        for (int row = chains.newest[bucket] - 1; row >= start; row = chains.older[row] - 1) {
-          if (row < end && watch.mayHaveKey(chains.hashes[row])) {
+        for (int row = chains.newest[bucket] - 1; row >= start; row = chains.older(row)) {
+          if (row < end && watch.mayHaveKeyStarting(chains.links[row])) {
             rows.add(row);
           }
         }
@@ -122,8 +172,10 @@ final class Column {
   /** Rows are stored plus one, so that 0 ends a chain. */
   final class Chains {
     final KeyIndex index;
-    long[] hashes = {};
-    int[] older = {};
+
+    /** For each row, the leading half of its hash, and then the next older row of its bucket. */
+    long[] links = {};
+
     int[] newest = {};
     int hashed;
     int linked;
@@ -133,25 +185,27 @@ final class Column {
     }
 
     void catchUp() {
-      if (events.size() > hashes.length) {
-        int capacity = events.size() <= expectedRows ? expectedRows : 2 * events.size();
-        hashes = Arrays.copyOf(hashes, capacity);
-        older = new int[capacity];
+      if (size > links.length) {
+        links = Arrays.copyOf(links, capacity);
         newest = new int[2 * Integer.highestOneBit(capacity)];
         linked = 0;
       }
-      for (; hashed < events.size(); hashed++) {
-        hashes[hashed] = Keys.hash(events.get(hashed), index.fields());
+      if (hashed < size) {
+        Event scratch = excerpt.blank();
+        for (; hashed < size; hashed++) {
+          fill(scratch, hashed);
+          links[hashed] = Keys.hash(scratch, index.fields());
+        }
       }
-      for (; linked < hashed; linked++) {
-        link(linked);
+      for (; linked < size; linked++) {
+        int bucket = bucket(links[linked]);
+        links[linked] = (links[linked] & -1L << Integer.SIZE) | newest[bucket];
+        newest[bucket] = linked + 1;
       }
     }
 
-    void link(int row) {
-      int bucket = bucket(hashes[row]);
-      older[row] = newest[bucket];
-      newest[bucket] = row + 1;
+    int older(int row) {
+      return (int) links[row] - 1;
     }
 
     int bucket(long hash) {

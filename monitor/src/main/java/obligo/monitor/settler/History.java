@@ -3,12 +3,17 @@ package obligo.monitor.settler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Field;
 import obligo.model.SavedEpochs;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Probe;
@@ -29,6 +34,8 @@ final class History {
   /** For each type, how many epochs stay in memory. */
   private final long[] keptEpochs;
 
+  private final List<Excerpt> excerpts;
+
   /**
    * For each type, a little more than the last whole segment had, so that a column seldom grows.
    */
@@ -48,7 +55,8 @@ final class History {
    */
   static List<History> allFor(
       SavedEpochs journal, List<Plan> plans, int segmentEpochs, long next, List<History> before) {
-    int types = plans.getFirst().version().ruleSet().schema().types().size();
+    List<Excerpt> excerpts = excerptsFor(plans);
+    int types = excerpts.size();
     long[] lookBack = new long[types];
     Arrays.fill(lookBack, NOT_PROBED);
     for (Plan plan : plans) {
@@ -74,16 +82,40 @@ final class History {
         .map(
             kept ->
                 before.stream()
-                    .filter(
-                        old ->
-                            old.span == kept.getKey()
-                                && Arrays.equals(old.keptEpochs, kept.getValue()))
+                    .filter(old -> old.serves(kept.getKey(), kept.getValue(), excerpts))
                     .findAny()
-                    .orElseGet(() -> new History(journal, kept.getKey(), kept.getValue(), next)))
+                    .orElseGet(
+                        () -> new History(journal, kept.getKey(), kept.getValue(), excerpts, next)))
         .toList();
   }
 
-  private History(SavedEpochs journal, long span, long[] keptEpochs, long next) {
+  private static List<Excerpt> excerptsFor(List<Plan> plans) {
+    List<EventType> types = plans.getFirst().version().ruleSet().schema().types();
+    List<Set<Field>> tested = types.stream().<Set<Field>>map(_ -> new HashSet<>()).toList();
+    for (Plan plan : plans) {
+      for (Probe probe : plan.probes()) {
+        if (probe.target() instanceof Probe.Events events) {
+          Set<Field> fields = tested.get(events.index().eventType());
+          fields.addAll(events.index().fields());
+          events.otherTests().forEach(test -> fields.add(test.field()));
+        }
+      }
+    }
+    return types.stream().map(type -> Excerpt.of(type, tested.get(type.id()))).toList();
+  }
+
+  private boolean serves(long wantedSpan, long[] wantedEpochs, List<Excerpt> wanted) {
+    return span == wantedSpan
+        && Arrays.equals(keptEpochs, wantedEpochs)
+        && IntStream.range(0, wanted.size())
+            .allMatch(
+                type ->
+                    keptEpochs[type] == NOT_PROBED || excerpts.get(type).covers(wanted.get(type)));
+  }
+
+  private History(
+      SavedEpochs journal, long span, long[] keptEpochs, List<Excerpt> excerpts, long next) {
+    this.excerpts = excerpts;
     this.journal = journal;
     this.span = span;
     this.keptEpochs = keptEpochs;
@@ -182,10 +214,15 @@ final class History {
       if (type >= 0 && keptEpochs[type] != NOT_PROBED) {
         Column column = columns[type];
         if (column == null) {
-          column = new Column(expectedRows[type]);
+          column = new Column(excerpts.get(type), expectedRows[type]);
           columns[type] = column;
         }
-        column.add(epoch.epoch(), event);
+        column.add(event);
+      }
+    }
+    for (Column column : columns) {
+      if (column != null) {
+        column.end(epoch.epoch());
       }
     }
   }

@@ -3,6 +3,8 @@ package obligo.monitor.settler;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import obligo.model.Event;
+import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Need.Order;
 import obligo.monitor.plan.Probe;
 
@@ -98,8 +100,11 @@ final class Recall {
     for (int i = 0; i < rows.size() && !watch.hasEnough(slot); i++) {
       int row = rows.getInt(latest ? i : rows.size() - 1 - i);
       long epoch = column.epoch(row);
-      if (watch.matches(target, column.event(row)) && watch.take(slot, epoch, true)) {
-        watch.sighted(epoch, slot, column.event(row));
+      Event event = column.event(row);
+      if ((watch.hasWholeKey() || watch.mayHaveKey(Keys.hash(event, target.index().fields())))
+          && watch.matches(target, event)
+          && watch.take(slot, epoch, true)) {
+        watch.sighted(epoch, slot, event);
       }
     }
   }

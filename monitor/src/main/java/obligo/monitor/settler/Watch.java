@@ -91,6 +91,11 @@ public abstract class Watch extends Agenda.Entry {
     return (hash ^ keyHash) >>> unknownBits == 0;
   }
 
+  /** The same, where only the leading half of the hash is given. */
+  final boolean mayHaveKeyStarting(long hash) {
+    return (hash ^ keyHash) >>> Math.max(unknownBits, Integer.SIZE) == 0;
+  }
+
   final long first(Probe probe) {
     return Math.max(asked.resume, asked.anchor + probe.need().first());
   }

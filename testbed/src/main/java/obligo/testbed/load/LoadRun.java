@@ -9,6 +9,7 @@ import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
+import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
@@ -40,6 +41,7 @@ final class LoadRun {
   private final List<Ledger> ledgers;
   private final List<Collector> collectors;
   private final SplittableRandom saveTimes;
+  private final BatchBytes codec;
   private final long[] monitorNanos;
   private final long[] registerNanos;
   private final long[] events;
@@ -72,6 +74,7 @@ final class LoadRun {
     this.ledgers = nodes().mapToObj(workload::ledger).toList();
     this.collectors = nodes().parallel().mapToObj(_ -> new Collector(workload.rules())).toList();
     this.saveTimes = new SplittableRandom(seed);
+    this.codec = new BatchBytes(workload.rules().schema(), layout.nodes());
     this.monitorNanos = new long[layout.participants()];
     this.registerNanos = new long[layout.participants()];
     this.events = new long[layout.participants()];
@@ -130,6 +133,7 @@ final class LoadRun {
     cluster.runFor(EPOCH_MS);
     clusterNanos += System.nanoTime() - startNanos;
     scorecard.check();
+    nodes().parallel().forEach(node -> cluster.journal(node).pack(codec));
   }
 
   /** Closes the nodes, and checks the verdicts that are left. Any that never come are missing. */
