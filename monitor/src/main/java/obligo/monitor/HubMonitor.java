@@ -15,7 +15,7 @@ import obligo.monitor.post.Post;
 import obligo.monitor.survey.Channel;
 import obligo.monitor.survey.Gatherer;
 import obligo.monitor.survey.Loopback;
-import obligo.monitor.survey.Subscription;
+import obligo.monitor.survey.StandingOrder;
 import obligo.monitor.survey.Survey;
 import obligo.monitor.time.Pace;
 import obligo.verdicts.Partition;
@@ -238,9 +238,9 @@ public final class HubMonitor implements Monitor {
     }
 
     @Override
-    public void subscribed(int peer, Subscription subscription) {
+    public void ordered(int peer, StandingOrder order) {
       if (seating.layout().isHub(peer)) {
-        gatherer.serve(subscription);
+        gatherer.serve(order);
       }
     }
 

@@ -17,7 +17,7 @@ import obligo.monitor.post.Correspondent;
 import obligo.monitor.post.Post;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.survey.Respondent;
-import obligo.monitor.survey.Subscription;
+import obligo.monitor.survey.StandingOrder;
 import obligo.monitor.time.Pace;
 import obligo.verdicts.Reporter;
 import org.jspecify.annotations.Nullable;
@@ -264,9 +264,9 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
-    public void subscribed(int peer, Subscription subscription) {
+    public void ordered(int peer, StandingOrder order) {
       if (peer == hub) {
-        respondent.serve(subscription);
+        respondent.serve(order);
       }
     }
 

@@ -155,6 +155,10 @@ public final class Answerer {
     }
   }
 
+  boolean isAtRest() {
+    return !hasLetter() && marked >= wishThrough;
+  }
+
   public boolean hasLetter() {
     return owedFor != Long.MAX_VALUE;
   }
@@ -230,6 +234,7 @@ public final class Answerer {
   public void owe(long newsEpoch) {
     if (newsEpoch < owedFor) {
       owedFor = newsEpoch;
+      line.rouse().run();
       line.hurry(Leg.ANSWER, newsEpoch);
     }
   }

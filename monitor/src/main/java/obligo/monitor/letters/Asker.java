@@ -113,6 +113,7 @@ public final class Asker extends Source {
 
   @Override
   protected void awaited(long epoch) {
+    line.rouse().run();
     if (isNear(epoch) && !isWishedFor(epoch)) {
       review();
     }
@@ -130,6 +131,14 @@ public final class Asker extends Source {
     } else if (!session.withdrawn.isEmpty() && session.sent.isEmpty()) {
       hurry(line.pace().epoch());
     }
+  }
+
+  boolean isAtRest() {
+    return unsent.size() == 0
+        && session.sent.isEmpty()
+        && session.withdrawn.isEmpty()
+        && markHungry == 0
+        && firstDue() > FOREVER;
   }
 
   public boolean hasLetter() {
@@ -254,6 +263,7 @@ public final class Asker extends Source {
     Slip slip = new Slip(this, obligation, needsWholeKey);
     obligation.issue(slip);
     unsent.add(slip);
+    line.rouse().run();
     hurry(obligation.anchor());
   }
 

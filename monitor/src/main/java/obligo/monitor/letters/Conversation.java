@@ -5,12 +5,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.settler.Settling;
 import obligo.monitor.survey.Channel;
+import obligo.monitor.time.Pace;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,18 +44,18 @@ public final class Conversation implements Correspondent {
   /** Obligations about epochs that must be read back from the journal wait their turn here. */
   private @Nullable Asks held;
 
+  private boolean roused;
   private boolean heldIsAdmitted;
   private boolean awaitsVersion;
 
-  Conversation(Conversations all, Line line) {
+  Conversation(Conversations all, int peer, Pace pace, LongConsumer hurry) {
     this.all = all;
-    this.line = line;
+    this.line = new Line(peer, pace, hurry, this::rouse);
   }
 
   public Asker asker() {
     if (asker == null) {
       asker = new Asker(line, all.fingerprintSetting());
-      all.activate(this);
     }
     return asker;
   }
@@ -62,7 +64,7 @@ public final class Conversation implements Correspondent {
     if (channel == null) {
       channel =
           new Channel(
-              line.pace(), line.hurry(), asked -> all.listener().subscribed(line.peer(), asked));
+              line.pace(), line.hurry(), asked -> all.listener().ordered(line.peer(), asked));
     }
     return channel;
   }
@@ -162,9 +164,9 @@ public final class Conversation implements Correspondent {
     }
     BitReader in = new BitReader(letter);
     boolean asks = in.readBit();
+    rouse();
     awaitsVersion = asks && in.readSmall() >= all.plans().latestVersion();
     if (awaitsVersion) {
-      all.activate(this);
       return false;
     }
     boolean answers = in.readBit();
@@ -229,6 +231,22 @@ public final class Conversation implements Correspondent {
     }
   }
 
+  void rouse() {
+    if (!roused) {
+      roused = true;
+      all.activate(this);
+    }
+  }
+
+  /** True if the passing of time alone can give it nothing more to say. */
+  boolean tryToRest() {
+    roused =
+        held != null
+            || (asker != null && !asker.isAtRest())
+            || (answerer != null && !answerer.isAtRest());
+    return !roused;
+  }
+
   /** The first epoch of the obligations that it holds back, or {@code Long.MAX_VALUE}. */
   long heldEpoch() {
     return held == null || heldIsAdmitted
@@ -265,7 +283,7 @@ public final class Conversation implements Correspondent {
       Settler settler = all.settler();
       in.require(settler != null);
       answerer = new Answerer(line, Objects.requireNonNull(settler));
-      all.activate(this);
+      all.addAnswerer(this);
     }
     return answerer;
   }

@@ -9,7 +9,7 @@ import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Question;
 import obligo.monitor.post.Post;
 import obligo.monitor.settler.Settler;
-import obligo.monitor.survey.Subscription;
+import obligo.monitor.survey.StandingOrder;
 import obligo.monitor.time.Pace;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ public final class Conversations {
     void asked(int peer, Question question, int obligations);
 
     /** The peer asks for diaries. */
-    void subscribed(int peer, Subscription subscription);
+    void ordered(int peer, StandingOrder order);
 
     /** A note of some {@link Conversation.Topic} has come. */
     void noted(int peer, byte[] note);
@@ -38,6 +38,10 @@ public final class Conversations {
   private final Pace pace;
   private final Listener listener;
   private final Set<Conversation> active = new LinkedHashSet<>();
+
+  /** Those whose peers must be told of a close, however long they have been at rest. */
+  private final Set<Conversation> answerers = new LinkedHashSet<>();
+
   private final Set<Conversation> holding = new LinkedHashSet<>();
 
   /** Obligations lately taken on, less those asked of others. */
@@ -61,21 +65,30 @@ public final class Conversations {
 
   /** For the post, which keeps it. */
   public Conversation begin(int peer) {
-    return new Conversation(this, new Line(peer, pace, deadlineMs -> post.hurry(peer, deadlineMs)));
+    return new Conversation(this, peer, pace, deadlineMs -> post.hurry(peer, deadlineMs));
   }
 
   public Conversation with(int peer) {
     return (Conversation) post.correspondent(peer);
   }
 
-  /** Time has passed, so progress marks may be owed or wanted. */
+  /**
+   * Time has passed, so progress marks may be owed or wanted. In a large cluster most conversations
+   * have nothing open, and are left alone.
+   */
   public void review() {
     answering *= 0.98;
     pace.preferOddEpochs(answering > 0);
+    if (settler != null && settler.closed()) {
+      answerers.forEach(Conversation::rouse);
+      answerers.clear();
+    }
     for (Conversation each : List.copyOf(active)) {
       each.review(post.isResponsive(each.peer()));
       if (each.awaitsVersion()) {
         post.redeliver(each.peer());
+      } else if (each.tryToRest()) {
+        active.remove(each);
       }
     }
   }
@@ -119,6 +132,10 @@ public final class Conversations {
 
   void activate(Conversation conversation) {
     active.add(conversation);
+  }
+
+  void addAnswerer(Conversation conversation) {
+    answerers.add(conversation);
   }
 
   void hold(Conversation conversation) {

@@ -12,11 +12,11 @@ import obligo.monitor.bits.BitWriter;
 import obligo.monitor.time.Pace;
 
 /**
- * The subscriptions between two monitors, in both directions, for as long as neither restarts.
- * Requests are numbered in their order, so a bulletin for one that was cancelled is ignored.
+ * The orders between two monitors, in both directions, for as long as neither restarts. Requests
+ * are numbered in their order, so a bulletin for one that was cancelled is ignored.
  *
  * <pre>
- * section = orders? [request* cancelled*] (1 number bulletin)* 0
+ * section = requests? [request* cancelled*] (1 number bulletin)* 0
  * </pre>
  */
 public final class Channel {
@@ -24,28 +24,28 @@ public final class Channel {
 
   private final Pace pace;
   private final LongConsumer hurry;
-  private final Consumer<Subscription> server;
+  private final Consumer<StandingOrder> server;
   private final BulletinCodec outgoing = new BulletinCodec();
   private final BulletinCodec incoming = new BulletinCodec();
   private final List<Request> unsent = new ArrayList<>(0);
   private final List<Long> cancelled = new ArrayList<>(0);
   private final Map<Long, Reader> readers = new HashMap<>(2);
-  private final Map<Long, Subscription> served = new LinkedHashMap<>(2);
+  private final Map<Long, StandingOrder> served = new LinkedHashMap<>(2);
   private long asked;
   private long heard;
 
   /**
    * @param hurry has the next letter sent by a deadline
-   * @param server takes each subscription that the peer asks for
+   * @param server takes each order that the peer asks for
    */
-  public Channel(Pace pace, LongConsumer hurry, Consumer<Subscription> server) {
+  public Channel(Pace pace, LongConsumer hurry, Consumer<StandingOrder> server) {
     this.pace = pace;
     this.hurry = hurry;
     this.server = server;
   }
 
   /** Returns what cancels it. */
-  Runnable subscribe(Request request, Consumer<List<Excerpt>> reader) {
+  Runnable order(Request request, Consumer<List<Excerpt>> reader) {
     long number = asked++;
     unsent.add(request);
     readers.put(number, new Reader(request.from().length, reader));
@@ -61,16 +61,16 @@ public final class Channel {
   /** The peer has a new monitor. */
   public void close() {
     readers.clear();
-    served.values().forEach(Subscription::cancel);
+    served.values().forEach(StandingOrder::cancel);
   }
 
   public boolean hasNews() {
-    return hasOrders() || served.values().stream().anyMatch(Subscription::hasNews);
+    return hasRequests() || served.values().stream().anyMatch(StandingOrder::hasNews);
   }
 
   public void write(BitWriter out) {
-    out.write(hasOrders());
-    if (hasOrders()) {
+    out.write(hasRequests());
+    if (hasRequests()) {
       out.writeSmall(unsent.size());
       unsent.forEach(request -> BulletinCodec.write(request, out));
       out.writeSmall(cancelled.size());
@@ -79,11 +79,11 @@ public final class Channel {
       cancelled.clear();
     }
     served.forEach(
-        (number, subscription) -> {
-          if (subscription.hasNews()) {
+        (number, order) -> {
+          if (order.hasNews()) {
             out.write(true);
             out.writeSmall(number);
-            outgoing.write(subscription.take(), out);
+            outgoing.write(order.take(), out);
           }
         });
     out.write(false);
@@ -91,7 +91,7 @@ public final class Channel {
 
   public void read(BitReader in) {
     if (in.readBit()) {
-      readOrders(in);
+      readRequests(in);
     }
     while (in.readBit()) {
       Reader reader = readers.get(in.readSmall());
@@ -103,21 +103,21 @@ public final class Channel {
     }
   }
 
-  private void readOrders(BitReader in) {
+  private void readRequests(BitReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      Subscription subscription = new Subscription(BulletinCodec.readRequest(in), hurry);
-      served.put(heard++, subscription);
-      server.accept(subscription);
+      StandingOrder order = new StandingOrder(BulletinCodec.readRequest(in), hurry);
+      served.put(heard++, order);
+      server.accept(order);
     }
     for (int left = in.readCount(); left > 0; left--) {
-      Subscription subscription = served.remove(in.readSmall());
-      if (subscription != null) {
-        subscription.cancel();
+      StandingOrder order = served.remove(in.readSmall());
+      if (order != null) {
+        order.cancel();
       }
     }
   }
 
-  private boolean hasOrders() {
+  private boolean hasRequests() {
     return !unsent.isEmpty() || !cancelled.isEmpty();
   }
 }

@@ -18,7 +18,7 @@ import obligo.monitor.settler.Watch;
 import obligo.monitor.time.Pace;
 import org.jspecify.annotations.Nullable;
 
-/** Writes this node's diary for one subscription. States are read off the settler, unwatched. */
+/** Writes this node's diary for one order. States are read off the settler, unwatched. */
 final class Diarist {
   /**
    * Beyond this the hub is taken to be away, and the rest stays in the journal until it is back.
@@ -34,20 +34,20 @@ final class Diarist {
   private final StandingProbes probes;
   private final Settler settler;
   private final Pace pace;
-  private final Subscription subscription;
+  private final StandingOrder order;
   private final Diary diary;
   private final List<EventWatch> sighted = new ArrayList<>(0);
   private @Nullable List<EventWatch> watches;
 
-  Diarist(int self, Plan plan, Settler settler, Pace pace, Subscription subscription) {
+  Diarist(int self, Plan plan, Settler settler, Pace pace, StandingOrder order) {
     this.self = self;
     this.version = plan.version().number();
     this.probes = plan.standing();
     this.settler = settler;
     this.pace = pace;
-    this.subscription = subscription;
-    diary = new Diary(subscription.next(0));
-    subscription.serve(List.of(diary), _ -> true);
+    this.order = order;
+    diary = new Diary(order.next(0));
+    order.serve(List.of(diary), _ -> true);
   }
 
   void catchUp() {
@@ -56,14 +56,14 @@ final class Diarist {
     if (isClosing || (settler.ended() == diary.ended() && settler.closed() == diary.closed())) {
       return;
     }
-    if (diary.sizeFrom(subscription.next(0)) > MOST_UNTOLD_ENTRIES) {
+    if (diary.sizeFrom(order.next(0)) > MOST_UNTOLD_ENTRIES) {
       stopWatching();
       return;
     }
-    if (subscription.next(0) - diary.first() > TRIM_EPOCHS) {
-      diary.forgetBefore(subscription.next(0));
+    if (order.next(0) - diary.first() > TRIM_EPOCHS) {
+      diary.forgetBefore(order.next(0));
     }
-    subscription.tellBy(pace.deadlineMs(Pace.Leg.ASK, diary.ended() + 1));
+    order.tellBy(pace.deadlineMs(Pace.Leg.ASK, diary.ended() + 1));
     diary.add(since(diary.next()));
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import obligo.monitor.logic.EpochSet;
 
 /**
- * All of one node's diary that its subscriber still lacked, up to a progress mark.
+ * All of one node's diary that its reader still lacked, up to a progress mark.
  *
  * @param ended the last epoch that the node is known to have ended, or -1
  * @param entries in the order in which they take effect

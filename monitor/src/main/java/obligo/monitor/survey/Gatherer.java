@@ -30,9 +30,9 @@ public final class Gatherer {
     this.pace = pace;
   }
 
-  public void serve(Subscription subscription) {
-    if (subscription.request().from().length == nodes.length && nodes.length > 0) {
-      byVersion.computeIfAbsent(subscription.request().version(), Diaries::new).serve(subscription);
+  public void serve(StandingOrder order) {
+    if (order.request().from().length == nodes.length && nodes.length > 0) {
+      byVersion.computeIfAbsent(order.request().version(), Diaries::new).serve(order);
     }
   }
 
@@ -64,7 +64,7 @@ public final class Gatherer {
     private final int version;
     private final List<Diary> diaries = new ArrayList<>();
     private final List<Runnable> cancellers;
-    private final List<Subscription> subscriptions = new ArrayList<>();
+    private final List<StandingOrder> orders = new ArrayList<>();
     private long firstNews = FOREVER;
 
     Diaries(int version) {
@@ -73,17 +73,17 @@ public final class Gatherer {
       cancellers = new ArrayList<>(Collections.<Runnable>nCopies(nodes.length, () -> {}));
     }
 
-    void serve(Subscription subscription) {
+    void serve(StandingOrder order) {
       for (int index = 0; index < nodes.length; index++) {
-        if (subscription.next(index) < diaries.get(index).first()) {
-          diaries.set(index, new Diary(subscription.next(index)));
+        if (order.next(index) < diaries.get(index).first()) {
+          diaries.set(index, new Diary(order.next(index)));
           ask(index);
         }
       }
-      subscription.serve(diaries, new IntOpenHashSet(subscription.request().probes())::contains);
-      subscription.tellBy(pace.soonMs());
-      subscriptions.removeIf(Subscription::isCancelled);
-      subscriptions.add(subscription);
+      order.serve(diaries, new IntOpenHashSet(order.request().probes())::contains);
+      order.tellBy(pace.soonMs());
+      orders.removeIf(StandingOrder::isCancelled);
+      orders.add(order);
     }
 
     void ask(int index) {
@@ -92,31 +92,31 @@ public final class Gatherer {
       if (diary.next() < FOREVER) {
         Request request = new Request(version, new long[] {diary.next()}, new int[0]);
         Channel channel = channelTo.apply(nodes[index]);
-        cancellers.set(index, channel.subscribe(request, told -> add(diary, told.getFirst())));
+        cancellers.set(index, channel.order(request, told -> add(diary, told.getFirst())));
       }
     }
 
     void passOn() {
       if (firstNews < FOREVER) {
         long deadlineMs = pace.deadlineMs(Pace.Leg.ANSWER, firstNews);
-        subscriptions.forEach(subscription -> subscription.tellBy(deadlineMs));
+        orders.forEach(order -> order.tellBy(deadlineMs));
         firstNews = FOREVER;
       }
     }
 
     boolean dropIfUnread() {
-      subscriptions.removeIf(Subscription::isCancelled);
-      if (subscriptions.isEmpty()) {
+      orders.removeIf(StandingOrder::isCancelled);
+      if (orders.isEmpty()) {
         cancellers.forEach(Runnable::run);
       }
-      return subscriptions.isEmpty();
+      return orders.isEmpty();
     }
 
     void forgetBefore(long floor) {
       for (int index = 0; index < nodes.length; index++) {
         long first = floor;
-        for (Subscription subscription : subscriptions) {
-          first = Math.min(first, subscription.next(index));
+        for (StandingOrder order : orders) {
+          first = Math.min(first, order.next(index));
         }
         diaries.get(index).forgetBefore(first);
       }

@@ -11,7 +11,7 @@ public final class Loopback {
   private final Channel channel;
   private long dueMs = Long.MAX_VALUE;
 
-  public Loopback(Pace pace, Consumer<Subscription> server) {
+  public Loopback(Pace pace, Consumer<StandingOrder> server) {
     this.pace = pace;
     channel = new Channel(pace, deadlineMs -> dueMs = Math.min(dueMs, deadlineMs), server);
   }

@@ -13,8 +13,8 @@ public final class Respondent {
   private final Plans plans;
   private final Settler settler;
   private final Pace pace;
-  private final List<Subscription> subscriptions = new ArrayList<>(1);
-  private final IdentityHashMap<Subscription, Diarist> diarists = new IdentityHashMap<>(1);
+  private final List<StandingOrder> orders = new ArrayList<>(1);
+  private final IdentityHashMap<StandingOrder, Diarist> diarists = new IdentityHashMap<>(1);
 
   public Respondent(int self, Plans plans, Settler settler, Pace pace) {
     this.self = self;
@@ -23,34 +23,33 @@ public final class Respondent {
     this.pace = pace;
   }
 
-  public void serve(Subscription subscription) {
-    if (subscription.request().from().length == 1) {
-      subscriptions.add(subscription);
+  public void serve(StandingOrder order) {
+    if (order.request().from().length == 1) {
+      orders.add(order);
     }
   }
 
   /** Brings the diaries up to where the settler is. A version that is not compiled yet waits. */
   public void step() {
-    subscriptions.removeIf(this::dropIfCancelled);
-    for (Subscription subscription : subscriptions) {
-      int version = subscription.request().version();
+    orders.removeIf(this::dropIfCancelled);
+    for (StandingOrder order : orders) {
+      int version = order.request().version();
       if (version < plans.latestVersion()
           || (version == plans.latestVersion() && plans.areReady())) {
-        diarists.computeIfAbsent(subscription, this::begin).catchUp();
+        diarists.computeIfAbsent(order, this::begin).catchUp();
       }
     }
   }
 
-  private Diarist begin(Subscription subscription) {
-    return new Diarist(
-        self, plans.version(subscription.request().version()), settler, pace, subscription);
+  private Diarist begin(StandingOrder order) {
+    return new Diarist(self, plans.version(order.request().version()), settler, pace, order);
   }
 
-  private boolean dropIfCancelled(Subscription subscription) {
-    Diarist diarist = subscription.isCancelled() ? diarists.remove(subscription) : null;
+  private boolean dropIfCancelled(StandingOrder order) {
+    Diarist diarist = order.isCancelled() ? diarists.remove(order) : null;
     if (diarist != null) {
       diarist.stopWatching();
     }
-    return subscription.isCancelled();
+    return order.isCancelled();
   }
 }

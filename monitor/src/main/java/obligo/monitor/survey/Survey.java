@@ -13,7 +13,7 @@ import obligo.model.Layout;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
 
-/** An owner's part: subscribes to every partition's diaries, under each version that it needs. */
+/** An owner's part: orders every partition's diaries, under each version that it needs. */
 public final class Survey {
   private final Layout layout;
   private final int[][] nodesByPartition;
@@ -81,7 +81,7 @@ public final class Survey {
         .orElse(-1);
   }
 
-  /** The subscriptions of one version, by partition. */
+  /** The orders of one version, by partition. */
   private final class Canvass {
     final int version;
     final Findings findings;
@@ -103,8 +103,7 @@ public final class Survey {
         cancellers[partition] =
             channelTo
                 .apply(layout.hub(partition))
-                .subscribe(
-                    new Request(version, from, findings.probes()), told -> add(partition, told));
+                .order(new Request(version, from, findings.probes()), told -> add(partition, told));
       }
     }
 

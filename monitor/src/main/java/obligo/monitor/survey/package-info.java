@@ -6,8 +6,8 @@
  * node: Respondent --excerpts--> its own hub: Gatherer --one bulletin--> each owner: Findings
  * </pre>
  *
- * <p>Both legs are a {@link obligo.monitor.survey.Subscription} to diaries, over a {@link
- * obligo.monitor.survey.Channel}. Nothing here is durable: when either end restarts, the subscriber
+ * <p>Both legs are a {@link obligo.monitor.survey.StandingOrder} for diaries, over a {@link
+ * obligo.monitor.survey.Channel}. Nothing here is durable: when either end restarts, the reader
  * asks again from the first epoch that it lacks.
  */
 package obligo.monitor.survey;

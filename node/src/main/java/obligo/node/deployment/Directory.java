@@ -3,7 +3,8 @@ package obligo.node.deployment;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import obligo.model.BadInput;
 
@@ -14,10 +15,12 @@ import obligo.model.BadInput;
 public final class Directory {
   private final WatchedFile file;
   private volatile Deployment deployment;
+  private volatile Map<String, ProcessSpec> byName;
 
   public Directory(Path path) {
     this.file = new WatchedFile(path);
     this.deployment = DeploymentFile.read(path);
+    this.byName = byName(deployment);
   }
 
   public Deployment deployment() {
@@ -25,11 +28,12 @@ public final class Directory {
   }
 
   public URI url(String process) {
-    return deployment.process(process).url(deployment.settings());
+    return process(process).url(deployment.settings());
   }
 
   public ProcessSpec process(String name) {
-    return deployment.process(name);
+    ProcessSpec known = byName.get(name);
+    return known != null ? known : deployment.process(name);
   }
 
   /**
@@ -43,15 +47,18 @@ public final class Directory {
     }
     Deployment old = deployment;
     Deployment read = DeploymentFile.read(file.path());
+    Map<String, ProcessSpec> before = byName;
+    Map<String, ProcessSpec> now = byName(read);
     if (!read.nodes().equals(old.nodes())
         || !read.partitions().equals(old.partitions())
-        || !names(read).equals(names(old))) {
+        || !now.keySet().equals(before.keySet())) {
       throw new BadInput(
           file.path() + ": only the machines, hosts and ports of processes can change");
     }
-    deployment = old.withProcesses(process -> read.process(process.name()));
+    deployment = old.withProcesses(process -> Objects.requireNonNull(now.get(process.name())));
+    byName = now;
     return read.processes().stream()
-        .filter(process -> moved(old.process(process.name()), process))
+        .filter(process -> moved(Objects.requireNonNull(before.get(process.name())), process))
         .map(ProcessSpec::name)
         .toList();
   }
@@ -60,7 +67,7 @@ public final class Directory {
     return !before.host().equals(now.host()) || !before.ports().equals(now.ports());
   }
 
-  private static Set<String> names(Deployment deployment) {
-    return deployment.processes().stream().map(ProcessSpec::name).collect(Collectors.toSet());
+  private static Map<String, ProcessSpec> byName(Deployment deployment) {
+    return deployment.processes().stream().collect(Collectors.toMap(ProcessSpec::name, it -> it));
   }
 }

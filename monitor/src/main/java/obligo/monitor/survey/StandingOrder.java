@@ -10,7 +10,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** How far one peer has been told some diaries. */
-public final class Subscription {
+public final class StandingOrder {
   private final Request request;
   private final LongConsumer hurry;
   private final long[] next;
@@ -23,7 +23,7 @@ public final class Subscription {
   private long dueMs = Long.MAX_VALUE;
   private boolean cancelled;
 
-  Subscription(Request request, LongConsumer hurry) {
+  StandingOrder(Request request, LongConsumer hurry) {
     this.request = request;
     this.hurry = hurry;
     next = request.from().clone();
