@@ -29,6 +29,9 @@ public final class ClusterOptions {
       description = "Let events of undeclared types through, as payload.")
   boolean undeclaredTypes;
 
+  @Option(names = "--no-datagrams", description = "Send all packets between monitors by TCP.")
+  boolean noDatagrams;
+
   @Option(
       names = "--busy",
       paramLabel = "PLACE",
@@ -44,7 +47,8 @@ public final class ClusterOptions {
 
   public Settings settings(Settings base) {
     return base.withJournal(journal == null ? base.journal() : journal)
-        .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes());
+        .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes())
+        .withDatagrams(!noDatagrams && base.datagrams());
   }
 
   public Set<String> busyNodes(Topology topology) {

@@ -19,13 +19,4 @@ public interface Wire {
   default boolean prepare(Address to) {
     return true;
   }
-
-  /**
-   * A count that grows whenever packets for the process behind this address (for {@link
-   * Address#EVERY_SEAT}, any of them) may have been lost for good, as when a connection breaks or a
-   * queue overflows. It is a hint to send again soon: packets can be lost without it.
-   */
-  default long losses(Address to) {
-    return 0;
-  }
 }

@@ -752,8 +752,8 @@ components:
     Traffic:
       description: What the process has sent. Bytes are of IP packets.
       type: object
-      required: [messages, segments, bytes, dropped, connections]
-      properties: {messages: {type: integer, format: int64}, segments: {type: integer, format: int64}, bytes: {type: integer, format: int64}, dropped: {type: integer, format: int64}, connections: {type: integer}}
+      required: [messages, segments, datagrams, bytes, dropped, fallbacks, connections]
+      properties: {messages: {type: integer, format: int64}, segments: {type: integer, format: int64}, datagrams: {type: integer, format: int64}, fallbacks: {type: integer, format: int64}, bytes: {type: integer, format: int64}, dropped: {type: integer, format: int64}, connections: {type: integer}}
 
     Lead:
       description: What a replica's monitor knows, if the replica leads and the monitor answered in time.

@@ -57,6 +57,7 @@ class ExplainTest {
             false,
             true,
             false,
+            true,
             new Tuning(100, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1000, 4, 5));
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");

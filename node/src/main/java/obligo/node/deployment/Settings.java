@@ -13,6 +13,7 @@ import obligo.monitor.Tuning;
  * @param undeclaredTypes whether events of undeclared types pass as payload
  * @param clientTls whether the HTTP API is served over TLS
  * @param insecure whether it may be served beyond loopback without TLS
+ * @param datagrams whether monitors' packets may go by UDP, which costs fewer bytes
  */
 public record Settings(
     JournalMode journal,
@@ -21,10 +22,11 @@ public record Settings(
     boolean undeclaredTypes,
     boolean clientTls,
     boolean insecure,
+    boolean datagrams,
     Tuning tuning) {
 
   public static final Settings DEFAULT =
-      new Settings(JournalMode.REPLICATED, 6000, 0, false, false, false, Tuning.DEFAULT);
+      new Settings(JournalMode.REPLICATED, 6000, 0, false, false, false, true, Tuning.DEFAULT);
 
   /** What "saved" means. */
   public enum JournalMode {
@@ -46,12 +48,20 @@ public record Settings(
         undeclaredTypes,
         clientTls,
         insecure,
+        datagrams,
         tuning);
   }
 
   public Settings withUndeclaredTypes(boolean allowed) {
     return new Settings(
-        journal, journalRetentionEpochs, verdictRetentionMib, allowed, clientTls, insecure, tuning);
+        journal,
+        journalRetentionEpochs,
+        verdictRetentionMib,
+        allowed,
+        clientTls,
+        insecure,
+        datagrams,
+        tuning);
   }
 
   public Settings withClientTls(boolean on) {
@@ -62,6 +72,7 @@ public record Settings(
         undeclaredTypes,
         on,
         insecure,
+        datagrams,
         tuning);
   }
 
@@ -73,6 +84,19 @@ public record Settings(
         undeclaredTypes,
         clientTls,
         allowed,
+        datagrams,
+        tuning);
+  }
+
+  public Settings withDatagrams(boolean on) {
+    return new Settings(
+        journal,
+        journalRetentionEpochs,
+        verdictRetentionMib,
+        undeclaredTypes,
+        clientTls,
+        insecure,
+        on,
         tuning);
   }
 
@@ -84,6 +108,7 @@ public record Settings(
         undeclaredTypes,
         clientTls,
         insecure,
+        datagrams,
         other);
   }
 }

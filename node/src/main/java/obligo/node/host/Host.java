@@ -51,8 +51,10 @@ public final class Host implements AutoCloseable {
     this.cluster = cluster;
     this.directory = directory;
     Credentials credentials = new Credentials(identity, cluster.digest());
-    monitoring = new Links(credentials, process -> directory.process(process).monitoringPort());
-    copy = new Links(credentials, process -> directory.process(process).copyPort());
+    boolean datagrams = directory.deployment().settings().datagrams();
+    monitoring =
+        new Links(credentials, process -> directory.process(process).monitoringPort(), datagrams);
+    copy = new Links(credentials, process -> directory.process(process).copyPort(), false);
   }
 
   /** Listens, and starts the replicas. It does not wait for other processes. */

@@ -41,6 +41,8 @@ final class Metrics {
         "obligo_estimated_lean_central_bytes", "What their declared fields would cost to forward."),
     MESSAGES("obligo_sent_messages", "Messages sent to other processes."),
     SEGMENTS("obligo_sent_segments", "TCP segments sent to other processes."),
+    DATAGRAMS("obligo_sent_datagrams", "UDP datagrams sent to other processes."),
+    FALLBACKS("obligo_link_fallbacks", "Returns to TCP because a datagram was missed or overdue."),
     BYTES("obligo_sent_bytes", "Bytes sent to other processes, as IP packets."),
     UNSENT("obligo_unsent_messages", "Messages dropped for want of a connection or of room."),
     UNDELIVERED("obligo_dropped_packets", "Packets that were malformed, or found the inbox full."),
@@ -168,6 +170,8 @@ final class Metrics {
     private void traffic(String kind, Traffic traffic) {
       add(Counted.MESSAGES, traffic.messages(), "kind", kind);
       add(Counted.SEGMENTS, traffic.segments(), "kind", kind);
+      add(Counted.DATAGRAMS, traffic.datagrams(), "kind", kind);
+      add(Counted.FALLBACKS, traffic.fallbacks(), "kind", kind);
       add(Counted.BYTES, traffic.bytes(), "kind", kind);
       add(Counted.UNSENT, traffic.dropped(), "kind", kind);
       add(Gauged.CONNECTIONS, traffic.connections(), "kind", kind);

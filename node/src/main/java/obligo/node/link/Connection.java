@@ -6,8 +6,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import obligo.model.BadInput;
@@ -18,16 +20,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * One TLS connection. Each end first sends a greeting, whose tag is the protocol's version and
  * whose body is the cluster's digest. No other frame is sent or believed until the greeting has
- * matched.
+ * matched. Where the port has datagrams, a busy connection gains a {@link Lane} for them.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final long GREETING_SECONDS = 15;
 
   private final Links links;
   private final Channel channel;
   private final @Nullable Link dialledFor;
   private @Nullable Link link;
+  private @Nullable Handshake handshake;
+  private @Nullable Datagrams datagrams;
   private boolean flushDue;
 
   Connection(Links links, Channel channel, @Nullable Link dialledFor) {
@@ -47,12 +51,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     links.meter().sent();
-    var _ = channel.write(Frames.encode(frame));
+    countFrame();
+    if (datagrams == null || !datagrams.take(frame)) {
+      write(frame.tag() + Signal.TAGS, frame.body());
+    }
+    return true;
+  }
+
+  /** Never refused. The handshake and the lane's window bound what this can add. */
+  void signal(Signal signal, byte[] body) {
+    links.meter().sent();
+    write(signal.tag(), body);
+  }
+
+  private void write(long tag, byte[] body) {
+    var _ = channel.write(Frames.encode(new Frame(tag, body)));
     if (!flushDue) {
       flushDue = true;
       channel.eventLoop().execute(this::flush);
     }
-    return true;
   }
 
   private void flush() {
@@ -70,8 +87,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-      send(new Frame(VERSION, links.credentials().clusterDigest()));
+    if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
+      links.meter().sent();
+      write(VERSION, links.credentials().clusterDigest());
       var _ =
           channel.eventLoop().schedule(this::requireGreeting, GREETING_SECONDS, TimeUnit.SECONDS);
     } else if (event instanceof ChannelInputShutdownEvent) {
@@ -82,11 +100,48 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message)
       throws SSLPeerUnverifiedException {
-    if (link != null) {
-      links.protocol().receive(link.peer(), this, (Frame) message);
-    } else if (channel.isActive()) {
-      link = admit((Frame) message);
-      link.established(this);
+    Frame frame = (Frame) message;
+    if (link == null) {
+      if (channel.isActive()) {
+        link = admit(frame);
+        handshake = links.hasDatagrams() ? new Handshake(links, this, link.peer()) : null;
+        link.established(this);
+      }
+    } else if (frame.tag() >= Signal.TAGS) {
+      countFrame();
+      deliver(new Frame(frame.tag() - Signal.TAGS, frame.body()));
+    } else {
+      heed(Signal.of(frame.tag()), frame.body());
+    }
+  }
+
+  void deliver(Frame frame) {
+    links.protocol().receive(Objects.requireNonNull(link).peer(), this, frame);
+  }
+
+  /** A handshake that gets no answer leaves both ends on TCP. */
+  private void heed(Signal signal, byte[] body) {
+    if (signal == Signal.HANDSHAKE) {
+      if (handshake != null) {
+        handshake.receive(body);
+      }
+    } else if (datagrams != null) {
+      datagrams.receive(signal, body);
+    } else {
+      throw new BadInput("it spoke of datagrams before their handshake");
+    }
+  }
+
+  private void countFrame() {
+    if (handshake != null) {
+      handshake.countFrame();
+    }
+  }
+
+  void openLane(Dtls dtls, InetSocketAddress peer) {
+    if (channel.isActive()) {
+      datagrams = new Datagrams(links, this, channel, dtls);
+      datagrams.open(links.listenAddress(), peer);
     }
   }
 
@@ -121,6 +176,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  void fail(Throwable cause) {
     links.complain(link == null ? String.valueOf(channel.remoteAddress()) : link.peer(), cause);
     close();
   }

@@ -6,9 +6,11 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import obligo.model.BadInput;
 import obligo.node.security.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a process shows when it connects, and demands of others: mutual TLS 1.3, then the digest of
@@ -18,13 +20,14 @@ import obligo.node.security.Identity;
 public final class Credentials {
   private static final int HANDSHAKE_TIMEOUT_MS = 15_000;
 
-  private final String process;
+  private final Identity identity;
   private final byte[] clusterDigest;
   private final SslContext accepting;
   private final SslContext dialling;
+  private @Nullable SSLContext datagrams;
 
   public Credentials(Identity identity, byte[] clusterDigest) {
-    this.process = identity.process();
+    this.identity = identity;
     this.clusterDigest = clusterDigest.clone();
     this.accepting =
         build(
@@ -54,11 +57,22 @@ public final class Credentials {
   }
 
   String process() {
-    return process;
+    return identity.process();
   }
 
   byte[] clusterDigest() {
     return clusterDigest;
+  }
+
+  /** The first call is slow, as it loads the JDK's engine. */
+  synchronized Dtls dtls(boolean dialled) throws SSLException {
+    if (datagrams == null) {
+      datagrams = identity.context("DTLSv1.2");
+      // No session is ever resumed, and 0 would keep them all.
+      datagrams.getServerSessionContext().setSessionCacheSize(1);
+      datagrams.getClientSessionContext().setSessionCacheSize(1);
+    }
+    return new Dtls(datagrams, dialled);
   }
 
   SslHandler handler(boolean dialled, ByteBufAllocator allocator) {

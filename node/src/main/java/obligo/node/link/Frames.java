@@ -49,14 +49,15 @@ final class Frames extends ByteToMessageDecoder {
     }
   }
 
-  private static void writeVarint(ByteBuf out, long value) {
+  static void writeVarint(ByteBuf out, long value) {
     for (; value >= 0x80; value >>>= 7) {
       out.writeByte((int) value | 0x80);
     }
     out.writeByte((int) value);
   }
 
-  private static long readVarint(ByteBuf in) {
+  /** Negative if the bytes end first. */
+  static long readVarint(ByteBuf in) {
     long value = 0;
     for (int shift = 0; shift < 63; shift += 7) {
       if (!in.isReadable()) {

@@ -72,9 +72,6 @@ final class Link {
     dialling = false;
     if (current == null) {
       pauseMs = Math.clamp(2 * pauseMs, MIN_PAUSE_MS, MAX_PAUSE_MS);
-      if (!waiting.isEmpty()) {
-        links.mayHaveLost(peer);
-      }
       links.meter().dropped(waiting.size());
       waiting.clear();
       waitingBytes = 0;
@@ -91,9 +88,6 @@ final class Link {
       return;
     }
     if (old != null) {
-      if (!crossed(old, fresh)) {
-        links.mayHaveLost(peer);
-      }
       // It stays readable for a while, for whatever is on its way.
       old.closeAfter(CROSSING);
     }
@@ -117,7 +111,6 @@ final class Link {
     if (connection == current) {
       current = null;
       pauseMs = MIN_PAUSE_MS;
-      links.mayHaveLost(peer);
       links.changed(peer, false);
       links.protocol().lost(peer);
     }

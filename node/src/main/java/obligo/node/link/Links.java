@@ -15,7 +15,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import obligo.node.deployment.Port;
@@ -35,16 +38,29 @@ public final class Links implements AutoCloseable {
   private final Port own;
   private final Credentials credentials;
   private final Function<String, Port> ports;
+  private final boolean datagrams;
   private final EventLoopGroup thread;
+
+  /** One thread, so that however many links want keys at once, they take at most one core. */
+  private final ExecutorService aside =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("handshakes").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
   private final Map<String, Link> links = new HashMap<>();
 
-  // Other threads read these three, to know how a link is without waiting for ours.
+  // Other threads read these two, to know whether a link is up without waiting for ours.
   private final Set<String> connected = ConcurrentHashMap.newKeySet();
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
-  private final Map<String, Long> losses = new ConcurrentHashMap<>();
 
   private final Meter meter = new Meter();
   private @Nullable Protocol protocol;
+  private @Nullable InetSocketAddress listenAddress;
   private long complainedNanos = System.nanoTime() - QUIET_NANOS;
 
   /**
@@ -52,11 +68,13 @@ public final class Links implements AutoCloseable {
    *
    * @param ports where a process has this port now; throws {@link obligo.model.BadInput} for a
    *     process that does not belong
+   * @param datagrams whether busy links may use UDP, on the same port number
    */
-  public Links(Credentials credentials, Function<String, Port> ports) {
+  public Links(Credentials credentials, Function<String, Port> ports, boolean datagrams) {
     this.own = ports.apply(credentials.process());
     this.credentials = credentials;
     this.ports = ports;
+    this.datagrams = datagrams && Sockets.LINUX;
     this.thread = Sockets.oneThread(own.kind());
     // A connection that fails while writing is gone before the meter can see it again.
     var _ = thread.scheduleWithFixedDelay(meter::read, 5, 5, TimeUnit.SECONDS);
@@ -64,10 +82,11 @@ public final class Links implements AutoCloseable {
 
   void listen(Protocol spoken) {
     protocol = spoken;
+    listenAddress = own.listenAddress();
     ChannelFuture bound =
         Sockets.listener(thread)
             .childHandler(pipeline(null))
-            .bind(own.listenAddress())
+            .bind(listenAddress)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw own.cannotListen(bound.cause());
@@ -86,6 +105,12 @@ public final class Links implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    aside.shutdownNow();
+  }
+
+  /** Runs a step of a handshake off this port's thread. Each connection has only a few. */
+  void aside(Runnable step) {
+    aside.execute(step);
   }
 
   /** Runs a task on this port's thread, unless the port has closed. */
@@ -107,16 +132,6 @@ public final class Links implements AutoCloseable {
       run(() -> to(peer).connect());
     }
     return false;
-  }
-
-  /** How often frames for this peer may have been lost for good. Any thread may ask. */
-  long losses(String peer) {
-    return losses.getOrDefault(peer, 0L);
-  }
-
-  /** Any thread may say so. */
-  void mayHaveLost(String peer) {
-    losses.merge(peer, 1L, Long::sum);
   }
 
   /** A link has come up, gone down, or failed to come up. */
@@ -197,14 +212,32 @@ public final class Links implements AutoCloseable {
 
   /** Peers come and go, which is no news; anything else is, but must not fill the log. */
   void complain(String peer, Throwable problem) {
-    if (!(problem instanceof IOException) && System.nanoTime() - complainedNanos >= QUIET_NANOS) {
-      complainedNanos = System.nanoTime();
+    if (!(problem instanceof IOException)) {
       Throwable cause =
           problem instanceof DecoderException && problem.getCause() != null
               ? problem.getCause()
               : problem;
-      LOG.warn("Closed the {} connection with {}: {}", own.kind(), peer, cause.toString());
+      warn("Closed the " + own.kind() + " connection with " + peer, cause);
     }
+  }
+
+  void warn(String what, Throwable cause) {
+    if (System.nanoTime() - complainedNanos >= QUIET_NANOS) {
+      complainedNanos = System.nanoTime();
+      LOG.warn("{}: {}", what, cause.toString());
+    }
+  }
+
+  boolean hasDatagrams() {
+    return datagrams;
+  }
+
+  Port port(String peer) {
+    return ports.apply(peer);
+  }
+
+  InetSocketAddress listenAddress() {
+    return Objects.requireNonNull(listenAddress, "not listening yet");
   }
 
   Protocol protocol() {

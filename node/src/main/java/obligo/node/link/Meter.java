@@ -3,33 +3,25 @@ package obligo.node.link;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.unix.RawUnixChannelOption;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Counts what one port's connections send, as IP packets. On Linux the counts are the kernel's own.
- * Elsewhere each write is taken as one segment and one acknowledgement.
+ * Counts what one port sends, as IP packets. On Linux the counts of connections are the kernel's
+ * own. Elsewhere each write is taken as one segment and one acknowledgement.
  */
 final class Meter {
-  // Linux's struct tcp_info. Netty's own view of it ends before the counters.
-  private static final RawUnixChannelOption TCP_INFO =
-      new RawUnixChannelOption("obligo.TCP_INFO", 6, 11, 208);
-  private static final int OPTIONS_AT = 5;
-  private static final int SEGMENTS_OUT_AT = 136;
-  private static final int BYTES_SENT_AT = 200;
-  private static final int TIMESTAMPS_OPTION = 1;
+  private static final int UDP_HEADER_BYTES = 8;
 
   private final Set<Tap> taps = new HashSet<>();
   private long messages;
   private long segments;
+  private long datagrams;
+  private long fallbacks;
   private long bytes;
   private long dropped;
 
@@ -41,13 +33,29 @@ final class Meter {
     dropped += count;
   }
 
+  void sentDatagram(Channel socket, int payloadBytes) {
+    datagrams++;
+    bytes += ipHeaderBytes(socket) + UDP_HEADER_BYTES + payloadBytes;
+  }
+
+  void fellBack() {
+    fallbacks++;
+  }
+
+  private static int ipHeaderBytes(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+            && address.getAddress() instanceof Inet6Address
+        ? 40
+        : 20;
+  }
+
   int connections() {
     return taps.size();
   }
 
   Traffic read() {
     taps.forEach(Tap::sample);
-    return new Traffic(messages, segments, bytes, dropped, taps.size());
+    return new Traffic(messages, segments, datagrams, bytes, dropped, fallbacks, taps.size());
   }
 
   /** Sits next to the socket, under TLS. */
@@ -87,29 +95,20 @@ final class Meter {
     }
 
     private void sample() {
-      if (!Sockets.LINUX || !channel.isActive()) {
-        return;
-      }
-      try {
-        ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
-        int segmentsOut = info.getInt(SEGMENTS_OUT_AT);
-        long payload = info.getLong(BYTES_SENT_AT);
-        count(
-            segmentsOut - segmentsCounted,
-            payload - payloadCounted,
-            (info.get(OPTIONS_AT) & TIMESTAMPS_OPTION) != 0);
-        segmentsCounted = segmentsOut;
-        payloadCounted = payload;
-      } catch (ChannelException closedMeanwhile) {
-        // What it sent since the last sample goes uncounted.
-      }
+      TcpInfo.of(channel).ifPresent(this::count);
+    }
+
+    private void count(TcpInfo info) {
+      count(
+          info.segmentsOut() - segmentsCounted,
+          info.bytesSent() - payloadCounted,
+          info.hasTimestamps());
+      segmentsCounted = info.segmentsOut();
+      payloadCounted = info.bytesSent();
     }
 
     private void count(long newSegments, long newPayload, boolean timestamps) {
-      boolean ipv6 =
-          channel.remoteAddress() instanceof InetSocketAddress address
-              && address.getAddress() instanceof Inet6Address;
-      int headers = (ipv6 ? 40 : 20) + 20 + (timestamps ? 12 : 0);
+      int headers = ipHeaderBytes(channel) + 20 + (timestamps ? 12 : 0);
       segments += newSegments;
       bytes += newPayload + newSegments * headers;
     }

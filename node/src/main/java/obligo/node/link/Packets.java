@@ -58,18 +58,6 @@ public final class Packets {
         String process = processes.get(Math.clamp(to.seat(), 0, processes.size() - 1));
         return process.equals(self) || links.prepare(process);
       }
-
-      @Override
-      public long losses(Address to) {
-        List<String> processes = seats.of(to.participant());
-        long losses = 0;
-        for (int seat = 0; seat < processes.size(); seat++) {
-          if (to.seat() == seat || to.seat() == Address.EVERY_SEAT) {
-            losses += links.losses(processes.get(seat));
-          }
-        }
-        return losses;
-      }
     };
   }
 
@@ -86,12 +74,8 @@ public final class Packets {
       links.run(
           () -> {
             queuedBytes.addAndGet(-cost);
-            if (!links.to(process).send(new Frame(route, packet))) {
-              links.mayHaveLost(process);
-            }
+            links.to(process).send(new Frame(route, packet));
           });
-    } else {
-      links.mayHaveLost(process);
     }
   }
 

@@ -5,9 +5,11 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -49,6 +51,18 @@ final class Sockets {
         .group(thread)
         .channel(LINUX ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+  }
+
+  /** Only on Linux, where sockets that are connected to different peers can share a port. */
+  static Bootstrap datagrams(EventLoopGroup thread) {
+    return new Bootstrap()
+        .group(thread)
+        .channel(EpollDatagramChannel.class)
+        .disableResolver()
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new FixedRecvByteBufAllocator(Dtls.MAX_PLAIN_BYTES + Dtls.OVERHEAD_BYTES));
   }
 
   static void configure(Channel channel) {

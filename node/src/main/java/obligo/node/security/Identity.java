@@ -44,6 +44,11 @@ public record Identity(
 
   /** For serving HTTPS, and for calling the HTTPS of other processes. */
   public SSLContext httpsContext() {
+    return context("TLS");
+  }
+
+  /** Shows this identity and trusts its authority, in one of the JDK's protocols. */
+  public SSLContext context(String protocol) {
     try {
       KeyStore store = KeyStore.getInstance("JKS");
       store.load(null, null);
@@ -53,11 +58,11 @@ public record Identity(
       keys.init(store, new char[0]);
       var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
+      SSLContext context = SSLContext.getInstance(protocol);
       context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
       return context;
     } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalStateException("this Java cannot set up TLS", e);
+      throw new IllegalStateException("this Java cannot set up " + protocol, e);
     }
   }
 

@@ -86,22 +86,6 @@ class LinksTest {
   }
 
   @Test
-  void aBrokenConnectionCountsAsALossForThatProcessAlone() {
-    Wire wire = packets(network.links("a")).wire(A);
-    Links b = network.links("b");
-    packets(b);
-    wire.send(B, bytes("hello"));
-    Await.until("it has arrived", () -> heard.size() == 1);
-    assertThat(wire.losses(B)).isZero();
-
-    b.close();
-
-    Await.until("it is counted", () -> wire.losses(B) > 0);
-    assertThat(wire.losses(new Address(1, Address.EVERY_SEAT))).isPositive();
-    assertThat(wire.losses(new Address(2, 0))).isZero();
-  }
-
-  @Test
   void whenBothEndsDialAtOnceOneConnectionStaysAndNothingIsLost() {
     Links a = network.links("a");
     Links b = network.links("b");
@@ -119,8 +103,8 @@ class LinksTest {
   @Test
   void theMeterCountsHeadersAndAcknowledgements() {
     assumeTrue(Sockets.LINUX);
-    Links a = network.links("a");
-    Links b = network.links("b");
+    Links a = network.linksWithoutDatagrams("a");
+    Links b = network.linksWithoutDatagrams("b");
     Wire wire = packets(a).wire(A);
     packets(b);
     wire.send(B, bytes("first"));
@@ -213,7 +197,6 @@ class LinksTest {
     }
 
     assertThat(a.traffic().dropped()).isGreaterThan(25);
-    assertThat(wire.losses(B)).isPositive();
     release.countDown();
   }
 

@@ -47,7 +47,14 @@ final class Network implements AutoCloseable {
   Links links(String process, Secrets from, byte[] digest, UnaryOperator<String> whereIs) {
     Credentials credentials = new Credentials(Identity.load(from, process), digest);
     opened.add(
-        new Links(credentials, peer -> deployment.process(whereIs.apply(peer)).monitoringPort()));
+        new Links(
+            credentials, peer -> deployment.process(whereIs.apply(peer)).monitoringPort(), true));
+    return opened.getLast();
+  }
+
+  Links linksWithoutDatagrams(String process) {
+    Credentials credentials = new Credentials(Identity.load(secrets, process), DIGEST);
+    opened.add(new Links(credentials, peer -> deployment.process(peer).monitoringPort(), false));
     return opened.getLast();
   }
 

@@ -13,7 +13,7 @@ import obligo.node.report.ProcessReport;
 import org.junit.jupiter.api.Test;
 
 class LookTest {
-  private static final Traffic NONE = new Traffic(0, 0, 0, 0, 0);
+  private static final Traffic NONE = new Traffic(0, 0, 0, 0, 0, 0, 0);
 
   @Test
   void aProcessThatWasAwayOrStartedAgainMakesNoLeapInARate() {

@@ -27,12 +27,14 @@ final class KernelGauge {
     }
   }
 
+  private final Deployment deployment;
   private final Sockets sockets;
   private final List<Gauge> local;
   private final Plan plan;
   private volatile @Nullable Traffic steady;
 
   KernelGauge(Deployment deployment, List<Gauge> gauges, Plan plan) {
+    this.deployment = deployment;
     this.sockets = Sockets.of(deployment);
     this.local =
         gauges.stream().filter(it -> isHere(deployment.process(it.usage().name()).host())).toList();
@@ -40,14 +42,25 @@ final class KernelGauge {
   }
 
   void watch(Schedule schedule) throws InterruptedException {
+    Set<Integer> ports =
+        local.stream()
+            .map(it -> deployment.process(it.usage().name()).ports().monitoring())
+            .collect(Collectors.toSet());
+    try (var datagrams = deployment.settings().datagrams() ? new DatagramCounter(ports) : null) {
+      watch(schedule, datagrams);
+    }
+  }
+
+  private void watch(Schedule schedule, @Nullable DatagramCounter datagrams)
+      throws InterruptedException {
     int last = plan.sizing().seconds();
-    Optional<Traffic> start = look(schedule, plan.warmupSeconds());
+    Optional<Traffic> start = look(schedule, datagrams, plan.warmupSeconds());
     for (int second = plan.warmupSeconds() + SECONDS_BETWEEN_LOOKS;
         second < last;
         second += SECONDS_BETWEEN_LOOKS) {
-      var _ = look(schedule, second);
+      var _ = look(schedule, datagrams, second);
     }
-    steady = look(schedule, last).flatMap(end -> start.map(end::minus)).orElse(null);
+    steady = look(schedule, datagrams, last).flatMap(end -> start.map(end::minus)).orElse(null);
   }
 
   Comparison comparison() {
@@ -60,10 +73,15 @@ final class KernelGauge {
     return new Comparison(local.size(), program, kernel);
   }
 
-  private Optional<Traffic> look(Schedule schedule, int second) throws InterruptedException {
+  private Optional<Traffic> look(Schedule schedule, @Nullable DatagramCounter datagrams, int second)
+      throws InterruptedException {
     schedule.await((long) second * EPOCHS_PER_SECOND - 1, Gauge.MOMENT);
     Set<Long> pids = local.stream().map(Gauge::pid).collect(Collectors.toSet());
-    return local.isEmpty() ? Optional.empty() : sockets.look(pids);
+    if (local.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<Traffic> udp = datagrams == null ? Optional.of(Traffic.ZERO) : datagrams.look();
+    return sockets.look(pids).flatMap(tcp -> udp.map(tcp::plus));
   }
 
   private static boolean isHere(String host) {

@@ -40,6 +40,13 @@ final class RunOptions {
       description = "adaptive (default), whole for whole keys, or a fixed length.")
   String fingerprints = "adaptive";
 
+  @Option(
+      names = "--datagrams",
+      paramLabel = "BOOLEAN",
+      arity = "1",
+      description = "Whether busy links use UDP. Default: ${DEFAULT-VALUE}.")
+  boolean datagrams = Settings.DEFAULT.datagrams();
+
   Plan plan() {
     return Plan.of(sizing.sizing(), warmupEpochs);
   }
@@ -51,6 +58,7 @@ final class RunOptions {
     Tuning usual = Tuning.DEFAULT;
     return Settings.DEFAULT
         .withJournal(journal)
+        .withDatagrams(datagrams)
         .withTuning(
             new Tuning(
                 usual.epochMs(),

@@ -1,0 +1,54 @@
+package obligo.node.link;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Optional;
+
+/** Linux's {@code struct tcp_info} for a connection. Netty's view ends before the counters. */
+record TcpInfo(ByteBuffer struct) {
+  static final Lane.Path CAUTIOUS_PATH = new Lane.Path(1200, 100);
+
+  private static final RawUnixChannelOption OPTION =
+      new RawUnixChannelOption("obligo.TCP_INFO", 6, 11, 208);
+  private static final int OPTIONS_AT = 5;
+  private static final int SEGMENT_BYTES_AT = 16;
+  private static final int ROUND_TRIP_MICROS_AT = 68;
+  private static final int SEGMENTS_OUT_AT = 136;
+  private static final int BYTES_SENT_AT = 200;
+  private static final int TIMESTAMPS_OPTION = 1;
+  private static final int LEAST_SEGMENT_BYTES = 500;
+
+  /** Empty on other systems, and once the connection has closed. */
+  static Optional<TcpInfo> of(Channel channel) {
+    try {
+      return Sockets.LINUX && channel.isActive()
+          ? Optional.of(
+              new TcpInfo(channel.config().getOption(OPTION).order(ByteOrder.nativeOrder())))
+          : Optional.empty();
+    } catch (ChannelException closedMeanwhile) {
+      return Optional.empty();
+    }
+  }
+
+  /** A datagram no longer than TCP's segments fits wherever they do, tunnels included. */
+  Lane.Path path() {
+    return new Lane.Path(
+        Math.max(struct.getInt(SEGMENT_BYTES_AT), LEAST_SEGMENT_BYTES),
+        Math.ceilDiv(struct.getInt(ROUND_TRIP_MICROS_AT), 1000));
+  }
+
+  int segmentsOut() {
+    return struct.getInt(SEGMENTS_OUT_AT);
+  }
+
+  long bytesSent() {
+    return struct.getLong(BYTES_SENT_AT);
+  }
+
+  boolean hasTimestamps() {
+    return (struct.get(OPTIONS_AT) & TIMESTAMPS_OPTION) != 0;
+  }
+}
