@@ -16,6 +16,10 @@ final class Hop {
   final int participant;
   final Custody custody = new Custody();
   boolean toEverySeat;
+
+  /** When a packet must leave to be there just before the neighbour's turn, if it has told us. */
+  long beforeTurnMs = Long.MIN_VALUE;
+
   private final Deque<Receipt> receipts = new ArrayDeque<>(0);
   private List<byte[]> logMessages = new ArrayList<>(0);
   private List<Parcel> parcels = new ArrayList<>(0);
@@ -71,7 +75,7 @@ final class Hop {
     return parcels.isEmpty() && logMessages.isEmpty() && receiptDueMs() > nowMs;
   }
 
-  Packet take(long nowMs) {
+  Packet take(int turn, long nowMs) {
     List<Integer> ripe = new ArrayList<>(0);
     while (!receipts.isEmpty() && receipts.element().ripeMs <= nowMs) {
       ripe.add(receipts.remove().number);
@@ -79,7 +83,7 @@ final class Hop {
     List<Parcel> relayed =
         parcels.stream().filter(parcel -> parcel.destination() != participant).toList();
     int number = relayed.isEmpty() ? Packet.UNNUMBERED : custody.entrust(relayed, nowMs);
-    Packet packet = new Packet(number, ripe, logMessages, parcels);
+    Packet packet = new Packet(number, ripe, turn, logMessages, parcels);
     logMessages = new ArrayList<>(0);
     parcels = new ArrayList<>(0);
     bytes = 0;

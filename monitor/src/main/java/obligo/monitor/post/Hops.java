@@ -19,12 +19,14 @@ final class Hops {
   private static final int HOLD_FOR_HUB = 10;
 
   private static final int HOLD_FOR_NODE = 45;
+  private static final int HOLD_FOR_TURN = 90;
 
   private final Layout layout;
   private final int self;
   private final Wire wire;
   private final Pace pace;
   private final Routes routes;
+  private final Turn turn;
   private final Int2ObjectMap<Hop> hops = new Int2ObjectOpenHashMap<>();
   private final byte[] seats;
   private final Set<Hop> busy = new LinkedHashSet<>();
@@ -35,6 +37,7 @@ final class Hops {
     this.self = self;
     this.wire = wire;
     this.pace = pace;
+    this.turn = new Turn(pace);
     this.seats = new byte[layout.participants()];
     Arrays.fill(seats, (byte) Address.EVERY_SEAT);
     this.routes = new Routes(layout, self, relay, to -> wire.prepare(new Address(to, seatOf(to))));
@@ -87,18 +90,24 @@ final class Hops {
 
   /** For a replica that we do not take for its participant's leader. */
   void sendAside(Address to, byte[] logMessage) {
-    send(to, new Packet(Packet.UNNUMBERED, List.of(), List.of(logMessage), List.of()));
+    send(to, new Packet(Packet.UNNUMBERED, List.of(), Turn.UNTOLD, List.of(logMessage), List.of()));
   }
 
   /** Takes a packet's receipts, and relays its parcels for others. */
   void take(int sender, Packet packet) {
     Hop back = to(sender);
+    if (packet.turn() == Turn.KEPT) {
+      turn.noteKept();
+    } else if (packet.turn() != Turn.UNTOLD) {
+      back.beforeTurnMs = turn.read(packet.turn());
+    }
     for (int number : packet.receipts()) {
       routes.trust(sender);
       back.custody.release(number).forEach(this::sendAgain);
     }
     long passedOnMs = pace.nowMs();
     for (Parcel parcel : packet.parcels()) {
+      routes.count(parcel.origin(), parcel.weight(), pace.nowMs());
       if (parcel.destination() != self) {
         passedOnMs = Math.max(passedOnMs, relay(sender, parcel));
       }
@@ -138,9 +147,16 @@ final class Hops {
     boolean lastHub = parcel.handling().detour() || layout.isHub(sender);
     Hop hop = towards(parcel.destination(), lastHub ? Route.DIRECT : Route.USUAL);
     add(hop, parcel);
-    long holdMs = pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE);
-    hurry(hop, parcel.handling().urgent() ? pace.soonMs() : pace.nowMs() + holdMs);
+    hurry(hop, parcel.handling().urgent() ? pace.soonMs() : holdUntilMs(hop));
     return hop.dueMs();
+  }
+
+  private long holdUntilMs(Hop hop) {
+    long nowMs = pace.nowMs();
+    if (hop.beforeTurnMs >= nowMs && hop.beforeTurnMs <= nowMs + pace.patientMs(HOLD_FOR_TURN)) {
+      return hop.beforeTurnMs;
+    }
+    return nowMs + pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE);
   }
 
   /** If there is no other way, it is left for its sender to miss the acknowledgement. */
@@ -160,7 +176,14 @@ final class Hops {
 
   private void send(Hop hop) {
     int seat = hop.toEverySeat ? Address.EVERY_SEAT : seatOf(hop.participant);
-    send(new Address(hop.participant, seat), hop.take(pace.nowMs()));
+    send(new Address(hop.participant, seat), hop.take(turnFor(hop), pace.nowMs()));
+  }
+
+  private int turnFor(Hop hop) {
+    if (layout.isHub(self)) {
+      return hop.dueMs() == hop.beforeTurnMs ? Turn.KEPT : Turn.UNTOLD;
+    }
+    return hop.participant == layout.hubOf(self) ? turn.tell() : Turn.UNTOLD;
   }
 
   private void send(Address to, Packet packet) {

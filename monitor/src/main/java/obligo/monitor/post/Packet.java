@@ -7,9 +7,12 @@ import java.util.List;
  *
  * @param number what a receipt for it must name, or {@link #UNNUMBERED} if it has nothing to relay
  * @param receipts the numbers of the neighbour's packets whose parcels have been passed on
+ * @param turn from a node to its hub, see {@link Turn}; or else {@link Turn#UNTOLD} or {@link
+ *     Turn#KEPT}
  * @param logMessages between an owner and its registrar
  */
-record Packet(int number, List<Integer> receipts, List<byte[]> logMessages, List<Parcel> parcels) {
+record Packet(
+    int number, List<Integer> receipts, int turn, List<byte[]> logMessages, List<Parcel> parcels) {
   static final int UNNUMBERED = -1;
 
   /** Numbers wrap round. One that is mistaken for another costs time, and nothing else. */

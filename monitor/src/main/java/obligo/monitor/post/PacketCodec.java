@@ -13,7 +13,7 @@ import obligo.monitor.bits.Deltas;
  * bytes, so their labels are counted in bits. Each packet can be read without any other.
  *
  * <pre>
- * packet  = number? [number], receipts, receipt*, log messages, (length, bytes)*, parcels, [ends, parcel*]
+ * packet  = number? [number], receipts, receipt*, turn? [turn], log messages, (length, bytes)*, parcels, [ends, parcel*]
  * ends    = some origin is not the packet's? some destination is not?
  * parcel  = step to its ends, handling, sender, receiver, ack? [count], piece? [count, length, bytes]
  * </pre>
@@ -60,6 +60,10 @@ record PacketCodec(int participants, int from, int to) {
       out.write(packet.number(), Packet.NUMBER_BITS);
     }
     writeReceipts(packet.receipts(), out);
+    out.write(packet.turn() != Turn.UNTOLD);
+    if (packet.turn() != Turn.UNTOLD) {
+      out.write(packet.turn(), Turn.BITS);
+    }
     out.writeSmall(packet.logMessages().size());
     for (byte[] message : packet.logMessages()) {
       out.writeNear(message.length, LOG_MESSAGE_LENGTH_BITS);
@@ -76,13 +80,14 @@ record PacketCodec(int participants, int from, int to) {
     BitReader in = new BitReader(bytes);
     int number = in.readBit() ? (int) in.read(Packet.NUMBER_BITS) : Packet.UNNUMBERED;
     List<Integer> receipts = readReceipts(in);
+    int turn = in.readBit() ? (int) in.read(Turn.BITS) : Turn.UNTOLD;
     List<byte[]> logMessages = new ArrayList<>(0);
     for (int left = in.readCount(); left > 0; left--) {
       logMessages.add(in.readBytes(in.readNear(LOG_MESSAGE_LENGTH_BITS)));
     }
     int count = in.readCount();
     return new Packet(
-        number, receipts, logMessages, count == 0 ? List.of() : readParcels(count, in));
+        number, receipts, turn, logMessages, count == 0 ? List.of() : readParcels(count, in));
   }
 
   private static void writeReceipts(List<Integer> receipts, BitWriter out) {

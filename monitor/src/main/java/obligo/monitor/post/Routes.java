@@ -57,12 +57,20 @@ final class Routes {
     silentUntilMs.remove(hub);
   }
 
-  void count(int destination, int bytes, long nowMs) {
-    Flow flow = flows.computeIfAbsent(destination, _ -> new Flow());
-    flow.add(bytes, nowMs);
-    if (!flow.isHeavy() && !layout.isHub(destination)) {
-      flows.computeIfAbsent(layout.hubOf(destination), _ -> new Flow()).add(bytes, nowMs);
+  /** Counts a parcel that is going to this participant, or has come from it. */
+  void count(int other, int bytes, long nowMs) {
+    if (layout.hubOf(other) == self) {
+      return;
     }
+    Flow flow = flowWith(other);
+    flow.add(bytes, nowMs);
+    if (!flow.isHeavy() && !layout.isHub(other)) {
+      flowWith(layout.hubOf(other)).add(bytes, nowMs);
+    }
+  }
+
+  private Flow flowWith(int other) {
+    return flows.computeIfAbsent(other, _ -> new Flow(layout.isHub(self) || layout.isHub(other)));
   }
 
   /**

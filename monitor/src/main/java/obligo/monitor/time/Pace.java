@@ -116,7 +116,19 @@ public final class Pace {
     if (!onBeat) {
       return nowMs;
     }
-    boolean ownTurn = (epoch % 2 == 1) == prefersOdd;
-    return nowMs + (ownTurn ? Math.max(epochMs, patientMs(Leg.ANSWER.hundredths)) : epochMs);
+    return nowMs + (isOwnTurn() ? Math.max(epochMs, patientMs(Leg.ANSWER.hundredths)) : epochMs);
+  }
+
+  /** The earliest that its next turn is likely to come. */
+  public long nextTurnMs() {
+    return epochEndMs + (isOwnTurn() ? 2L : 1L) * epochMs;
+  }
+
+  public int epochMs() {
+    return epochMs;
+  }
+
+  private boolean isOwnTurn() {
+    return (epoch % 2 == 1) == prefersOdd;
   }
 }

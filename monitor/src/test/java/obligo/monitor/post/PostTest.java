@@ -129,7 +129,8 @@ class PostTest {
   private void inject(int sender, int origin, int number) {
     Stream.Piece piece = new Stream.Piece(number, true, new byte[] {(byte) ('0' + number)});
     Parcel parcel = new Parcel(origin, 0, 1, 1, Parcel.Handling.PLAIN, Parcel.ABSENT, piece);
-    Packet packet = new Packet(Packet.UNNUMBERED, List.of(), List.of(), List.of(parcel));
+    Packet packet =
+        new Packet(Packet.UNNUMBERED, List.of(), Turn.UNTOLD, List.of(), List.of(parcel));
     network.post(0).receive(new Address(sender, 0), new PacketCodec(6, sender, 0).write(packet));
     network.post(0).deliver();
   }
