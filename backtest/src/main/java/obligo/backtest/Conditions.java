@@ -2,6 +2,7 @@ package obligo.backtest;
 
 import java.util.function.LongConsumer;
 import obligo.monitor.Address;
+import obligo.monitor.Wire;
 
 /** How the network, the disks and the clocks of a {@link VirtualCluster} behave. */
 public interface Conditions {
@@ -18,6 +19,11 @@ public interface Conditions {
   /** Calls {@code arriveAfterMs} once for each copy of a packet that arrives. */
   default void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
     arriveAfterMs.accept(0);
+  }
+
+  /** See {@link Wire#overheadBytes}. */
+  default int overheadBytes() {
+    return Wire.USUAL_OVERHEAD_BYTES;
   }
 
   /** How long a hub's partition takes to commit a command. */

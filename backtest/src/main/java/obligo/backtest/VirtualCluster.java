@@ -228,7 +228,18 @@ public final class VirtualCluster {
   private Monitor newMonitor(VirtualMonitor replica) {
     Address self = replica.address();
     int participant = self.participant();
-    Wire wire = (to, packet) -> replica.afterTurn(() -> send(self, to, packet));
+    Wire wire =
+        new Wire() {
+          @Override
+          public void send(Address to, byte[] packet) {
+            replica.afterTurn(() -> VirtualCluster.this.send(self, to, packet));
+          }
+
+          @Override
+          public int overheadBytes() {
+            return conditions.overheadBytes();
+          }
+        };
     // A hub has its register at hand; a node knows only what it was deployed with.
     Rulebook known =
         layout.isHub(participant)

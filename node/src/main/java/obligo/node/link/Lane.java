@@ -22,12 +22,15 @@ final class Lane {
   /** The most datagrams that may lack a receipt. */
   static final int WINDOW = 64;
 
-  /** How long a receipt waits for a ride, from the last datagram and from the first. */
-  private static final int RIDE_MS = 150;
+  /**
+   * How long a receipt waits for a ride, from the last datagram and from the first. Monitors write
+   * to each other about every 200 ms.
+   */
+  private static final int RIDE_MS = 230;
 
-  private static final int LONGEST_RIDE_MS = 400;
+  private static final int LONGEST_RIDE_MS = 500;
 
-  /** With this, a last datagram is sent again as soon as TCP would: 200 ms and a round trip. */
+  /** How late a receipt may be, beyond its wait and a round trip. */
   private static final int GRACE_MS = 50;
 
   /** A connection that idles for long may be forgotten by a firewall. */

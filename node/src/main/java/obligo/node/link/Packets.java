@@ -58,6 +58,11 @@ public final class Packets {
         String process = processes.get(Math.clamp(to.seat(), 0, processes.size() - 1));
         return process.equals(self) || links.prepare(process);
       }
+
+      @Override
+      public int overheadBytes() {
+        return Costs.usualBytes(links.hasDatagrams());
+      }
     };
   }
 

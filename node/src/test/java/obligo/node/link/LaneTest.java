@@ -54,14 +54,14 @@ class LaneTest {
   }
 
   @Test
-  void aSteadyFlowOneWayGetsADatagramBackForEveryFourOrFiveFrames() {
+  void aSteadyFlowOneWayGetsADatagramBackForEveryFiveOrSixFrames() {
     flowOneWay(30);
     a.forget();
     b.forget();
 
     flowOneWay(100);
 
-    assertThat(b.datagrams).hasSizeBetween(20, 25);
+    assertThat(b.datagrams).hasSizeBetween(16, 20);
     assertThat(a.streamed + b.streamed).isZero();
   }
 
@@ -94,14 +94,14 @@ class LaneTest {
   }
 
   @Test
-  void aLostLastDatagramComesAgainAsSoonAsTcpWouldSendIt() {
+  void aLostLastDatagramGoesAgainAfter280MsAndARoundTrip() {
     converse(10, 300);
     a.fate = _ -> List.of();
 
     a.send(300);
 
     lanes.assertAllArrivesOnceAndInOrder();
-    assertThat(a.longestDelayMs).isEqualTo(200 + TRIP_MS + VirtualLanes.ONE_WAY_MS);
+    assertThat(a.longestDelayMs).isEqualTo(280 + TRIP_MS + VirtualLanes.ONE_WAY_MS);
   }
 
   @Test
@@ -134,7 +134,7 @@ class LaneTest {
     converse(10, 1000);
     a.fate = it -> it.length > 600 ? List.of() : List.of(0);
     converse(5, 1000);
-    assertThat(a.longestDelayMs).isBetween(200L, 450L + 2 * TRIP_MS);
+    assertThat(a.longestDelayMs).isBetween(280L, 550L + 2 * TRIP_MS);
     a.forget();
 
     converse(500, 1000);

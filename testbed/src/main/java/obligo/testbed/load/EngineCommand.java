@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import obligo.cli.Subcommand;
-import obligo.monitor.Tuning;
+import obligo.node.deployment.Settings;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.SizingOptions;
@@ -71,7 +71,7 @@ public final class EngineCommand implements Subcommand {
   private void measure(Strain strain, String label) {
     Sizing s = options.sizing();
     Meridian workload = LoadRun.withWarmup(s);
-    var run = new LoadRun(workload, strain, Tuning.DEFAULT, /* parallel= */ false);
+    var run = new LoadRun(workload, strain, Settings.DEFAULT, /* parallel= */ false);
     run.run(_ -> {});
     double events = run.baseline().events();
     long clusterNanos = run.clusterNanos();

@@ -14,9 +14,9 @@ import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.monitor.Monitor;
-import obligo.monitor.Tuning;
 import obligo.node.baseline.Baseline;
 import obligo.node.baseline.Collector;
+import obligo.node.deployment.Settings;
 import obligo.testbed.bench.Scorecard;
 import obligo.testbed.workload.Ledger;
 import obligo.testbed.workload.Meridian;
@@ -48,19 +48,19 @@ final class LoadRun {
   private Baseline baseline = Baseline.ZERO;
   private long clusterNanos;
 
-  LoadRun(Meridian workload, Strain strain, Tuning tuning, boolean parallel) {
+  LoadRun(Meridian workload, Strain strain, Settings settings, boolean parallel) {
     Floorplan floorplan = Floorplan.of(workload);
     Strain.Strained strained = strain.apply(workload.rules());
     int[] origins = strained.origins().stream().mapToInt(Integer::intValue).toArray();
     long seed = workload.sizing().seed();
     this.workload = workload;
     this.layout = floorplan.layout();
-    this.meter = new Meter(layout, floorplan.sites());
+    this.meter = new Meter(layout, floorplan.sites(), time, settings.datagrams());
     this.scorecard =
         new Scorecard(workload, WARMUP_EPOCHS, epoch -> START_MS + (epoch + 1) * EPOCH_MS);
     this.cluster =
         new VirtualCluster(
-            new VirtualCluster.Plan(strained.rules(), layout, tuning, seed, parallel),
+            new VirtualCluster.Plan(strained.rules(), layout, settings.tuning(), seed, parallel),
             time,
             meter,
             (rule, node, epoch, index, verdict, _) ->

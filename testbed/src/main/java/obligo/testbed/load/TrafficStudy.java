@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.Locale;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
-import obligo.monitor.Tuning;
+import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
+import obligo.node.link.Costs;
 import obligo.testbed.load.Meter.Flow;
 import obligo.testbed.load.Meter.Tally;
 import obligo.testbed.workload.Meridian;
@@ -23,9 +24,9 @@ public final class TrafficStudy {
   private final PrintStream out;
 
   /** The seconds of the sizing come after a warm-up. */
-  public TrafficStudy(Sizing steady, Strain strain, Tuning tuning, PrintStream out) {
+  public TrafficStudy(Sizing steady, Strain strain, Settings settings, PrintStream out) {
     this.workload = LoadRun.withWarmup(steady);
-    this.run = new LoadRun(workload, strain, tuning, /* parallel= */ true);
+    this.run = new LoadRun(workload, strain, settings, /* parallel= */ true);
     this.seconds = steady.seconds();
     this.out = out;
   }
@@ -68,7 +69,8 @@ public final class TrafficStudy {
 
   private Report report() {
     Tally proposals = run.meter().of(Flow.PROPOSALS);
-    long copyBytes = FOLLOWERS * (proposals.bytes() + proposals.packets * Meter.OVERHEAD_BYTES);
+    long copyBytes =
+        FOLLOWERS * (proposals.bytes() + proposals.packets * Costs.BY_CONNECTION_BYTES);
     Traffic traffic =
         Flow.MONITORING.stream()
             .map(run.meter()::of)

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import obligo.cli.Subcommand;
 import obligo.model.BadInput;
 import obligo.monitor.Tuning;
+import obligo.node.deployment.Settings;
 import obligo.testbed.load.Strain;
 import obligo.testbed.load.TrafficStudy;
 import obligo.testbed.workload.SizingOptions;
@@ -72,6 +73,9 @@ public final class SimulateCommand implements Subcommand {
   @Option(names = "--no-relay", description = "With --workload: send every flow direct.")
   boolean noRelay;
 
+  @Option(names = "--no-datagrams", description = "With --workload: count every packet as TCP.")
+  boolean noDatagrams;
+
   @Option(
       names = "--fingerprint-bits",
       paramLabel = "N",
@@ -121,7 +125,8 @@ public final class SimulateCommand implements Subcommand {
             usual.liveCases(),
             usual.segmentEpochs(),
             usual.checkpointEpochs());
-    return new TrafficStudy(sizes.sizing(), strain, tuning, System.out).run(System.err) == 0
+    var settings = Settings.DEFAULT.withTuning(tuning).withDatagrams(!noDatagrams);
+    return new TrafficStudy(sizes.sizing(), strain, settings, System.out).run(System.err) == 0
         ? 0
         : 1;
   }
