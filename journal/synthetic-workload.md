@@ -30,9 +30,23 @@ schema open. A larger baseline flatters every share.
 | the same, with a field for each type | 49.8 | 23.5 |
 | the same, with events grouped by type, which loses their order | 49.1 | 23.1 |
 
-Our first guess was text (8aaa2db). It would have made the byte share look 7% better than the integer does. The lean
-figure stays 7% above the expected one, and we have not found why; lean shares are lower by as much. An epoch with no
+Our first guess was text (8aaa2db). It would have made the byte share look 7% better than the integer does. An epoch with no
 events costs the collector nothing.
+
+The lean figure stays 7% above the expected one. That is not the encoding, but what is declared: our rule file declares every field
+that the definition gives an event, and no rule reads the `amount`, `account` or `merchant` of `authorised`, or the `amount` of `posted`.
+At full size, over epochs 40 to 45:
+
+| the lean collector | bytes an event |
+| --- | --- |
+| **every declared field, as defined** | **23.6** |
+| events sorted by id, so that a payment's lie together | 23.4 |
+| without `account` and `merchant` of `authorised` | 22.5 |
+| without any field that no rule reads | 21.4 |
+| the same, with events grouped by type | 20.7 |
+
+We keep to the definition, so that figures compare. Against a collector that also drops unread fields, every lean share of ours is a
+tenth larger. The byte share is not affected.
 
 ## The rules
 

@@ -69,7 +69,7 @@ final class AotCache {
       System.err.println("making a start-up cache, once for this build");
       var options = List.of("-XX:+UseSerialGC", "-XX:AOTCacheOutput=" + draft);
       Process training =
-          new ProcessBuilder(JavaCommand.java(options, Training.class))
+          new ProcessBuilder(JavaCommand.java(options, Rehearsal.class))
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();

@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
+import obligo.cli.cluster.Rehearsal;
 import obligo.cli.report.Report;
+import obligo.node.deployment.Deployment;
 import obligo.testbed.workload.Meridian;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "drive",
     description = {
       "Feed and check the nodes of some machines, and write a part for bench merge.",
-      "It may run on one of those machines or on any other. Clocks must agree."
+      "It may run on one of those machines or on any other. Elsewhere, its clock must agree."
     },
     footer = {"", "Example:", "  ./obligo bench drive run m1 --start 1800000000 --part m1.json"})
 final class DriveCommand implements Callable<Integer> {
@@ -49,21 +52,47 @@ final class DriveCommand implements Callable<Integer> {
     Meridian workload = plan.workload();
     List<String> named = options.named(workload.topology());
     Connection connection = Connection.to(new DataFolder(data));
-    try (var assignment =
-            Assignment.open(workload, connection, machines.stream().distinct().toList());
-        var driver =
-            new Driver(
-                workload, assignment, assignment.run(plan, Instant.ofEpochSecond(start), named))) {
-      long spare = start - Instant.now().getEpochSecond();
-      System.err.println(
-          spare > 0
-              ? "ready, " + spare + " s before the start"
-              : "ready, but " + -spare + " s late");
-      Part part = driver.drive(options.patience(), it -> System.err.println(it.line()));
-      Documents.write(part, file);
-      part.findings().examples().forEach(System.err::println);
-      part.failures().forEach(System.err::println);
-      return part.findings().wrong() == 0 && part.failures().isEmpty() ? 0 : 1;
+    Instant begin = Instant.ofEpochSecond(start);
+    Schedule own = new Schedule(begin);
+    try (Probe probe = probe(connection.deployment(), own)) {
+      if (!Homes.busy(workload).isEmpty()) {
+ Rehearsal.attempt(false);
+}
+      try (var assignment =
+              Assignment.open(workload, connection, machines.stream().distinct().toList());
+          var driver =
+              new Driver(
+                  workload,
+                  assignment,
+                  assignment.run(plan, begin, named),
+                  probe == null ? own : probe.agree())) {
+        Part part = drive(driver);
+        return save(probe == null ? part : part.with(List.of(probe.reading(plan))));
+      }
     }
+  }
+
+  /** Only a driver that runs on one of its machines can speak for it. */
+  private @Nullable Probe probe(Deployment deployment, Schedule own) throws IOException {
+    for (String machine : machines) {
+      if (deployment.processesOn(machine).stream().anyMatch(it -> KernelGauge.isHere(it.host()))) {
+        return new Probe(deployment, machine, own);
+      }
+    }
+    return null;
+  }
+
+  private Part drive(Driver driver) throws InterruptedException {
+    long spare = start - Instant.now().getEpochSecond();
+    System.err.println(
+        spare > 0 ? "ready, " + spare + " s before the start" : "ready, but " + -spare + " s late");
+    return driver.drive(options.patience(), it -> System.err.println(it.line()));
+  }
+
+  private int save(Part part) throws IOException {
+    Documents.write(part, file);
+    part.findings().examples().forEach(System.err::println);
+    part.failures().forEach(System.err::println);
+    return part.findings().wrong() == 0 && part.failures().isEmpty() ? 0 : 1;
   }
 }

@@ -3,16 +3,17 @@ package obligo.testbed.bench;
 import static obligo.testbed.workload.Sizing.EPOCHS_PER_SECOND;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
 import obligo.client.Ledger;
 import obligo.client.Subscriber;
 import obligo.node.baseline.Baseline;
+import obligo.node.baseline.Collector;
 import obligo.testbed.workload.Meridian;
 
 /** Feeds some machines' nodes in real time, checks their verdicts, and watches their processes. */
@@ -30,14 +31,16 @@ final class Driver implements AutoCloseable {
   private final List<Gauge> gauges;
   private final KernelGauge kernel;
   private final List<Subscriber> subscribers;
+  private final ThreadLocal<Collector> collectors;
   private final Crew crew = new Crew();
 
-  Driver(Meridian workload, Assignment assignment, Part.Run run) {
+  Driver(Meridian workload, Assignment assignment, Part.Run run, Schedule schedule) {
     this.workload = workload;
     this.assignment = assignment;
     this.run = run;
-    schedule = new Schedule(Instant.ofEpochMilli(run.startUnixMs()));
+    this.schedule = schedule;
     inspection = new Inspection(workload, run, assignment.owners(), schedule::millisSinceEnd);
+    collectors = ThreadLocal.withInitial(() -> new Collector(workload.rules()));
     batchDelays = new Delays(run.plan());
     gauges =
         assignment.processes().stream()
@@ -96,11 +99,12 @@ final class Driver implements AutoCloseable {
 
   private void feed(int node, Ledger ledger) {
     String name = workload.topology().nodes().get(node);
-    Feeder feeder = new Feeder(node, run.plan(), schedule);
+    Feeder feeder = new Feeder(node, run.plan(), schedule, collectors);
     feeders.add(feeder);
     Checker checker = inspection.checker(node);
-    crew.start(
-        "preparing " + name, () -> feeder.prepare(workload, checker, inspection.dependence(node)));
+    IntPredicate isNamed = inspection.dependence(node);
+    crew.start("generating " + name, () -> feeder.generate(workload, isNamed));
+    crew.start("judging " + name, () -> feeder.judge(workload, checker, isNamed));
     crew.start("feeding " + name, () -> feeder.send(ledger, batchDelays));
   }
 
@@ -130,6 +134,7 @@ final class Driver implements AutoCloseable {
         gauges.stream().map(Gauge::usage).toList(),
         kernel.comparison(),
         cpu.toMillis() / 1000.0,
+        List.of(),
         crew.failures());
   }
 }

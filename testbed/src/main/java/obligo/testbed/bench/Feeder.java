@@ -14,46 +14,56 @@ import obligo.testbed.workload.NodeOracle;
 import obligo.testbed.workload.Sheet;
 
 /**
- * Plays one node's ledger. One thread prepares each epoch a second ahead, so that another can send
- * it the moment that it ends. The load is open: no batch waits for the answer to the one before.
+ * Plays one node's ledger. Each epoch is prepared a second ahead, so that it can be sent the moment
+ * that it ends. Generating, judging and weighing a million events a second take two cores, so they
+ * have different threads. The load is open: no batch waits for the answer to the one before.
  */
 final class Feeder {
   private static final int EPOCHS_AHEAD = 10;
   private static final int EPOCHS_REHEARSED = 60;
   private static final int EPOCHS_BEFORE_CLOSING = 10;
 
-  private record Prepared(Batch batch, Baseline baseline) {}
+  private record Prepared(Batch batch, CompletableFuture<Baseline> baseline) {}
 
+  private final BlockingQueue<Sheet> generated = new ArrayBlockingQueue<>(2);
   private final BlockingQueue<Prepared> prepared = new ArrayBlockingQueue<>(EPOCHS_AHEAD + 2);
   private final int node;
   private final Plan plan;
   private final Schedule schedule;
+  private final ThreadLocal<Collector> collectors;
   private volatile Baseline whole = Baseline.ZERO;
   private volatile Baseline steady = Baseline.ZERO;
   private volatile boolean done;
 
-  Feeder(int node, Plan plan, Schedule schedule) {
+  Feeder(int node, Plan plan, Schedule schedule, ThreadLocal<Collector> collectors) {
     this.node = node;
     this.plan = plan;
     this.schedule = schedule;
+    this.collectors = collectors;
   }
 
-  /** Generates, weighs and judges every epoch. */
-  void prepare(Meridian workload, Checker checker, IntPredicate isNamed)
-      throws InterruptedException {
+  /** Generates every epoch. */
+  void generate(Meridian workload, IntPredicate isNamed) throws InterruptedException {
     rehearse(workload, isNamed);
     var sheets = workload.ledger(node);
-    NodeOracle oracle = workload.oracle();
-    Collector collector = new Collector(workload.rules());
     // Nodes take turns in the later part of an epoch, when the monitor has least to do.
     double turn = 0.4 + 0.05 * (node % 9);
     for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
       schedule.await(epoch - EPOCHS_AHEAD, turn);
-      Sheet sheet = sheets.next();
+      generated.put(sheets.next());
+    }
+  }
+
+  /** Judges every epoch, and has it weighed. */
+  void judge(Meridian workload, Checker checker, IntPredicate isNamed) throws InterruptedException {
+    NodeOracle oracle = workload.oracle();
+    for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
+      Sheet sheet = generated.take();
+      var baseline = CompletableFuture.supplyAsync(() -> sheet.weigh(collectors.get()));
       Expectation expectation = new Expectation(epoch, isNamed);
       oracle.judge(sheet, expectation);
       checker.expect(expectation);
-      prepared.put(new Prepared(sheet.batch(), sheet.weigh(collector)));
+      prepared.put(new Prepared(sheet.batch(), baseline));
     }
   }
 
@@ -61,14 +71,13 @@ final class Feeder {
   private void rehearse(Meridian workload, IntPredicate isNamed) {
     var sheets = workload.ledger(node);
     NodeOracle oracle = workload.oracle();
-    Collector collector = new Collector(workload.rules());
     long epochs = Math.min(EPOCHS_REHEARSED, plan.sizing().epochs());
     for (long epoch = 0;
         epoch < epochs && schedule.millisSinceEnd(-2 * EPOCHS_AHEAD) < 0;
         epoch++) {
       Sheet sheet = sheets.next();
       oracle.judge(sheet, new Expectation(epoch, isNamed));
-      var _ = sheet.weigh(collector);
+      var _ = sheet.weigh(collectors.get());
     }
   }
 
@@ -78,9 +87,9 @@ final class Feeder {
       Prepared next = prepared.take();
       schedule.awaitEnd(epoch);
       time(ledger.send(next.batch()), epoch, delays);
-      whole = whole.plus(next.baseline());
+      whole = whole.plus(next.baseline().join());
       if (plan.periodOf(epoch) == Plan.Period.STEADY) {
-        steady = steady.plus(next.baseline());
+        steady = steady.plus(next.baseline().join());
       }
     }
     // Closing ends every open instance at once. That is no steady load, so it waits its turn.

@@ -84,7 +84,7 @@ final class KernelGauge {
     return sockets.look(pids).flatMap(tcp -> udp.map(tcp::plus));
   }
 
-  private static boolean isHere(String host) {
+  static boolean isHere(String host) {
     try {
       InetAddress address = InetAddress.getByName(host);
       return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;

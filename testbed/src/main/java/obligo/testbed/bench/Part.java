@@ -22,7 +22,12 @@ record Part(
     List<Usage> processes,
     KernelGauge.Comparison kernel,
     double driverCpuS,
+    List<Probe.Reading> probes,
     List<String> failures) {
+
+  Part with(List<Probe.Reading> readings) {
+    return new Part(run, machines, steady, whole, findings, late, histograms, processes, kernel, driverCpuS, readings, failures);
+  }
 
   /**
    * What all parts of a run have in common.

@@ -60,6 +60,11 @@ final class Results {
     return late().stream().mapToLong(Late::count).sum();
   }
 
+  Conditions conditions() {
+    return Conditions.of(
+        run().plan(), parts.stream().flatMap(part -> part.probes().stream()).toList(), late());
+  }
+
   List<String> failures() {
     return parts.stream().flatMap(part -> part.failures().stream()).toList();
   }
@@ -143,6 +148,7 @@ final class Results {
             driver's lag     %s (steady)
             monitor          %.1f cores steady, %.0f s in all; %d MiB at most, %d MiB median
             kernel's count   %s
+            machines         %s
             """,
             findings.expected(),
             findings.broken(),
@@ -158,7 +164,8 @@ final class Results {
             cpuS(),
             maxRssMib(),
             medianRssMib(),
-            describe(kernel()));
+            describe(kernel()),
+ conditions().describe());
     return Stream.concat(findings.examples().stream(), failures().stream())
         .reduce(figures, (text, line) -> text + line + "\n");
   }

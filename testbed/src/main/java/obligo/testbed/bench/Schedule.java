@@ -20,11 +20,23 @@ public final class Schedule {
   /** For a run whose epoch 0 begins then. */
   public Schedule(Instant start) {
     // A pause between reading the two clocks makes the result late, so take the earliest of a few.
-    startNanos =
+    this(
         LongStream.generate(() -> Instant.now().until(start, NANOS) + System.nanoTime())
             .limit(10)
             .min()
-            .orElseThrow();
+            .orElseThrow());
+  }
+
+  private Schedule(long startNanos) {
+    this.startNanos = startNanos;
+  }
+
+  Schedule delayedBy(long nanos) {
+    return new Schedule(startNanos + nanos);
+  }
+
+  long nanosSinceStart() {
+    return System.nanoTime() - startNanos;
   }
 
   /** Rounded up, and negative while the epoch has not ended. */

@@ -1,0 +1,14 @@
+package obligo.testbed.bench;
+
+/**
+ * A silence on the way from one machine to another, as the {@link Probe} saw it. Where both are the
+ * same machine, it was the driver itself that did not run.
+ *
+ * @param atMs when it began, since the start of epoch 0
+ * @param lost how many of its datagrams never came; the others were held up
+ */
+record Outage(String from, String to, long atMs, long lengthMs, long lost) {
+  boolean overlaps(long fromMs, long untilMs) {
+    return atMs < untilMs && fromMs < atMs + lengthMs;
+  }
+}
