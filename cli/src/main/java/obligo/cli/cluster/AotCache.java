@@ -25,7 +25,7 @@ final class AotCache {
   private AotCache() {}
 
   /** The JVM options that use the cache, or none. It is made first if that is worth the wait. */
-  static List<String> options(int processes) throws InterruptedException {
+  static List<String> options(int processes, boolean wanted) throws InterruptedException {
     List<Path> jars = JavaCommand.classPath();
     if (!jars.stream().allMatch(Files::isRegularFile)) {
       return List.of();
@@ -33,7 +33,7 @@ final class AotCache {
     try {
       Path cache = jars.getFirst().resolveSibling("process-" + key(jars) + ".aot");
       if (!Files.exists(cache)
-          && processes >= WORTH_MAKING_FROM * Runtime.getRuntime().availableProcessors()) {
+          && (wanted || processes >= WORTH_MAKING_FROM * Runtime.getRuntime().availableProcessors())) {
         make(cache);
       }
       // Mapped at its own address, the file needs no patching, and so its pages stay shared.
@@ -67,9 +67,9 @@ final class AotCache {
         return;
       }
       System.err.println("making a start-up cache, once for this build");
-      var options = List.of("-XX:+UseSerialGC", "-XX:AOTCacheOutput=" + draft);
+      var options = List.of("-XX:+UseG1GC", "-XX:AOTCacheOutput=" + draft);
       Process training =
-          new ProcessBuilder(JavaCommand.java(options, Rehearsal.class))
+          new ProcessBuilder(JavaCommand.java(options, Training.class))
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();

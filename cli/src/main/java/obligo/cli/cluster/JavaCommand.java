@@ -33,9 +33,11 @@ public final class JavaCommand {
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=30",
           "-XX:MaxTenuringThreshold=1",
-          "-XX:GCTimeRatio=4",
+          "-XX:GCTimeRatio=1",
           "-XX:-G1UseAdaptiveIHOP",
-          "-XX:MinHeapFreeRatio=30",
+          "-XX:InitiatingHeapOccupancyPercent=35",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=55",
           "-XX:MetaspaceSize=96m");
 
   private final Path deploymentFile;
@@ -45,7 +47,7 @@ public final class JavaCommand {
 
   /** For a machine that runs this many processes. */
   public JavaCommand(Path deploymentFile, int processes) throws InterruptedException {
-    this.cacheOptions = AotCache.options(processes);
+    this.cacheOptions = AotCache.options(processes, System.getenv("AOT") != null);
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
     int cores = Runtime.getRuntime().availableProcessors();
     this.crowded = processes > cores;

@@ -1,53 +1,38 @@
 package obligo.cli.cluster;
 
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
-import java.io.UncheckedIOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import obligo.client.Ledger;
-import obligo.client.Subscriber;
-import obligo.client.Unavailable;
-import obligo.formats.VerdictQuery;
-import obligo.language.WorkloadFolder;
+import java.util.stream.LongStream;
+import obligo.backtest.Backtest;
+import obligo.formats.BatchBytes;
+import obligo.formats.TopologyJson;
+import obligo.language.RuleSet;
+import obligo.language.Rules;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.node.Main;
-import obligo.node.Server;
-import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
-import obligo.node.deployment.Machine;
-import obligo.node.deployment.Placement;
 import obligo.node.deployment.ProcessSpec;
-import obligo.node.deployment.Settings;
 
 /**
- * A tiny cluster inside this JVM, with made-up events, and rules that use each kind of claim once.
- * It takes the whole way from a ledger to a subscriber, so the first real epoch meets no class that
- * has yet to be loaded, and little code that has yet to be compiled.
+ * Starts a process after monitoring made-up events in memory, so that its first real epoch meets
+ * compiled code. The rules are its own, and use each kind of claim once.
  */
-public final class Rehearsal {
-  private static final List<String> NAMES = List.of("a", "b", "c");
-  private static final int NODES = NAMES.size();
-  private static final int EPOCHS = 100;
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
+final class Rehearsal {
+  private static final int NODES = 4;
+  private static final int EPOCHS = 60;
 
   /** For each node and epoch. The optimising compiler needs the larger number. */
-  private static final int BUSY_ASKS = 300;
+  private static final int BUSY_ASKS = 400;
 
-  private static final int QUIET_ASKS = 20;
-  private static final String TOPOLOGY = "{\"nodes\": [\"a\", \"b\", \"c\"]}";
-  private static final String RULES =
+  private static final int QUIET_ASKS = 40;
+  static final String TOPOLOGY = "{\"nodes\": [\"a\", \"b\", \"c\", \"d\"]}";
+  static final String RULES =
       """
       event ask(id: uuid, to: node, size: int, tag: text)
       event reply(id: uuid, to: node, size: int, tag: text)
@@ -65,25 +50,23 @@ public final class Rehearsal {
       rule alone on epoch expect nodes(asked at all) <= 1
       """;
 
+  private final RuleSet rules = Rules.compile(RULES, TopologyJson.fromText(TOPOLOGY));
+  private final BatchBytes bytes = new BatchBytes(rules.schema(), NODES);
   private final int asksAnEpoch;
+  private long verdicts;
 
   Rehearsal(int asksAnEpoch) {
     this.asksAnEpoch = asksAnEpoch;
   }
 
   /**
-   * Takes the arguments of {@link Main}, and starts that process after rehearsing, unless it is
-   * restarting and so is awaited. With no arguments it only rehearses, for the {@link AotCache}.
+   * Takes the arguments of {@link Main}. A process that restarts is awaited, so it does not wait.
    */
-  public static void main(String[] arguments) throws IOException, InterruptedException {
-    if (arguments.length == 0) {
-      var _ = new Rehearsal(QUIET_ASKS).run();
-      System.exit(0);
-    }
+  public static void main(String[] arguments) throws InterruptedException {
     try {
       ProcessSpec process = DeploymentFile.read(Path.of(arguments[0])).process(arguments[1]);
       if (!Files.exists(Path.of(process.data()))) {
-        attempt(process.busy());
+        var _ = new Rehearsal(process.busy() ? BUSY_ASKS : QUIET_ASKS).run();
       }
     } catch (BadInput _) {
       // The process will meet the same, and report it.
@@ -91,91 +74,20 @@ public final class Rehearsal {
     Main.main(arguments);
   }
 
-  /** Rehearses, logging nothing. A failure costs only a slower start, so it is merely reported. */
-  public static void attempt(boolean busy) throws InterruptedException {
-    PrintStream log = System.err;
-    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
-    try {
-      var _ = new Rehearsal(busy ? BUSY_ASKS : QUIET_ASKS).run();
-    } catch (IOException | RuntimeException e) {
-      log.println("going on without a rehearsal: " + e);
-    } finally {
-      System.setErr(log);
-    }
-  }
-
   /** Returns the number of verdicts. */
-  long run() throws IOException, InterruptedException {
-    var folder = new DataFolder(Files.createTempDirectory("obligo-rehearsal-"));
-    List<Server> servers = new ArrayList<>();
-    try {
-      Deployment deployment = create(folder);
-      for (ProcessSpec process : deployment.processes()) {
-        servers.add(Server.start(folder.deploymentFile(), process.name()));
-      }
-      var connection = new Connection(deployment, folder.operatorToken(deployment));
-      play(connection);
-      return count(new Subscriber(connection.any(), VerdictQuery.ALL));
-    } finally {
-      servers.parallelStream().forEach(Server::close);
-      folder.delete();
-    }
+  long run() {
+    Backtest.run(rules, ledgers(), (_, _, _, _, _, _) -> verdicts++);
+    return verdicts;
   }
 
-  private static Deployment create(DataFolder folder) throws IOException {
-    Files.writeString(folder.path().resolve("rules.obl"), RULES);
-    Files.writeString(folder.path().resolve("topology.json"), TOPOLOGY);
-    List<Machine> here = List.of(Machine.LOCAL);
-    return folder.create(
-        WorkloadFolder.load(folder.path()),
-        Placement.plan(
-            DataFolder.WORKLOAD,
-            Placement.spread(NAMES, Set.of(), here),
-            here,
-            Settings.DEFAULT.withClientTls(true),
-            _ -> new ProcessSpec.Ports(sparePort(), sparePort(), sparePort())));
+  List<Iterator<Batch>> ledgers() {
+    return IntStream.range(0, NODES).mapToObj(this::ledger).toList();
   }
 
-  /** One of the kernel's own, so not that of a real process which has yet to start. */
-  private static int sparePort() {
-    try (var socket = new ServerSocket(0)) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void play(Connection connection) throws InterruptedException {
-    var any = connection.any().withPatience(PATIENCE);
-    List<Ledger> ledgers = new ArrayList<>();
-    try (var subscriber = new Subscriber(any, VerdictQuery.ALL.following())) {
-      for (int node = 0; node < NODES; node++) {
-        ledgers.add(
-            Ledger.open(connection.replicasOf(node).withPatience(PATIENCE), NAMES.get(node)));
-      }
-      Thread.startVirtualThread(() -> count(subscriber));
-      for (int epoch = 0; epoch < EPOCHS; epoch++) {
-        for (int node = 0; node < NODES; node++) {
-          var _ = ledgers.get(node).send(batch(node, epoch));
-        }
-        ledgers.forEach(Ledger::flush);
-      }
-      ledgers.forEach(ledger -> ledger.closeNode().join());
-      connection.awaitSettled(() -> {});
-      var _ = connection.traffic();
-    } finally {
-      ledgers.forEach(Ledger::abort);
-    }
-  }
-
-  private static long count(Subscriber subscriber) {
-    var verdicts = new LongAdder();
-    try (subscriber) {
-      subscriber.run((_, _, _, _, _, _) -> verdicts.increment());
-    } catch (Unavailable _) {
-      // The ledgers meet the same, and throw it.
-    }
-    return verdicts.sum();
+  private Iterator<Batch> ledger(int node) {
+    return LongStream.range(0, EPOCHS)
+        .mapToObj(epoch -> bytes.decode(bytes.encode(batch(node, epoch))))
+        .iterator();
   }
 
   /** Each node asks the next, which nearly always replies, and then notes what it asked. */

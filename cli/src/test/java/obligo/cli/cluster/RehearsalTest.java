@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class RehearsalTest {
   @Test
-  void itsEventsTriggerItsRules() throws Exception {
+  void itsEventsTriggerItsRules() {
     assertThat(new Rehearsal(10).run()).isGreaterThan(5_000);
   }
 }

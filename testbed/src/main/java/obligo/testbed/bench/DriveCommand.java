@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
-import obligo.cli.cluster.Rehearsal;
 import obligo.cli.report.Report;
 import obligo.node.deployment.Deployment;
 import obligo.testbed.workload.Meridian;
@@ -55,9 +54,6 @@ final class DriveCommand implements Callable<Integer> {
     Instant begin = Instant.ofEpochSecond(start);
     Schedule own = new Schedule(begin);
     try (Probe probe = probe(connection.deployment(), own)) {
-      if (!Homes.busy(workload).isEmpty()) {
- Rehearsal.attempt(false);
-}
       try (var assignment =
               Assignment.open(workload, connection, machines.stream().distinct().toList());
           var driver =

@@ -103,7 +103,7 @@ final class Driver implements AutoCloseable {
     feeders.add(feeder);
     Checker checker = inspection.checker(node);
     IntPredicate isNamed = inspection.dependence(node);
-    crew.start("generating " + name, () -> feeder.generate(workload, isNamed));
+    crew.start("generating " + name, () -> feeder.generate(workload));
     crew.start("judging " + name, () -> feeder.judge(workload, checker, isNamed));
     crew.start("feeding " + name, () -> feeder.send(ledger, batchDelays));
   }

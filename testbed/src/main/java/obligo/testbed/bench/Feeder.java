@@ -20,13 +20,16 @@ import obligo.testbed.workload.Sheet;
  */
 final class Feeder {
   private static final int EPOCHS_AHEAD = 10;
-  private static final int EPOCHS_REHEARSED = 60;
+
+  /** Prepared before the start, so that the driver is not compiling when the processes are. */
+  private static final int EPOCHS_IN_STOCK = 80;
+
   private static final int EPOCHS_BEFORE_CLOSING = 10;
 
   private record Prepared(Batch batch, CompletableFuture<Baseline> baseline) {}
 
   private final BlockingQueue<Sheet> generated = new ArrayBlockingQueue<>(2);
-  private final BlockingQueue<Prepared> prepared = new ArrayBlockingQueue<>(EPOCHS_AHEAD + 2);
+  private final BlockingQueue<Prepared> prepared = new ArrayBlockingQueue<>(EPOCHS_IN_STOCK);
   private final int node;
   private final Plan plan;
   private final Schedule schedule;
@@ -43,13 +46,14 @@ final class Feeder {
   }
 
   /** Generates every epoch. */
-  void generate(Meridian workload, IntPredicate isNamed) throws InterruptedException {
-    rehearse(workload, isNamed);
+  void generate(Meridian workload) throws InterruptedException {
     var sheets = workload.ledger(node);
     // Nodes take turns in the later part of an epoch, when the monitor has least to do.
     double turn = 0.4 + 0.05 * (node % 9);
     for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
-      schedule.await(epoch - EPOCHS_AHEAD, turn);
+      if (epoch >= EPOCHS_IN_STOCK) {
+ schedule.await(epoch - EPOCHS_AHEAD, turn);
+}
       generated.put(sheets.next());
     }
   }
@@ -64,20 +68,6 @@ final class Feeder {
       oracle.judge(sheet, expectation);
       checker.expect(expectation);
       prepared.put(new Prepared(sheet.batch(), baseline));
-    }
-  }
-
-  /** Uses the wait for the start to get compiled, so that the driver is not what is late. */
-  private void rehearse(Meridian workload, IntPredicate isNamed) {
-    var sheets = workload.ledger(node);
-    NodeOracle oracle = workload.oracle();
-    long epochs = Math.min(EPOCHS_REHEARSED, plan.sizing().epochs());
-    for (long epoch = 0;
-        epoch < epochs && schedule.millisSinceEnd(-2 * EPOCHS_AHEAD) < 0;
-        epoch++) {
-      Sheet sheet = sheets.next();
-      oracle.judge(sheet, new Expectation(epoch, isNamed));
-      var _ = sheet.weigh(collectors.get());
     }
   }
 
