@@ -17,23 +17,19 @@ import java.util.concurrent.TimeUnit;
  * map. It lies among the jars, so a new build drops it. Without it, processes only start slower.
  */
 final class AotCache {
-  /** With fewer processes to a core than this, making the cache takes longer than it saves. */
-  private static final int WORTH_MAKING_FROM = 8;
-
   private static final long TRAINING_LIMIT_S = 120;
 
   private AotCache() {}
 
   /** The JVM options that use the cache, or none. It is made first if that is worth the wait. */
-  static List<String> options(int processes, boolean wanted) throws InterruptedException {
+  static List<String> options(boolean worthMaking) throws InterruptedException {
     List<Path> jars = JavaCommand.classPath();
     if (!jars.stream().allMatch(Files::isRegularFile)) {
       return List.of();
     }
     try {
       Path cache = jars.getFirst().resolveSibling("process-" + key(jars) + ".aot");
-      if (!Files.exists(cache)
-          && (wanted || processes >= WORTH_MAKING_FROM * Runtime.getRuntime().availableProcessors())) {
+      if (worthMaking && !Files.exists(cache)) {
         make(cache);
       }
       // Mapped at its own address, the file needs no patching, and so its pages stay shared.
@@ -69,7 +65,7 @@ final class AotCache {
       System.err.println("making a start-up cache, once for this build");
       var options = List.of("-XX:+UseG1GC", "-XX:AOTCacheOutput=" + draft);
       Process training =
-          new ProcessBuilder(JavaCommand.java(options, Training.class))
+          new ProcessBuilder(JavaCommand.java(options, Rehearsal.class))
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();

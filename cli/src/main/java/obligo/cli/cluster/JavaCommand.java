@@ -21,12 +21,19 @@ public final class JavaCommand {
   private static final long LEAST_HEAP_LIMIT_MIB = 3 * 1024;
   private static final long MOST_HEAP_LIMIT_MIB = 8 * 1024;
 
-  /** A rehearsal takes two seconds of a core, or more for a busy process. */
+  /** A rehearsal takes some five seconds of a core, or more for a busy process. */
   private static final int MOST_REHEARSALS_TO_A_CORE = 3;
 
   /**
+   * With fewer processes to a core, and no rehearsal, making a cache takes longer than it saves.
+   */
+  private static final int CACHED_FROM_TO_A_CORE = 8;
+
+  /**
    * Events live for seconds, so nearly all are promoted and then die. Left to itself, any collector
-   * fills the heap to its limit with them; these settings keep the heap near what is alive.
+   * fills the heap to its limit with them; these settings keep the heap near what is alive. Marking
+   * must begin below the share that is kept in use (35% against 45%), or a heap that has once grown
+   * never shrinks.
    */
   private static final List<String> COLLECTOR =
       List.of(
@@ -47,13 +54,13 @@ public final class JavaCommand {
 
   /** For a machine that runs this many processes. */
   public JavaCommand(Path deploymentFile, int processes) throws InterruptedException {
-    this.cacheOptions = AotCache.options(processes, System.getenv("AOT") != null);
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
     int cores = Runtime.getRuntime().availableProcessors();
     this.crowded = processes > cores;
     boolean rehearses =
         processes <= MOST_REHEARSALS_TO_A_CORE * cores && expectsLoad(deploymentFile);
     this.main = rehearses ? Rehearsal.class : Main.class;
+    this.cacheOptions = AotCache.options(rehearses || processes >= CACHED_FROM_TO_A_CORE * cores);
   }
 
   private static boolean expectsLoad(Path deploymentFile) {

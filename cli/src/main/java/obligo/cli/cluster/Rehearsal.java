@@ -1,38 +1,54 @@
 package obligo.cli.cluster;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Iterator;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import obligo.backtest.Backtest;
-import obligo.formats.BatchBytes;
-import obligo.formats.TopologyJson;
-import obligo.language.RuleSet;
-import obligo.language.Rules;
+import obligo.client.Ledger;
+import obligo.client.Subscriber;
+import obligo.client.Unavailable;
+import obligo.formats.VerdictQuery;
+import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.node.Main;
+import obligo.node.Server;
+import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.deployment.Settings;
 
 /**
- * Starts a process after monitoring made-up events in memory, so that its first real epoch meets
- * compiled code. The rules are its own, and use each kind of claim once.
+ * A tiny cluster inside this JVM, with made-up events, and rules that use each kind of claim once.
+ * It takes the whole way from a ledger to a subscriber, so the first real epoch meets no class that
+ * has yet to be loaded, and little code that has yet to be compiled.
  */
 final class Rehearsal {
-  private static final int NODES = 4;
+  private static final List<String> NAMES = List.of("a", "b", "c", "d");
+  private static final int NODES = NAMES.size();
   private static final int EPOCHS = 60;
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   /** For each node and epoch. The optimising compiler needs the larger number. */
-  private static final int BUSY_ASKS = 400;
+  private static final int BUSY_ASKS = 300;
 
-  private static final int QUIET_ASKS = 40;
-  static final String TOPOLOGY = "{\"nodes\": [\"a\", \"b\", \"c\", \"d\"]}";
-  static final String RULES =
+  private static final int QUIET_ASKS = 20;
+  private static final String TOPOLOGY = "{\"nodes\": [\"a\", \"b\", \"c\", \"d\"]}";
+  private static final String RULES =
       """
       event ask(id: uuid, to: node, size: int, tag: text)
       event reply(id: uuid, to: node, size: int, tag: text)
@@ -50,23 +66,25 @@ final class Rehearsal {
       rule alone on epoch expect nodes(asked at all) <= 1
       """;
 
-  private final RuleSet rules = Rules.compile(RULES, TopologyJson.fromText(TOPOLOGY));
-  private final BatchBytes bytes = new BatchBytes(rules.schema(), NODES);
   private final int asksAnEpoch;
-  private long verdicts;
 
   Rehearsal(int asksAnEpoch) {
     this.asksAnEpoch = asksAnEpoch;
   }
 
   /**
-   * Takes the arguments of {@link Main}. A process that restarts is awaited, so it does not wait.
+   * Takes the arguments of {@link Main}, and starts that process after rehearsing, unless it is
+   * restarting and so is awaited. With no arguments it only rehearses, for the {@link AotCache}.
    */
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    if (arguments.length == 0) {
+      var _ = new Rehearsal(QUIET_ASKS).run();
+      System.exit(0);
+    }
     try {
       ProcessSpec process = DeploymentFile.read(Path.of(arguments[0])).process(arguments[1]);
       if (!Files.exists(Path.of(process.data()))) {
-        var _ = new Rehearsal(process.busy() ? BUSY_ASKS : QUIET_ASKS).run();
+        attempt(process.busy());
       }
     } catch (BadInput _) {
       // The process will meet the same, and report it.
@@ -74,20 +92,96 @@ final class Rehearsal {
     Main.main(arguments);
   }
 
+  /** Rehearses, logging nothing. A failure costs only a slower start, so it is merely reported. */
+  private static void attempt(boolean busy) throws InterruptedException {
+    PrintStream log = System.err;
+    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+    try {
+      var _ = new Rehearsal(busy ? BUSY_ASKS : QUIET_ASKS).run();
+    } catch (IOException | RuntimeException e) {
+      log.println("going on without a rehearsal: " + e);
+    } finally {
+      System.setErr(log);
+    }
+  }
+
   /** Returns the number of verdicts. */
-  long run() {
-    Backtest.run(rules, ledgers(), (_, _, _, _, _, _) -> verdicts++);
-    return verdicts;
+  long run() throws IOException, InterruptedException {
+    var folder = new DataFolder(Files.createTempDirectory("obligo-rehearsal-"));
+    List<Server> servers = new ArrayList<>();
+    try {
+      Deployment deployment = create(folder);
+      for (ProcessSpec process : deployment.processes()) {
+        servers.add(Server.start(folder.deploymentFile(), process.name()));
+      }
+      var connection = new Connection(deployment, folder.operatorToken(deployment));
+      play(connection);
+      return count(new Subscriber(connection.any(), VerdictQuery.ALL));
+    } finally {
+      servers.parallelStream().forEach(Server::close);
+      folder.delete();
+    }
   }
 
-  List<Iterator<Batch>> ledgers() {
-    return IntStream.range(0, NODES).mapToObj(this::ledger).toList();
+  private static Deployment create(DataFolder folder) throws IOException {
+    Files.writeString(folder.path().resolve("rules.obl"), RULES);
+    Files.writeString(folder.path().resolve("topology.json"), TOPOLOGY);
+    List<Machine> here = List.of(stage());
+    return folder.create(
+        WorkloadFolder.load(folder.path()),
+        Placement.plan(
+            DataFolder.WORKLOAD,
+            Placement.spread(NAMES, Set.of(), here),
+            here,
+            Settings.DEFAULT.withClientTls(true),
+            PortPlan.free()));
   }
 
-  private Iterator<Batch> ledger(int node) {
-    return LongStream.range(0, EPOCHS)
-        .mapToObj(epoch -> bytes.decode(bytes.encode(batch(node, epoch))))
-        .iterator();
+  /**
+   * A loopback address made of the pid, whose ports no other process is about to need. Where only
+   * the usual one exists, it takes ports that look free.
+   */
+  private static Machine stage() {
+    long pid = ProcessHandle.current().pid();
+    String host = "127.%d.%d.%d".formatted(128 + (pid >> 16 & 63), pid >> 8 & 255, pid & 255);
+    try (var _ = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+      return new Machine("stage", "stage", host);
+    } catch (IOException _) {
+      return Machine.LOCAL;
+    }
+  }
+
+  private void play(Connection connection) throws InterruptedException {
+    var any = connection.any().withPatience(PATIENCE);
+    List<Ledger> ledgers = new ArrayList<>();
+    try (var subscriber = new Subscriber(any, VerdictQuery.ALL.following())) {
+      for (int node = 0; node < NODES; node++) {
+        ledgers.add(
+            Ledger.open(connection.replicasOf(node).withPatience(PATIENCE), NAMES.get(node)));
+      }
+      Thread.startVirtualThread(() -> count(subscriber));
+      for (int epoch = 0; epoch < EPOCHS; epoch++) {
+        for (int node = 0; node < NODES; node++) {
+          var _ = ledgers.get(node).send(batch(node, epoch));
+        }
+        ledgers.forEach(Ledger::flush);
+      }
+      ledgers.forEach(ledger -> ledger.closeNode().join());
+      connection.awaitSettled(() -> {});
+      var _ = connection.traffic();
+    } finally {
+      ledgers.forEach(Ledger::abort);
+    }
+  }
+
+  private static long count(Subscriber subscriber) {
+    var verdicts = new LongAdder();
+    try (subscriber) {
+      subscriber.run((_, _, _, _, _, _) -> verdicts.increment());
+    } catch (Unavailable _) {
+      // The ledgers meet the same, and throw it.
+    }
+    return verdicts.sum();
   }
 
   /** Each node asks the next, which nearly always replies, and then notes what it asked. */

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class RehearsalTest {
   @Test
-  void itsEventsTriggerItsRules() {
+  void itsEventsTriggerItsRules() throws Exception {
     assertThat(new Rehearsal(10).run()).isGreaterThan(5_000);
   }
 }

@@ -52,8 +52,8 @@ final class Feeder {
     double turn = 0.4 + 0.05 * (node % 9);
     for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
       if (epoch >= EPOCHS_IN_STOCK) {
- schedule.await(epoch - EPOCHS_AHEAD, turn);
-}
+        schedule.await(epoch - EPOCHS_AHEAD, turn);
+      }
       generated.put(sheets.next());
     }
   }

@@ -21,7 +21,9 @@ record LocalRun(Plan plan, Meridian workload, LocalCluster cluster, Instant star
       throws InterruptedException {
     List<String> machines = Assignment.allMachines(cluster.deployment());
     try (var assignment = Assignment.open(workload, cluster.connection(), machines);
-        var driver = new Driver(workload, assignment, assignment.run(plan, start, named), new Schedule(start))) {
+        var driver =
+            new Driver(
+                workload, assignment, assignment.run(plan, start, named), new Schedule(start))) {
       return new Results(List.of(driver.drive(patience, progress)));
     }
   }

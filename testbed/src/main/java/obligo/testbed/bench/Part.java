@@ -26,7 +26,19 @@ record Part(
     List<String> failures) {
 
   Part with(List<Probe.Reading> readings) {
-    return new Part(run, machines, steady, whole, findings, late, histograms, processes, kernel, driverCpuS, readings, failures);
+    return new Part(
+        run,
+        machines,
+        steady,
+        whole,
+        findings,
+        late,
+        histograms,
+        processes,
+        kernel,
+        driverCpuS,
+        readings,
+        failures);
   }
 
   /**

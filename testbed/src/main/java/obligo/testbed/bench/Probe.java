@@ -149,7 +149,9 @@ final class Probe implements AutoCloseable {
   }
 
   private synchronized void note(int from, long atNanos, long lengthNanos, long lost) {
-    if (lengthNanos >= LEAST_OUTAGE_NANOS && atNanos > -lengthNanos && outages.size() < MOST_OUTAGES) {
+    if (lengthNanos >= LEAST_OUTAGE_NANOS
+        && atNanos > -lengthNanos
+        && outages.size() < MOST_OUTAGES) {
       long atMs = (atNanos - offsetNanos()) / 1_000_000;
       outages.add(
           new Outage(machines.get(from), machines.get(place), atMs, lengthNanos / 1_000_000, lost));

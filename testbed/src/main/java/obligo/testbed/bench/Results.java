@@ -165,7 +165,7 @@ final class Results {
             maxRssMib(),
             medianRssMib(),
             describe(kernel()),
- conditions().describe());
+            conditions().describe());
     return Stream.concat(findings.examples().stream(), failures().stream())
         .reduce(figures, (text, line) -> text + line + "\n");
   }

@@ -19,7 +19,8 @@ class ProbeTest {
 
   @Test
   void aMachineWhoseClockIsBehindTakesTheTimeOfTheFirst() throws Exception {
-    List<Machine> machines = List.of(Machine.parse("m,x,127.0.0.1"), Machine.parse("n,x,127.0.0.1"));
+    List<Machine> machines =
+        List.of(Machine.parse("m,x,127.0.0.1"), Machine.parse("n,x,127.0.0.1"));
     var homes = Placement.spread(List.of("a", "b"), Set.of(), machines);
     Deployment deployment = Placement.plan("", homes, machines, Settings.DEFAULT, PortPlan.free());
     Schedule right = new Schedule(Instant.now().plusSeconds(600));
