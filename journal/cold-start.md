@@ -26,12 +26,36 @@ In the first run of 400 nodes, the worst of each of these seconds was on one of 
 over 500 ms. The fall from 48 s is not all the rehearsal's: the collector, the election of a busy leader and the detours
 had also changed since run 1, and we did not run 400 nodes again without it.
 
-**What is left.** The first five seconds still break the promise, and ten did in two other runs ([delay-tail.md](delay-tail.md)). The rehearsal leaves HTTP, TLS and Ratis cold, and a busy
-region still spent 40% of a core on compiling in the first 8 s. It also costs memory, as the table shows.
+**What was left.** The first five seconds still broke the promise, and ten did in two other runs ([delay-tail.md](delay-tail.md)). That rehearsal left
+HTTP, TLS and Ratis cold.
 
-**Not built.** Rehearsing on the deployment's own rules needs a monitor for each of its nodes, in every process. Rehearsing
-real servers needs ports, which could be those of a process that has yet to start. Neither a better-trained AOT cache
-nor other compiler thresholds were tried.
+## Rehearsing on real servers
+
+100 nodes at 500,000 events a second, on the same 34 machines, one run each. The machines' speeds vary: the slowest of these was 70% busy even when
+warm, which is worse than any above. A cell is the worst delay, in ms, of the verdicts that *arrived* in that second.
+
+| before the start | second 1 | 2 | 4 | 6 | 8 | 10 | 12 | 16 | slowest machine ready after |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a backtest in memory, as above | 994 | 1,830 | 3,474 | 2,384 | 3,555 | 1,977 | 1,642 | 3,537 | 24 s |
+| the same, with an AOT cache and its method profiles, trained on real servers | 1,292 | 1,781 | 2,454 | 2,534 | 4,246 | 772 | 1,393 | 498 | 24 s |
+| the same, with compiler threads at nice 8 | 1,638 | 1,846 | 3,298 | 4,480 | 6,012 | 6,148 | 1,250 | 3,581 | 22 s |
+| **the cache, and a cluster of real servers in each JVM** | 584 | 1,327 | 2,826 | 424 | 406 | 425 | 476 | 400 | 73 s |
+
+In the last two rows the drivers had also prepared their first 80 epochs before the start. So the last row's gain over the third is the rehearsal's.
+
+- Java 25's cache holds classes and profiles, but no compiled code. Alone it changed little: a quiet region still used 19% of a core in the first 8 s,
+  against 11% later. With real servers rehearsed it used 13%, and the median machine was 46% busy, against 62%.
+- Making compilers yield did nothing good. On a saturated machine it only keeps the code slow for longer.
+- The price is paid at a first start only: about 9 s of CPU for each process, and a median RSS of 283 MiB against 227. The cache took 12 to 32 s to make.
+  It is kept because it makes the rehearsal affordable. Without it, and with 100 epochs, the slowest machine took 100 s (33e9745).
+- That first try took its ports from the kernel, and 27 of 140 rehearsals lost one to another process. Free ports from our own ranges
+  collided too. Each rehearsal now has a loopback address of its own, made from its pid.
+
+**What is left.** The first four seconds are late, on the slowest machines by up to 3 s. In the first row one driver's subscriber got nothing for 17 s, while its
+machine was saturated and the other drivers got their verdicts; we did not find why, and did not see it again.
+
+**Not built.** Rehearsing on the deployment's own rules needs events that trigger them. Lower compiler thresholds were not tried: the
+machines that were late had no CPU to spare for more compiling.
 
 **What failed.** We first compared on one shared machine, with 12 nodes. Two runs without a rehearsal had longest delays of
 0.8 and 2.0 s, and two with it 1.9 and 11.8 s, while other work took the load average from 65 to 175. That measured the other work.

@@ -49,3 +49,22 @@ The clocks' offsets are in all these figures, and were not measured: 47,261 verd
 - The machine of s00 was cut off at about 10.4 s, in a burst. Verdicts that needed it took up to 2.6 s, and the others up to 1.7 s.
   That run had had verdicts of 1.1 s just before the cut, so the two causes are mixed. All were on time again 8 s after it.
   A log leader was cut off at about 23.6 s: up to 3.5 s, and the p99 was back under 500 ms after 5 s. Around second 32 some took 1.1 s again.
+
+## The network holds packets, and loses none
+
+"Lost packets" above was a wrong guess. On 34 machines in two sites, a probe of real-time priority sent a datagram every 10 ms to each of three other machines.
+
+| | seconds | datagrams lost | silences of 100 ms or more, on 51 pairs | TCP retransmissions | of which the peer had the data already |
+| --- | --- | --- | --- | --- | --- |
+| idle | 60 | 0 | none | 0 | |
+| 100 nodes, some saturated | 144 | 0 | one pair for 383 and then 200 ms, one way; another for 139 ms, both ways | 3,762 | 3,752 |
+| 100 nodes | 104 | 0 | none | 1,789 | 1,785 |
+
+The probe itself was never held up for 50 ms. So the tunnel between one pair of machines sometimes stands still, and then delivers everything in order, while both machines
+reach the others. All nine TCP timeouts of that run were in the second of the long silence. Sending again on the same way cannot help; only another way can.
+The probe sees 51 of 561 pairs, and a minute idle is too little to say that load is the cause.
+
+The other late verdicts of these runs met no silence. They came in bursts, from the slowest machines, which were 60 to 70% busy between bursts. A driver takes a fifth of a core there.
+
+**Clocks** were up to 44 ms from the first machine's. Drivers now measure that and keep to the first machine's time, and no verdict has seemed early since. They also run a probe
+like the one above, and watch the kernel's TCP timeouts, so that each report says which late verdicts met an outage. Its first version blamed the network for the pauses of its own JVM.

@@ -41,3 +41,22 @@ Tried on nine real processes at 3,000 events a second, following the log as JSON
 | the followed stream against a later read | the same 351,340 verdicts, none twice |
 | 30 subscribers that never read, at one process | its peak was 198 MiB, against 204 for the process with the working subscriber |
 | the whole log as JSON | 38 MiB in 0.45 s |
+
+## Heaps that only ever grew
+
+In five minutes at full size the largest RSS went from 825 to 1,433 MiB, in steps. It was no leak. After a backlog, a region with a heap of
+1,940 MiB had about 70 MB alive, and a settlement node with 2,828 MiB about 60; all else outside the heap came to 250 MiB.
+
+G1 began to mark at 45% of the heap, and gave memory back only when under 30% was in use after marking. So a heap that a burst had grown could never shrink.
+It grew easily, too: G1 scales its limit on time in pauses by the heap's share of the maximum, so our 20% was 1.5% for a heap of 312 MiB that may reach 8 GiB.
+
+100 nodes on 34 machines, whose speeds vary, with each machine loaded as at full size. Heaps are in MiB.
+
+| marking at, least and most free, `GCTimeRatio` | settlement nodes' heaps, at their largest and at the end | the busiest region's | its time in pauses |
+| --- | --- | --- | --- |
+| 45%, 30 to 70%, 4 (after a backlog of 40 s) | 5,312 to 2,828; 4,808 to 3,400 | 2,036 to 1,940 | 2.5% |
+| 45%, 20 to 60%, 1 (the same run) | 1,536 to 812; 2,052 to 980 | (second busiest) 906 to 700 | 1.5% |
+| **35%, 20 to 55%, 1** (after a backlog of 4 s) | 312 to 284 or 304, all four | 478 to 366 | 4.7% |
+
+With the last, the largest RSS was 536 MiB in second 16 and 540 in second 96, and the median 227 and 235. The longest pause was 75 ms. The backlogs differ, so the first
+two rows show that those heaps do not come back, and not what they would have been. On one fast machine the old settings had looked flat, at 312 to 416 MiB.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.testbed.workload.Sizing;
 
 /**
@@ -13,6 +14,8 @@ import obligo.testbed.workload.Sizing;
  * them.
  *
  * @param clocksMeasured the machines whose clocks were corrected to the first machine's
+ * @param outages silences of 100 ms or more between neighbours, and TCP timeouts, in the steady
+ *     part
  * @param lateInOutages steady late verdicts, of an owner and step whose slowest was under way
  *     during an outage anywhere
  * @param epochsInOutages the share of steady epochs with an outage in the time that their verdicts
@@ -34,7 +37,7 @@ record Conditions(
         readings.stream().map(Probe.Reading::clockOffsetMs).filter(Objects::nonNull).toList();
     List<Outage> outages =
         readings.stream()
-            .flatMap(reading -> reading.outages().stream())
+            .flatMap(Conditions::ofNetwork)
             .filter(it -> it.overlaps(plan.warmupEpochs() * EPOCH_MS, Long.MAX_VALUE))
             .sorted(comparingLong(Outage::lengthMs).reversed())
             .toList();
@@ -67,6 +70,16 @@ record Conditions(
         longest.isEmpty() ? 0 : longest.getFirst().lengthMs(),
         100 * epochsInOutages,
         lateInOutages);
+  }
+
+  /** A driver that did not run heard nothing either, which says nothing of the network. */
+  private static Stream<Outage> ofNetwork(Probe.Reading reading) {
+    List<Outage> stalls = reading.outages().stream().filter(Outage::isStall).toList();
+    return reading.outages().stream()
+        .filter(
+            it ->
+                stalls.stream()
+                    .noneMatch(stall -> stall.overlaps(it.atMs(), it.atMs() + it.lengthMs())));
   }
 
   private static boolean meets(List<Outage> outages, long decidable, long delayMs) {

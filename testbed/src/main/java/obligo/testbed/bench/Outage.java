@@ -8,6 +8,13 @@ package obligo.testbed.bench;
  * @param lost how many of its datagrams never came; the others were held up
  */
 record Outage(String from, String to, long atMs, long lengthMs, long lost) {
+  /** Where a TCP timeout is from. It lasted for half of its stated length at least. */
+  static final String SOME_PEER = "some peer";
+
+  boolean isStall() {
+    return from.equals(to);
+  }
+
   boolean overlaps(long fromMs, long untilMs) {
     return atMs < untilMs && fromMs < atMs + lengthMs;
   }

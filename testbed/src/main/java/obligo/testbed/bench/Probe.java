@@ -37,6 +37,7 @@ final class Probe implements AutoCloseable {
   private static final byte ANSWER = 2;
   private static final int BYTES = 21;
   private static final Duration BETWEEN_BEATS = Duration.ofMillis(20);
+  private static final Duration BETWEEN_COUNTS = Duration.ofMillis(200);
   private static final long LEAST_OUTAGE_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MOST_OUTAGES = 1000;
 
@@ -72,6 +73,7 @@ final class Probe implements AutoCloseable {
       Thread.sleep(BETWEEN_BEATS);
     }
     crew.start("beats", this::beat);
+    crew.start("timeouts", this::watchTimeouts);
     return own.delayedBy(offsetNanos());
   }
 
@@ -103,7 +105,20 @@ final class Probe implements AutoCloseable {
         send(neighbour, BEAT, number);
       }
       Thread.sleep(BETWEEN_BEATS);
-      note(place, before, own.nanosSinceStart() - before, 0);
+      note(machines.get(place), before, own.nanosSinceStart() - before, 0);
+    }
+  }
+
+  /** Beats watch only the neighbours; the kernel watches every peer that it has a connection to. */
+  private void watchTimeouts() throws InterruptedException {
+    long silenceNanos = BETWEEN_COUNTS.plusMillis(Timeouts.LEAST_MS).toNanos();
+    for (long known = Timeouts.count(); !socket.isClosed(); ) {
+      Thread.sleep(BETWEEN_COUNTS);
+      long count = Timeouts.count();
+      if (count > known) {
+        note(Outage.SOME_PEER, own.nanosSinceStart() - silenceNanos, silenceNanos, 0);
+      }
+      known = count;
     }
   }
 
@@ -144,17 +159,16 @@ final class Probe implements AutoCloseable {
       long lost = Math.max(0, beat.number() - last.number() - 1);
       // A pause of the sender's is not the network's doing, and the sender reports it.
       long pause = beat.sentNanos() - last.sentNanos() - (lost + 1) * BETWEEN_BEATS.toNanos();
-      note(from, last.cameNanos(), silence - Math.max(0, pause), lost);
+      note(machines.get(from), last.cameNanos(), silence - Math.max(0, pause), lost);
     }
   }
 
-  private synchronized void note(int from, long atNanos, long lengthNanos, long lost) {
+  private synchronized void note(String from, long atNanos, long lengthNanos, long lost) {
     if (lengthNanos >= LEAST_OUTAGE_NANOS
         && atNanos > -lengthNanos
         && outages.size() < MOST_OUTAGES) {
       long atMs = (atNanos - offsetNanos()) / 1_000_000;
-      outages.add(
-          new Outage(machines.get(from), machines.get(place), atMs, lengthNanos / 1_000_000, lost));
+      outages.add(new Outage(from, machines.get(place), atMs, lengthNanos / 1_000_000, lost));
     }
   }
 

@@ -35,6 +35,15 @@ class ProbeTest {
   }
 
   @Test
+  void aSilenceWhileTheDriverDidNotRunIsNotHeldAgainstTheNetwork() {
+    var outages = List.of(new Outage("n", "m", 6_050, 300, 0), new Outage("m", "m", 6_060, 280, 0));
+
+    var conditions = Conditions.of(PLAN, List.of(new Probe.Reading("m", 0.0, outages)), List.of());
+
+    assertThat(conditions.outages()).isZero();
+  }
+
+  @Test
   void onlyVerdictsUnderWayDuringAnOutageAreSaidToMeetIt() {
     var reading = new Probe.Reading("m", 0.0, List.of(new Outage("n", "m", 6_050, 300, 15)));
     List<Late> late =
