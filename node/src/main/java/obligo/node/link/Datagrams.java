@@ -59,9 +59,15 @@ final class Datagrams implements Lane.Carrier {
 
   /** See {@link Lane#take}. */
   boolean take(Frame frame) {
-    boolean taken = lane.take(frame, nowMs());
-    tend();
-    return taken;
+    try {
+      boolean taken = lane.take(frame, nowMs());
+      tend();
+      return taken;
+    } catch (RuntimeException failure) {
+      // The lane may have a hole that nothing will fill. The frame is lost with the connection.
+      connection.fail(failure);
+      return true;
+    }
   }
 
   void receive(Signal signal, byte[] body) {
