@@ -15,6 +15,7 @@ tests:
       - {series: 'obligo_sent_messages_total{kind="copy"}', values: 0+180x20}
       - {series: 'obligo_sent_bytes_total{kind="monitoring"}', values: 0+300x20}
       - {series: 'obligo_sent_bytes_total{kind="copy"}', values: 0+9000x20}
+      - {series: 'obligo_estimated_central_bytes_total{node="a"}', values: 0+4800x20}
       - {series: 'obligo_estimated_lean_central_bytes_total{node="a"}', values: 0+2400x20}
       - {series: 'obligo_ledger_origin_seconds{node="a"}', values: 1000x20}
       - {series: 'obligo_ledger_origin_seconds{node="b"}', values: 1000x20}
@@ -23,6 +24,7 @@ tests:
       - {series: 'obligo_verdict_origin_seconds{partition="1", statistic="p99"}', values: 1000.125x20}
     promql_expr_test:
       - {expr: "obligo:message_share + 0", eval_time: 9m, exp_samples: [{value: 0.0625}]}
+      - {expr: "obligo:byte_share:estimate + 0", eval_time: 9m, exp_samples: [{value: 0.0625}]}
       - {expr: "obligo:lean_share:estimate + 0", eval_time: 9m, exp_samples: [{value: 0.125}]}
       - expr: obligo:delay_seconds:estimate + 0
         eval_time: 9m

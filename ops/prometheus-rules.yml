@@ -6,6 +6,12 @@ groups:
       - record: obligo:message_share
         expr: sum(rate(obligo_sent_messages_total[1m])) / sum(rate(obligo_events_total[1m]))
 
+      # An upper bound while obligo_bare_events_total rises.
+      - record: obligo:byte_share:estimate
+        expr: |
+          sum(rate(obligo_sent_bytes_total{kind="monitoring"}[1m]))
+            / sum(rate(obligo_estimated_central_bytes_total[1m]))
+
       - record: obligo:lean_share:estimate
         expr: |
           sum(rate(obligo_sent_bytes_total{kind="monitoring"}[1m]))

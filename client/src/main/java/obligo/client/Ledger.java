@@ -22,6 +22,7 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Position;
+import obligo.model.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,16 +68,21 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
+  /** What was encoded under an earlier schema reads the same under this one. */
+  private record Codecs(Vocabulary vocabulary, BatchBytes batches, BatchRequest requests) {
+    Codecs(Vocabulary vocabulary) {
+      this(vocabulary, new BatchBytes(vocabulary), new BatchRequest(vocabulary));
+    }
+  }
+
   private final Endpoints endpoints;
   private final Options options;
   private final Seeker seeker;
-  private final Vocabulary vocabulary;
-  private final BatchBytes batches;
-  private final BatchRequest requests;
   private final int node;
   private final String positionPath;
 
   private final Backlog backlog;
+  private volatile Codecs codecs;
   private Position position;
   private @Nullable RuntimeException failure;
   private boolean failureThrown;
@@ -85,11 +91,9 @@ public final class Ledger implements AutoCloseable {
     this.endpoints = endpoints;
     this.options = options;
     this.seeker = new Seeker(endpoints);
-    this.vocabulary = SchemaJson.fromText(get("/v1/schema"));
-    this.batches = new BatchBytes(vocabulary);
-    this.requests = new BatchRequest(vocabulary);
+    this.codecs = new Codecs(SchemaJson.fromText(get("/v1/schema")));
     this.node =
-        vocabulary
+        vocabulary()
             .topology()
             .number(name)
             .orElseThrow(() -> new BadInput("there is no node " + Json.quote(name)));
@@ -110,7 +114,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   public Vocabulary vocabulary() {
-    return vocabulary;
+    return codecs.vocabulary;
   }
 
   /** Where the next new batch begins: after all that the node had, and all that was sent since. */
@@ -118,14 +122,15 @@ public final class Ledger implements AutoCloseable {
     return position;
   }
 
-  /** Begins an event of a declared type. */
+  /** Begins an event of a declared type. If it knows none of that name, it asks the cluster. */
   public EventBuilder event(String type) {
     EventType declared =
-        vocabulary
+        vocabulary()
             .schema()
             .type(type)
+            .or(() -> newestSchema().type(type))
             .orElseThrow(() -> new BadInput("the type " + Json.quote(type) + " is not declared"));
-    return new EventBuilder(declared, vocabulary.topology());
+    return new EventBuilder(declared, vocabulary().topology());
   }
 
   /** Sends the last events of the current epoch, and seals it. */
@@ -160,6 +165,11 @@ public final class Ledger implements AutoCloseable {
    * while the buffer is full. The future gives the position after the batch, once it is saved.
    */
   public CompletableFuture<Position> send(Batch batch) {
+    int known = vocabulary().schema().types().size();
+    int newest = batch.events().stream().mapToInt(Event::type).max().orElse(-1);
+    if (newest >= known && newest >= newestSchema().types().size()) {
+      throw new BadInput("no type of event has the number " + newest);
+    }
     Entry entry = entry(BatchLimits.check(batch));
     synchronized (this) {
       await(
@@ -168,7 +178,7 @@ public final class Ledger implements AutoCloseable {
       if (entry.start().isAfter(position)) {
         throw new BadInput(
             "a batch at %s skips ahead: %s is at %s"
-                .formatted(entry.start(), vocabulary.nodeName(node), position));
+                .formatted(entry.start(), vocabulary().nodeName(node), position));
       }
       if (entry.next().isAfter(position)) {
         position = entry.next();
@@ -228,11 +238,20 @@ public final class Ledger implements AutoCloseable {
     return seeker.text(call, endpoints.patience());
   }
 
+  private Schema newestSchema() {
+    Schema told =
+        SchemaJson.fromText(new Operator(endpoints).get("/v1/schema?confirm=true")).schema();
+    synchronized (this) {
+      codecs = new Codecs(vocabulary().widened(told));
+      return vocabulary().schema();
+    }
+  }
+
   private Entry entry(Batch batch) {
     return new Entry(
         batch.start(),
         batch.next(),
-        batches.encode(batch),
+        codecs.batches.encode(batch),
         System.nanoTime(),
         new CompletableFuture<>());
   }
@@ -255,7 +274,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void deliver(List<Entry> entries) {
-    byte[] body = requests.write(node, entries.stream().map(Entry::bytes).toList());
+    byte[] body = codecs.requests.write(node, entries.stream().map(Entry::bytes).toList());
     var request =
         endpoints
             .request()
@@ -320,7 +339,7 @@ public final class Ledger implements AutoCloseable {
       if (left <= 0) {
         throw new Unavailable(
             "%s has not acknowledged %s; %s"
-                .formatted(vocabulary.nodeName(node), backlog.start(), seeker.trouble()));
+                .formatted(vocabulary().nodeName(node), backlog.start(), seeker.trouble()));
       }
       try {
         TimeUnit.NANOSECONDS.timedWait(this, left);

@@ -130,7 +130,7 @@ public final class Subscriber implements AutoCloseable {
       while (!closed) {
         switch (VerdictFrame.read(stream)) {
           case Start start -> begin(start);
-          case Version version -> versions.add(version);
+          case Version version -> learn(version);
           case Verdicts frame -> gotSomewhere |= take(frame, consumer);
           case KeepAlive() -> gotSomewhere |= query.follow();
           case End() -> {
@@ -151,6 +151,11 @@ public final class Subscriber implements AutoCloseable {
   private void begin(Start start) {
     vocabulary = start.vocabulary();
     cursor = cursor().map(query::after).orElse(query).start(start.partitions());
+  }
+
+  private void learn(Version version) {
+    versions.add(version);
+    vocabulary = vocabulary().widened(version.schema());
   }
 
   private boolean take(Verdicts frame, Consumer<Verdicts> consumer) {

@@ -40,7 +40,8 @@ class SubscriberTest {
   private static final int BLOCK_VERDICTS = 5;
   private static final List<Long> EVERY_EPOCH =
       LongStream.range(0, 2 * BLOCKS * BLOCK_VERDICTS).boxed().toList();
-  private static final Version VERSION = new Version(1, 0, List.of("settled"));
+  private static final Version VERSION =
+      new Version(1, 0, List.of("settled"), StubJournal.VOCABULARY.schema());
 
   @AutoClose private final StubProcess first = new StubProcess(SubscriberTest::serveAll);
   @AutoClose private final StubProcess second = new StubProcess(SubscriberTest::serveAll);

@@ -7,6 +7,7 @@ import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
+import obligo.model.FieldType;
 import obligo.model.Schema;
 
 /**
@@ -19,6 +20,9 @@ import obligo.model.Schema;
  * event = (type + 1) field*           in the order declared; 0 alone is an undeclared event
  * field = int: zigzag | bool, node: varint | uuid: 16 bytes | text: see {@link ByteWriter#writeText}
  * </pre>
+ *
+ * What is {@linkplain #stored stored} may also hold types that were declared after its schema.
+ * Those give their own lengths, so that a replica can read its journal with nothing else at hand.
  */
 public final class BatchBytes {
   private static final List<Batch.End> ENDS =
@@ -31,9 +35,15 @@ public final class BatchBytes {
   private final EventType[] types;
   private final Field[][] fieldsOfType;
   private final int nodes;
+  private final boolean takesLaterTypes;
 
   /** For a topology of that many nodes. */
   public BatchBytes(Schema schema, int nodes) {
+    this(schema, nodes, false);
+  }
+
+  private BatchBytes(Schema schema, int nodes, boolean takesLaterTypes) {
+    this.takesLaterTypes = takesLaterTypes;
     this.types = schema.types().toArray(EventType[]::new);
     this.fieldsOfType =
         Arrays.stream(types)
@@ -44,6 +54,11 @@ public final class BatchBytes {
 
   public BatchBytes(Vocabulary vocabulary) {
     this(vocabulary.schema(), vocabulary.topology().nodes().size());
+  }
+
+  /** For events that have been checked, under a cluster's first schema. */
+  public static BatchBytes stored(Schema first) {
+    return new BatchBytes(first, Integer.MAX_VALUE, true);
   }
 
   public byte[] encode(Batch batch) {
@@ -100,25 +115,72 @@ public final class BatchBytes {
     if (event.type() < 0) {
       return;
     }
-    long[] words = event.words();
+    if (takesLaterTypes && event.type() >= types.length) {
+      writeWithLengths(event, out);
+      return;
+    }
     for (Field field : fieldsOfType[event.type()]) {
-      int slot = field.slot();
-      switch (field.type()) {
-        case INT -> out.writeZigzag(words[slot]);
-        case BOOL, NODE -> out.writeVarint(words[slot]);
-        case TEXT -> out.writeText(event.texts()[slot]);
-        case UUID -> {
-          out.writeLong(words[slot]);
-          out.writeLong(words[slot + 1]);
-        }
+      write(event, field, out);
+    }
+  }
+
+  /** Strings of bytes, one of which is in every encoded event that has this value in this field. */
+  public static List<byte[]> storedForms(Event event, Field field) {
+    var out = new ByteWriter();
+    write(event, field, out);
+    if (field.type() == FieldType.TEXT) {
+      return List.of(out.toByteArray());
+    }
+    var withLengths = new ByteWriter();
+    withLengths.writeZigzag(event.words()[field.slot()]);
+    return List.of(out.toByteArray(), withLengths.toByteArray());
+  }
+
+  /** An event's fields, in a form that takes no schema to read. */
+  static void writeWithLengths(Event event, ByteWriter out) {
+    out.writeVarint(event.words().length);
+    for (long word : event.words()) {
+      out.writeZigzag(word);
+    }
+    out.writeVarint(event.texts().length);
+    for (String text : event.texts()) {
+      out.writeText(text);
+    }
+  }
+
+  static Event readWithLengths(int type, ByteReader in) {
+    long[] words = new long[in.readCount()];
+    for (int i = 0; i < words.length; i++) {
+      words[i] = in.readZigzag();
+    }
+    String[] texts = new String[in.readCount()];
+    for (int i = 0; i < texts.length; i++) {
+      texts[i] = in.readText();
+    }
+    return new Event(type, words, texts);
+  }
+
+  private static void write(Event event, Field field, ByteWriter out) {
+    long[] words = event.words();
+    int slot = field.slot();
+    switch (field.type()) {
+      case INT -> out.writeZigzag(words[slot]);
+      case BOOL, NODE -> out.writeVarint(words[slot]);
+      case TEXT -> out.writeText(event.texts()[slot]);
+      case UUID -> {
+        out.writeLong(words[slot]);
+        out.writeLong(words[slot + 1]);
       }
     }
   }
 
   public Event readEvent(ByteReader in) {
-    int id = in.readBelow(types.length + 1) - 1;
+    int id = in.readBelow(takesLaterTypes ? Integer.MAX_VALUE : types.length + 1) - 1;
     if (id < 0) {
       return Event.UNDECLARED;
+    }
+    if (id >= types.length) {
+      return readWithLengths(id, in);
     }
     Event event = types[id].blank();
     long[] words = event.words();

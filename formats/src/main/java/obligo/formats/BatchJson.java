@@ -100,6 +100,8 @@ public final class BatchJson {
         throw new BadInput(where() + "cannot be read: " + e.getOriginalMessage(), e);
       } catch (JacksonException e) {
         throw new BadInput(where() + Json.describe(e), e);
+      } catch (NotDeclared e) {
+        throw new NotDeclared(where() + e.getMessage());
       } catch (BadInput e) {
         throw new BadInput(where() + e.getMessage(), e);
       }

@@ -2,9 +2,14 @@ package obligo.formats;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.model.BadInput;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import obligo.model.Batch;
+import obligo.model.Deferred;
 import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Schema;
 
 /**
  * The binary body of {@code POST /v1/batches}. An instance may be shared by threads.
@@ -22,6 +27,7 @@ public final class BatchRequest {
   private final Vocabulary vocabulary;
   private final BatchBytes batches;
   private final long fingerprint;
+  private final Deferred<Set<Long>> earlier = new Deferred<>(this::earlierFingerprints);
 
   public BatchRequest(Vocabulary vocabulary) {
     this.vocabulary = vocabulary;
@@ -41,8 +47,9 @@ public final class BatchRequest {
   /** Every batch of a body: at least one, and all of the same node. */
   public List<NodeBatch> read(byte[] body) {
     ByteReader in = new ByteReader(body);
-    if (in.readLong() != fingerprint) {
-      throw new BadInput(
+    long theirs = in.readLong();
+    if (theirs != fingerprint && !earlier.get().contains(theirs)) {
+      throw new NotDeclared(
           "these batches were encoded for other declarations or nodes; see GET /v1/schema");
     }
     int node = in.readBelow(vocabulary.topology().nodes().size());
@@ -55,6 +62,15 @@ public final class BatchRequest {
       read.add(new NodeBatch(node, batch));
     } while (in.hasMore());
     return read;
+  }
+
+  /** A sender that has not heard of the newest events numbers the others as we do. */
+  private Set<Long> earlierFingerprints() {
+    List<EventType> types = vocabulary.schema().types();
+    return IntStream.range(0, types.size())
+        .mapToObj(count -> new Schema(types.subList(0, count)))
+        .map(schema -> fingerprint(new Vocabulary(schema, vocabulary.topology())))
+        .collect(Collectors.toSet());
   }
 
   private static long fingerprint(Vocabulary vocabulary) {

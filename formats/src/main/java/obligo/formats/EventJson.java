@@ -138,7 +138,7 @@ public final class EventJson {
     }
     EventType type = types.get(in.getString());
     if (type == null && !vocabulary.allowsUndeclared()) {
-      throw new BadInput("the type " + Json.quote(in.getString()) + " is not declared");
+      throw new NotDeclared("the type " + Json.quote(in.getString()) + " is not declared");
     }
     return type;
   }

@@ -172,7 +172,8 @@ public final class VerdictBlock {
       out.writeZigzag(epoch - lastEpoch);
       out.writeVarint(index + 1L);
       if (trigger != null) {
-        writeTrigger(trigger);
+        out.writeVarint(trigger.type());
+        BatchBytes.writeWithLengths(trigger, out);
       }
       if (newReason) {
         out.writeText(reason);
@@ -181,19 +182,6 @@ public final class VerdictBlock {
       lastNode = node;
       lastEpoch = epoch;
       lastReason = reason;
-    }
-
-    /** With its own lengths, so that reading needs no schema. */
-    private void writeTrigger(Event trigger) {
-      out.writeVarint(trigger.type());
-      out.writeVarint(trigger.words().length);
-      for (long word : trigger.words()) {
-        out.writeZigzag(word);
-      }
-      out.writeVarint(trigger.texts().length);
-      for (String text : trigger.texts()) {
-        out.writeText(text);
-      }
     }
   }
 
@@ -241,7 +229,7 @@ public final class VerdictBlock {
       node = inRange(in.readVarint() - 1, VerdictSink.NONE);
       epoch += in.readZigzag();
       index = inRange(in.readVarint() - 1, VerdictSink.NONE);
-      Event trigger = (flags & TRIGGER) != 0 ? readTrigger() : null;
+      Event trigger = (flags & TRIGGER) != 0 ? BatchBytes.readWithLengths(in.readInt(), in) : null;
       if ((flags & NEW_REASON) != 0) {
         reason = in.readText();
       }
@@ -250,19 +238,6 @@ public final class VerdictBlock {
       }
       Evidence evidence = (flags & EVIDENCE) != 0 ? new Evidence(trigger, reason) : null;
       sink.accept(rule, node, epoch, index, VERDICTS[flags & VERDICT_BITS], evidence);
-    }
-
-    private Event readTrigger() {
-      int type = in.readInt();
-      long[] words = new long[in.readCount()];
-      for (int i = 0; i < words.length; i++) {
-        words[i] = in.readZigzag();
-      }
-      String[] texts = new String[in.readCount()];
-      for (int i = 0; i < texts.length; i++) {
-        texts[i] = in.readText();
-      }
-      return new Event(type, words, texts);
     }
 
     private int inRange(long value, int min) {

@@ -7,7 +7,10 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import obligo.model.Epochs;
+import obligo.model.Schema;
+import obligo.model.Topology;
 
 /**
  * One piece of the binary answer to {@code GET /v1/verdicts}.
@@ -27,10 +30,11 @@ public sealed interface VerdictFrame {
   record Start(int partitions, Vocabulary vocabulary) implements VerdictFrame {}
 
   /**
-   * The names of the rules, by number, that are in force from an epoch on. It comes before any
-   * verdict of these epochs, and may come again.
+   * The names of the rules, by number, and the events, that are in force from an epoch on. It comes
+   * before any verdict of these epochs, and may come again.
    */
-  record Version(int number, long start, List<String> rules) implements VerdictFrame {}
+  record Version(int number, long start, List<String> rules, Schema schema)
+      implements VerdictFrame {}
 
   /**
    * A partition's verdicts from the one numbered {@code first}. The partition's next frame begins
@@ -63,12 +67,13 @@ public sealed interface VerdictFrame {
         out.writeVarint(partitions);
         out.writeText(SchemaJson.toText(vocabulary));
       }
-      case Version(int version, long start, List<String> rules) -> {
+      case Version(int version, long start, List<String> rules, Schema schema) -> {
         out.writeByte('R');
         out.writeVarint(version);
         out.writeVarint(start);
         out.writeVarint(rules.size());
         rules.forEach(out::writeText);
+        out.writeText(SchemaJson.toText(new Vocabulary(schema, new Topology(List.of(), Map.of()))));
       }
       case Verdicts(int partition, long first, VerdictBlock block) -> {
         out.writeByte('V');
@@ -93,7 +98,12 @@ public sealed interface VerdictFrame {
     VerdictFrame read =
         switch (in.readByte()) {
           case 'S' -> new Start(in.readBelow(1 << 16), SchemaJson.fromText(in.readText()));
-          case 'R' -> new Version(in.readInt(), in.readAtMost(Epochs.FOREVER), readNames(in));
+          case 'R' ->
+              new Version(
+                  in.readInt(),
+                  in.readAtMost(Epochs.FOREVER),
+                  readNames(in),
+                  SchemaJson.fromText(in.readText()).schema());
           case 'V' ->
               new Verdicts(in.readInt(), in.readAtMost(1L << 62), new VerdictBlock(in.readBytes()));
           case 'K' -> new KeepAlive();

@@ -3,32 +3,34 @@ package obligo.formats;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import obligo.formats.VerdictFrame.Verdicts;
 import obligo.formats.VerdictFrame.Version;
 import obligo.model.Event;
+import obligo.model.EventType;
 import obligo.model.Evidence;
+import obligo.model.Field;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes verdicts as JSON, one to a line, and holds some back until {@link #flush}. The common line
- * is put together by hand: it holds only numbers and NAMEs, which need no escapes.
+ * Writes verdicts as JSON, one to a line, and holds some back until {@link #flush}. Lines are put
+ * together by hand: they hold little but numbers and NAMEs, which need no escapes, and a
+ * generator's garbage for each of a million undecided instances would double a process's heap.
  */
 public final class VerdictJson implements VerdictSink {
   public static final String CONTENT_TYPE = "application/x-ndjson";
   private static final int BUFFER_CHARS = 32 * 1024;
 
   private final Vocabulary vocabulary;
-  private final EventJson events;
   private final Versions versions;
   private final OutputStream out;
   private final StringBuilder lines = new StringBuilder();
+  private byte[] bytes = {};
 
   public VerdictJson(Vocabulary vocabulary, Versions versions, OutputStream out) {
     this.vocabulary = vocabulary;
-    this.events = new EventJson(vocabulary);
     this.versions = versions;
     this.out = out;
   }
@@ -46,7 +48,7 @@ public final class VerdictJson implements VerdictSink {
   public void accept(
       int rule, int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
     beginLine(rule, node, epoch, index, verdict);
-    endLine(evidence);
+    endLine(epoch, evidence);
   }
 
   /**
@@ -61,7 +63,7 @@ public final class VerdictJson implements VerdictSink {
           beginLine(rule, node, epoch, index, verdict);
           String count = Long.toString(frame.first() + reader.covered(), Cursor.RADIX);
           lines.append(head).append(count).append(tail);
-          endLine(evidence);
+          endLine(epoch, evidence);
         });
     return before.with(frame.partition(), frame.next());
   }
@@ -84,13 +86,14 @@ public final class VerdictJson implements VerdictSink {
     lines.append("\",\"version\":").append(version.number());
   }
 
-  private void endLine(@Nullable Evidence evidence) {
+  private void endLine(long epoch, @Nullable Evidence evidence) {
     if (evidence != null) {
       Event trigger = evidence.trigger();
       if (trigger != null) {
-        lines.append(",\"trigger\":").append(Json.write(json -> events.write(trigger, json)));
+        appendTrigger(trigger, versions.inForceAt(epoch).schema().type(trigger.type()));
       }
-      lines.append(",\"reason\":").append(Json.write(json -> json.writeString(evidence.reason())));
+      lines.append(",\"reason\":");
+      appendText(evidence.reason());
     }
     lines.append("}\n");
     if (lines.length() >= BUFFER_CHARS) {
@@ -102,8 +105,42 @@ public final class VerdictJson implements VerdictSink {
     }
   }
 
+  private void appendTrigger(Event trigger, EventType type) {
+    lines.append(",\"trigger\":{\"type\":\"").append(type.name()).append('"');
+    long[] words = trigger.words();
+    for (Field field : type.fields()) {
+      int slot = field.slot();
+      lines.append(",\"").append(field.name()).append("\":");
+      switch (field.type()) {
+        case INT -> lines.append(words[slot]);
+        case BOOL -> lines.append(words[slot] != 0);
+        case TEXT -> appendText(trigger.texts()[slot]);
+        case NODE -> appendText(vocabulary.nodeName((int) words[slot]));
+        case UUID -> appendText(new UUID(words[slot], words[slot + 1]).toString());
+      }
+    }
+    lines.append('}');
+  }
+
+  private void appendText(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char letter = text.charAt(i);
+      if (letter < ' ' || letter > '~' || letter == '"' || letter == '\\') {
+        lines.append(Json.write(json -> json.writeString(text)));
+        return;
+      }
+    }
+    lines.append('"').append(text).append('"');
+  }
+
   private void drain() throws IOException {
-    out.write(lines.toString().getBytes(StandardCharsets.ISO_8859_1));
+    if (bytes.length < lines.length()) {
+      bytes = new byte[lines.capacity()];
+    }
+    for (int i = 0; i < lines.length(); i++) {
+      bytes[i] = (byte) lines.charAt(i);
+    }
+    out.write(bytes, 0, lines.length());
     lines.setLength(0);
   }
 }

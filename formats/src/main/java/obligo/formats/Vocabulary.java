@@ -14,6 +14,13 @@ public record Vocabulary(Schema schema, Topology topology, boolean allowsUndecla
     this(schema, topology, false);
   }
 
+  /** With whichever schema is the later one. Events are only ever added. */
+  public Vocabulary widened(Schema other) {
+    return other.types().size() > schema.types().size()
+        ? new Vocabulary(other, topology, allowsUndeclared)
+        : this;
+  }
+
   public String nodeName(int node) {
     return topology.nodes().get(node);
   }

@@ -82,7 +82,8 @@ class ReadersFuzzTest {
     return Stream.concat(
         Stream.of(
             new VerdictFrame.Start(2, Samples.VOCABULARY).encode(),
-            new VerdictFrame.Version(1, 0, List.of("a", "b")).encode()),
+            new VerdictFrame.Version(1, 0, List.of("a", "b"), Samples.VOCABULARY.schema())
+                .encode()),
         seeds(
             random -> {
               var block = Samples.blockOf(Samples.verdicts(random), new VerdictBlock.Builder());

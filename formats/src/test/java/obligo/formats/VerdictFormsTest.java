@@ -22,13 +22,17 @@ import obligo.formats.VerdictFrame.Version;
 import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.Evidence;
+import obligo.model.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class VerdictFormsTest {
+  private static final Schema SCHEMA = Samples.VOCABULARY.schema();
   private static final Versions VERSIONS =
-      Versions.of(new Version(1, 0, List.of("a", "b")), new Version(2, 10, List.of("b", "c")));
+      Versions.of(
+          new Version(1, 0, List.of("a", "b"), SCHEMA),
+          new Version(2, 10, List.of("b", "c"), SCHEMA));
 
   private final VerdictBlock.Builder builder = new VerdictBlock.Builder();
 

@@ -4,19 +4,23 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
 import obligo.model.BadInput;
 import obligo.model.EventType;
+import obligo.model.Schema;
 import obligo.model.Topology;
 
 /**
- * What a change from one rule set to another comes to. The lists hold the names of rules.
+ * What a change from one rule set to another comes to. The lists hold names, mostly of rules.
  *
+ * @param declared the events that are new
  * @param changed those that ask something else, or ask it of other nodes
  * @param reworded those of which only the description or the labels differ
  */
 public record Difference(
+    List<String> declared,
     List<String> added,
     List<String> changed,
     List<String> reworded,
@@ -33,7 +37,7 @@ public record Difference(
    */
   public static Difference between(RuleSet before, RuleSet after) {
     requireSame("node", before.topology().nodes(), after.topology().nodes(), name -> name);
-    requireSame("event", before.schema().types(), after.schema().types(), EventType::name);
+    List<String> declared = newEvents(before.schema(), after.schema());
     requireSame("state", before.states(), after.states(), State::name);
     Map<String, Rule> left = new LinkedHashMap<>();
     before.rules().forEach(rule -> left.put(rule.name(), rule));
@@ -49,6 +53,7 @@ public record Difference(
       }
     }
     return new Difference(
+        declared,
         added,
         changed,
         reworded,
@@ -57,7 +62,8 @@ public record Difference(
   }
 
   public boolean changesNothing() {
-    return List.of(added, changed, reworded, removed, groups).stream().allMatch(List::isEmpty);
+    return List.of(declared, added, changed, reworded, removed, groups).stream()
+        .allMatch(List::isEmpty);
   }
 
   private static List<Group> groups(Topology before, Topology after) {
@@ -76,7 +82,20 @@ public record Difference(
         .toList();
   }
 
-  /** Journals hold these by number, and hold nothing of what was not declared. */
+  /** Journals hold events by number, and nothing of a field that was not declared. */
+  private static List<String> newEvents(Schema before, Schema after) {
+    for (EventType old : before.types()) {
+      if (!after.type(old.name()).equals(Optional.of(old))) {
+        throw new BadInput(
+            ("the event '%s' is changed or missing, but journals hold it as it was declared; keep"
+                    + " that, and declare the new form under another name")
+                .formatted(old.name()));
+      }
+    }
+    return after.types().stream().skip(before.types().size()).map(EventType::name).toList();
+  }
+
+  /** Nodes travel by number, and a new state would need a past that journals have forgotten. */
   private static <T> void requireSame(
       String kind, List<T> before, List<T> after, Function<T, String> nameOf) {
     int at = 0;
@@ -89,8 +108,8 @@ public record Difference(
     List<String> oldNames = before.stream().map(nameOf).toList();
     boolean isNew = at < after.size() && !oldNames.contains(nameOf.apply(after.get(at)));
     throw new BadInput(
-        ("the %s '%s' %s, but a running cluster keeps its %ss as they were first listed, in that"
-                + " order; only rules and groups can change")
+        ("the %s '%s' %s, but a running cluster keeps its %ss as they were first listed;"
+                + " start another cluster for that")
             .formatted(
                 kind,
                 nameOf.apply((isNew ? after : before).get(at)),

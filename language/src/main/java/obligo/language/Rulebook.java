@@ -6,8 +6,8 @@ import obligo.model.Deferred;
 import obligo.model.Schema;
 
 /**
- * Every rule set that has been in force, oldest first. They share their nodes and their
- * declarations, and differ in rules and groups.
+ * Every rule set that has been in force, oldest first. They share their nodes and states, and each
+ * has the events of the one before, under the same numbers.
  */
 public record Rulebook(List<Version> versions) {
   /**
@@ -63,7 +63,8 @@ public record Rulebook(List<Version> versions) {
     return versions.getLast().ruleSet();
   }
 
-  public Schema schema() {
+  /** The events that every version has. */
+  public Schema firstSchema() {
     return versions.getFirst().ruleSet().schema();
   }
 }

@@ -27,6 +27,7 @@ class DifferenceTest {
         .isEqualTo(
             new Difference(
                 List.of(),
+                List.of(),
                 List.of("grouped"),
                 List.of("told"),
                 List.of(),
@@ -38,16 +39,22 @@ class DifferenceTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "event up() event down() event more() | the event 'more' is new",
         "event down() event up() | the event 'up' is changed",
         "event up() event down(id: int) | the event 'down' is changed",
         "event up() | the event 'down' is changed",
         "event up() event down() state s() from up to down | the state 's' is new"
       })
-  void declarationsCannotChange(String text, String complaint) {
+  void whatIsDeclaredCannotChange(String text, String complaint) {
     assertThatThrownBy(() -> Difference.between(compile(EVENTS, "a"), compile(text, "a")))
         .isInstanceOf(BadInput.class)
         .hasMessageStartingWith(complaint);
+  }
+
+  @Test
+  void eventsCanBeAdded() {
+    RuleSet after = compile(EVENTS + "event more(id: int)", "a");
+
+    assertThat(Difference.between(compile(EVENTS, "a"), after).declared()).containsExactly("more");
   }
 
   private static RuleSet compile(String text, String... crew) {

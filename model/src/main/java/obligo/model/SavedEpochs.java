@@ -1,6 +1,7 @@
 package obligo.model;
 
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * One node's journal as its monitor sees it: only what is saved, and only whole epochs. An epoch is
@@ -22,6 +23,14 @@ public interface SavedEpochs {
    * through}. The end is {@code MORE} only for an epoch that a close left open.
    */
   Batch read(long epoch);
+
+  /**
+   * False only if the test fails on all the bytes that an epoch's events are stored in. This is far
+   * cheaper than reading them.
+   */
+  default boolean mayHold(long epoch, Predicate<byte[]> stored) {
+    return true;
+  }
 
   /** The newest checkpoint that is saved. */
   Optional<byte[]> checkpoint();

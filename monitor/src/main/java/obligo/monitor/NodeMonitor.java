@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.language.Rulebook;
 import obligo.model.SavedEpochs;
 import obligo.monitor.letters.Conversation;
 import obligo.monitor.letters.Conversations;
@@ -87,6 +88,11 @@ public final class NodeMonitor implements Monitor {
   /** Any thread may ask. */
   public Pressure pressure() {
     return pressure;
+  }
+
+  /** The versions that it has heard of. Any thread may ask. */
+  public Rulebook rulebook() {
+    return plans.rulebook();
   }
 
   @Override

@@ -48,8 +48,11 @@ paths:
       operationId: schema
       summary: The nodes and the declared events, in the order that numbers them in the binary forms.
       x-role: token
+      parameters:
+        - {name: confirm, in: query, description: "Ask the log, since this process may not have heard of the newest events.", schema: {type: boolean}}
       responses:
         "200": {description: The schema., content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}
+        "503": {$ref: "#/components/responses/Refused"}
         4XX: {$ref: "#/components/responses/Refused"}
 
   /v1/verdicts:
@@ -283,6 +286,7 @@ paths:
       x-role: reader
       parameters:
         - {name: counters, in: query, description: Do not disturb the monitors., schema: {type: boolean}}
+        - {name: glance, in: query, description: "Take each lead on trust, rather than prove it with a write at its replicas.", schema: {type: boolean}}
       responses:
         "200": {description: The report., content: {application/json: {schema: {$ref: "#/components/schemas/Process"}}}}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -429,8 +433,9 @@ components:
         extra_look_back: {type: integer, format: int64, description: How many epochs further back the new rules read. They may start that much later.}
         difference:
           type: object
-          required: [added, changed, reworded, removed, groups]
+          required: [declared, added, changed, reworded, removed, groups]
           properties:
+            declared: {$ref: "#/components/schemas/Names"}
             added: {$ref: "#/components/schemas/Names"}
             changed: {$ref: "#/components/schemas/Names"}
             reworded: {$ref: "#/components/schemas/Names"}
@@ -701,7 +706,7 @@ components:
         history: {type: array, items: {$ref: "#/components/schemas/Sample"}}
 
     Sample:
-      description: Rates between two looks at the cluster. The lean central bytes and the delay are estimates.
+      description: Rates between two looks at the cluster. The central bytes and the delay are estimates.
       type: object
       required: [at_ms, events_per_s, messages_per_s, monitoring_bytes_per_s, copy_bytes_per_s]
       properties:
@@ -710,7 +715,9 @@ components:
         messages_per_s: {type: number}
         monitoring_bytes_per_s: {type: number}
         copy_bytes_per_s: {type: number}
+        central_bytes_per_s: {type: number}
         lean_central_bytes_per_s: {type: number}
+        bare_events_per_s: {type: number, description: Those whose payload the central bytes leave out.}
         met_per_s: {type: number}
         broken_per_s: {type: number}
         undecided_per_s: {type: number}
@@ -784,8 +791,8 @@ components:
           type: array
           items:
             type: object
-            required: [node, events, lean_central_bytes]
-            properties: {node: {type: string}, events: {type: integer, format: int64}, lean_central_bytes: {type: integer, format: int64}, origin_ms: {type: [integer, "null"], format: int64}}
+            required: [node, events, central_bytes, lean_central_bytes, bare_events]
+            properties: {node: {type: string}, events: {type: integer, format: int64}, central_bytes: {type: integer, format: int64}, lean_central_bytes: {type: integer, format: int64}, bare_events: {type: integer, format: int64}, origin_ms: {type: [integer, "null"], format: int64}}
         partitions:
           type: array
           items:

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import obligo.model.Batch;
+import obligo.model.Position;
 import obligo.model.SavedEpochs;
 
 /** One replica of a node's journal. Any thread may call it, and no future ever fails. */
@@ -16,6 +17,9 @@ public interface Journal {
 
   /** Where the next batch begins, as {@link Outcome.Saved}, or why this replica cannot say. */
   CompletableFuture<Outcome> position();
+
+  /** As far as this replica knows, which asks nobody. One that is cut off may be behind. */
+  Position savedHere();
 
   /**
    * The journal as the monitor of one term of leadership reads it. Once that term is over, it saves

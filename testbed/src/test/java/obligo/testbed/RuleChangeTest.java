@@ -80,7 +80,7 @@ class RuleChangeTest {
     try (LocalCluster cluster = start()) {
       assertThat(obligo(0, "apply", rules())).startsWith("nothing to change");
       assertThat(obligo(0, "show")).contains("# version 2, from epoch " + start, "rule quiet");
-      write(SECOND + "event other()", "a");
+      write(SECOND.replace("ask()", "ask(id: int)"), "a");
       obligo(2, "apply", rules());
       cluster.connection().awaitSettled(cluster::requireAlive);
 
@@ -95,6 +95,33 @@ class RuleChangeTest {
           .forEach(at -> expected.add("quiet 2 " + at + " MET"));
       assertThat(verdicts(cluster, VerdictQuery.ALL)).containsExactlyInAnyOrderElementsOf(expected);
       assertThat(verdicts(cluster, VerdictQuery.ALL.withRules("answered"))).hasSize(4);
+
+      addAnEventUnderARunningLedger(cluster);
+    }
+  }
+
+  private void addAnEventUnderARunningLedger(LocalCluster cluster) throws Exception {
+    try (Ledger ledger = Ledger.open(cluster.connection().replicasOf(0), "a");
+        Ledger unaware = Ledger.open(cluster.connection().replicasOf(0), "a")) {
+      write("event oops(n: int) rule never on o: oops at a expect not oops at here " + SECOND, "a");
+      String applied = obligo(0, "apply", rules());
+      long start = Long.parseLong(applied.replaceAll("(?s).*starts at epoch (\\d+).*", "$1"));
+      assertThat(applied).contains("+ event oops");
+
+      var _ = ledger.endThrough(start, Batch.End.SEAL);
+      var _ = ledger.seal(List.of(ledger.event("oops").set("n", -3).build()));
+      ledger.flush();
+      var _ = unaware.endThrough(start, Batch.End.SEAL);
+      unaware.flush();
+    }
+    try (var subscriber =
+        new Subscriber(
+            cluster.connection().any(), VerdictQuery.ALL.withRules("never").following())) {
+      subscriber.forEach(
+          verdict -> {
+            assertThat(verdict.trigger()).containsEntry("type", "oops").containsEntry("n", -3L);
+            subscriber.close();
+          });
     }
   }
 

@@ -60,7 +60,7 @@ final class FailureCodec {
     }
   }
 
-  private final Schema schema;
+  private final BatchBytes format;
   private final int nodes;
   private final Odds flags = new Odds(Flag.values().length);
   private final Odds counts = new Odds(Count.values().length * Coder.NUMBER_CONTEXTS);
@@ -75,12 +75,13 @@ final class FailureCodec {
   /** In a flood of failures, one reason follows itself. */
   private Split lastSplit = Split.of("");
 
-  FailureCodec(Schema schema, int nodes) {
-    this.schema = schema;
+  FailureCodec(Schema first, int nodes) {
+    this.format = BatchBytes.stored(first);
     this.nodes = nodes;
   }
 
-  void code(Coder coder, Decisions decisions) {
+  /** The schema is that of the page's version. */
+  void code(Coder coder, Decisions decisions, Schema schema) {
     Page page = decisions.page;
     List<Failure> failures = decisions.failures;
     int count = count(coder, Count.FAILURES, page.instances(), failures.size());
@@ -93,7 +94,8 @@ final class FailureCodec {
       boolean broken = flag(coder, Flag.BROKEN, given.verdict() == Verdict.BROKEN);
       Evidence evidence =
           flag(coder, Flag.HAS_EVIDENCE, given.evidence() != null)
-              ? evidence(coder, Objects.requireNonNullElse(given.evidence(), BLANK), page.epoch())
+              ? evidence(
+                  coder, Objects.requireNonNullElse(given.evidence(), BLANK), page.epoch(), schema)
               : null;
       if (coder.reading()) {
         failures.add(new Failure(instance, broken ? Verdict.BROKEN : Verdict.UNDECIDED, evidence));
@@ -103,7 +105,6 @@ final class FailureCodec {
   }
 
   void save(ByteWriter out) {
-    var format = new BatchBytes(schema, nodes);
     odds().forEach(odds -> odds.save(out));
     events.save(out, event -> format.writeEvent(event, out));
     texts.save(out, out::writeText);
@@ -116,7 +117,6 @@ final class FailureCodec {
   }
 
   void load(ByteReader in) {
-    var format = new BatchBytes(schema, nodes);
     odds().forEach(odds -> odds.load(in));
     events.load(in, () -> format.readEvent(in));
     texts.load(in, in::readText);
@@ -127,16 +127,16 @@ final class FailureCodec {
     return List.of(flags, counts, fields, isEpoch, numbers, letters);
   }
 
-  private Evidence evidence(Coder coder, Evidence given, long epoch) {
+  private Evidence evidence(Coder coder, Evidence given, long epoch, Schema schema) {
     Event trigger = Objects.requireNonNullElse(given.trigger(), Event.UNDECLARED);
     return new Evidence(
         flag(coder, Flag.HAS_TRIGGER, trigger.type() >= 0)
-            ? events.code(coder, trigger, event -> event(coder, event))
+            ? events.code(coder, trigger, event -> event(coder, event, schema))
             : null,
         reason(coder, given.reason(), epoch));
   }
 
-  private Event event(Coder coder, Event given) {
+  private Event event(Coder coder, Event given, Schema schema) {
     EventType type = schema.type(count(coder, Count.TYPE, schema.types().size() - 1, given.type()));
     long[] words = coder.reading() ? new long[type.wordCount()] : given.words().clone();
     String[] strings = new String[type.textCount()];

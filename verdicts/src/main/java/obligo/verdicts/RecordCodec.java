@@ -60,7 +60,7 @@ final class RecordCodec {
     // A record that was refused may have left outlooks that never came true.
     docket.pages().forEach(Page::forgetOutlooks);
     entryCodec = new EntryCodec(docket.triggersAt(next));
-    failureCodec = new FailureCodec(docket.rulebook().schema(), docket.nodes());
+    failureCodec = new FailureCodec(docket.rulebook().firstSchema(), docket.nodes());
   }
 
   byte[] encode(Report report) {
@@ -195,9 +195,10 @@ final class RecordCodec {
 
   private void code(Coder coder, Decisions decisions) {
     long epoch = decisions.page.epoch();
-    int[] habits = docket.triggersAt(epoch).catalog().habits();
+    Triggers triggers = docket.triggersAt(epoch);
+    int[] habits = triggers.catalog().habits();
     decisionCodec.code(coder, decisions, habits, next - 1 - epoch);
-    failureCodec.code(coder, decisions);
+    failureCodec.code(coder, decisions, triggers.version().ruleSet().schema());
   }
 
   private byte @Nullable [] checkpoint(Coder coder, byte @Nullable [] given) {

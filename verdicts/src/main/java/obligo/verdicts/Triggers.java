@@ -98,7 +98,7 @@ final class Triggers {
   /** The rules that an event triggers, in ascending order. */
   int[] rulesOf(Event event) {
     int type = event.type();
-    if (type < 0 || sieves[type].length == 0) {
+    if (type < 0 || type >= sieves.length || sieves[type].length == 0) {
       return NO_RULES;
     }
     for (int axis = 0; axis < axes[type].length; axis++) {

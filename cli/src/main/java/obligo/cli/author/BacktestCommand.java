@@ -46,7 +46,7 @@ public final class BacktestCommand implements Subcommand {
     var lines =
         new VerdictJson(
             vocabulary,
-            Versions.of(new VerdictFrame.Version(1, 0, names)),
+            Versions.of(new VerdictFrame.Version(1, 0, names, rules.schema())),
             new BufferedOutputStream(out, 1 << 16));
     try (var files = new TraceFiles(folder, vocabulary)) {
       Backtest.run(rules, files.ledgers(), lines);

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import obligo.formats.DurableFiles;
 import obligo.formats.TopologyJson;
@@ -13,6 +14,7 @@ import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.model.EventType;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
@@ -150,11 +152,19 @@ public record DataFolder(Path path) {
         copy.resolve("rules.obl"), workload.sources().stream().map(RuleFile::text).toList());
   }
 
+  private static boolean isDeclared(EventType event, RuleSet rules) {
+    return rules
+        .schema()
+        .type(event.name())
+        .map(EventType::fields)
+        .equals(Optional.of(event.fields()));
+  }
+
   private void requireSameCluster(RuleSet given, Settings settings) {
     Deployment deployment = deployment();
     RuleSet first = WorkloadFolder.load(Path.of(deployment.rules())).ruleSet();
     if (!first.topology().nodes().equals(given.topology().nodes())
-        || !first.schema().equals(given.schema())) {
+        || !first.schema().types().stream().allMatch(event -> isDeclared(event, given))) {
       throw new BadInput(path + " holds a cluster with other nodes or events; use another --data");
     }
     if (deployment.settings().journal() != settings.journal()) {

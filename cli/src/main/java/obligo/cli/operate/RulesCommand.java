@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
 /** {@code ./obligo rules}. */
 @Command(
     name = "rules",
-    description = "Show or change the rules and groups of a running cluster.",
+    description = "Show or change the rules, events and groups of a running cluster.",
     subcommands = {RulesCommand.Apply.class, RulesCommand.Show.class},
     footer = {
       "",
@@ -121,6 +121,7 @@ public final class RulesCommand implements Subcommand {
         list("+ node %s in group " + group.name(), group.joining());
         list("- node %s in group " + group.name(), group.leaving());
       }
+      list("+ event %s", difference.declared());
       list("+ rule %s", difference.added());
       list("~ rule %s", difference.changed());
       list("~ rule %s (description or labels only)", difference.reworded());

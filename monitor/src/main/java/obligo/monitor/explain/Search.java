@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import obligo.formats.BatchBytes;
+import obligo.formats.BytePatterns;
 import obligo.formats.EventJson;
 import obligo.formats.Vocabulary;
 import obligo.language.Literal;
@@ -33,19 +35,27 @@ public final class Search {
   private record Wanted(Field field, Literal value) {}
 
   private final EventJson json;
+  private final BytePatterns stored;
   private final List<List<Wanted>> byType = new ArrayList<>();
 
   /** The key is taken as a value of each type that it can be read as. */
   public Search(Vocabulary vocabulary, String key) {
     json = new EventJson(vocabulary);
+    List<byte[]> forms = new ArrayList<>();
     for (EventType type : vocabulary.schema().types()) {
       List<Wanted> wanted = new ArrayList<>();
       for (Field field : type.fields()) {
         Literals.read(key, field.type(), vocabulary.topology())
             .ifPresent(value -> wanted.add(new Wanted(field, value)));
       }
+      for (Wanted each : wanted) {
+        Event example = type.blank();
+        each.value.putIn(example, each.field);
+        forms.addAll(BatchBytes.storedForms(example, each.field));
+      }
       byType.add(wanted);
     }
+    stored = new BytePatterns(forms);
   }
 
   /** Whether an event at this node starts an instance of the rule. */
@@ -64,7 +74,8 @@ public final class Search {
       if (!mayGoOn.getAsBoolean()) {
         return new Result(journal.first(), epoch, hits);
       }
-      List<Event> events = journal.read(epoch).events();
+      List<Event> events =
+          journal.mayHold(epoch, stored::occurIn) ? journal.read(epoch).events() : List.of();
       for (int index = events.size() - 1; index >= 0; index--) {
         if (matches(events.get(index))) {
           if (hits.size() == limit) {
@@ -78,7 +89,10 @@ public final class Search {
   }
 
   private boolean matches(Event event) {
-    for (Wanted wanted : event.type() < 0 ? List.<Wanted>of() : byType.get(event.type())) {
+    for (Wanted wanted :
+        event.type() < 0 || event.type() >= byType.size()
+            ? List.<Wanted>of()
+            : byType.get(event.type())) {
       if (Keys.valueOf(event, wanted.field).equals(wanted.value)) {
         return true;
       }

@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class Cases {
   private final StandIns standIns;
   private final Judge judge;
   private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
+  private final BitSet nodesAsked = new BitSet();
   private final List<Case> woken = new ArrayList<>();
   private final Map<Alike, Obligation> justAsked = new HashMap<>();
   private Questions questions;
@@ -51,12 +53,20 @@ final class Cases {
     this.judge = new Judge(plans, docket, stride);
     this.self = self;
     this.plans = plans;
-    this.sources = sources;
+    this.sources =
+        node -> {
+          nodesAsked.set(node);
+          return sources.apply(node);
+        };
     this.questions = new Questions(plans, plans.version(plans.latestVersion()));
   }
 
   int size() {
     return size;
+  }
+
+  boolean awaitAMarkBefore(long epoch) {
+    return nodesAsked.stream().anyMatch(node -> sources.apply(node).firstDue() < epoch);
   }
 
   boolean holds(Page page, int entry) {

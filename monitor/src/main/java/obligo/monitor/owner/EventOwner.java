@@ -75,8 +75,7 @@ public final class EventOwner {
             standIns,
             limits.overdueEpochs);
     docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
-    int nodes = plans.rulebook().versions().getFirst().ruleSet().topology().nodes().size();
-    this.events = new BatchBytes(plans.rulebook().schema(), nodes);
+    this.events = BatchBytes.stored(plans.rulebook().firstSchema());
   }
 
   public long shelved() {
@@ -203,6 +202,9 @@ public final class EventOwner {
   public Waits waits() {
     Waits waits = shelf.waits().copy();
     long late = docket.next() - Waits.LATE_EPOCHS;
+    if (!cases.awaitAMarkBefore(late)) {
+      return waits; // So on a healthy cluster a look costs nothing, however many cases are open.
+    }
     Set<Source> awaited = new ObjectArraySet<>();
     cases.visitBefore(
         late,

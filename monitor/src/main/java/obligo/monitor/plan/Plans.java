@@ -30,7 +30,7 @@ public final class Plans {
   private final List<Plan> compiled = new ArrayList<>();
   private final Set<String> globalRules = new HashSet<>();
   private int versionsScanned;
-  private Rulebook rulebook;
+  private volatile Rulebook rulebook;
   private Deferred<Plan> newest;
   private long lookBack;
 
@@ -56,6 +56,7 @@ public final class Plans {
         new Plans(Rulebook.of(change.next())).lookBack());
   }
 
+  /** Any thread may ask. */
   public Rulebook rulebook() {
     return rulebook;
   }

@@ -1,5 +1,6 @@
 package obligo.monitor.settler;
 
+import java.util.Comparator;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,7 +91,7 @@ final class History {
   }
 
   private static List<Excerpt> excerptsFor(List<Plan> plans) {
-    List<EventType> types = plans.getFirst().version().ruleSet().schema().types();
+    List<EventType> types = plans.stream().map(plan -> plan.version().ruleSet().schema().types()).max(Comparator.comparingInt(List::size)).orElseThrow();
     List<Set<Field>> tested = types.stream().<Set<Field>>map(_ -> new HashSet<>()).toList();
     for (Plan plan : plans) {
       for (Probe probe : plan.probes()) {
@@ -106,11 +107,11 @@ final class History {
 
   private boolean serves(long wantedSpan, long[] wantedEpochs, List<Excerpt> wanted) {
     return span == wantedSpan
-        && Arrays.equals(keptEpochs, wantedEpochs)
+        && keepsJust(wantedEpochs)
         && IntStream.range(0, wanted.size())
             .allMatch(
                 type ->
-                    keptEpochs[type] == NOT_PROBED || excerpts.get(type).covers(wanted.get(type)));
+                    !keeps(type) || excerpts.get(type).covers(wanted.get(type)));
   }
 
   private History(
@@ -157,8 +158,17 @@ final class History {
   }
 
   boolean holds(Probe probe) {
-    return probe.target() instanceof Probe.Events events
-        && keptEpochs[events.index().eventType()] != NOT_PROBED;
+    return probe.target() instanceof Probe.Events events && keeps(events.index().eventType());
+  }
+
+  /** A journal may hold events of a type that a version still to come declares. */
+  private boolean keeps(int type) {
+    return type >= 0 && type < keptEpochs.length && keptEpochs[type] != NOT_PROBED;
+  }
+
+  private boolean keepsJust(long[] epochs) {
+    return IntStream.range(0, epochs.length)
+        .allMatch(type -> epochs[type] == (keeps(type) ? keptEpochs[type] : NOT_PROBED));
   }
 
   long segmentOf(long epoch) {
@@ -211,7 +221,7 @@ final class History {
   private void sort(Batch epoch, @Nullable Column[] columns) {
     for (Event event : epoch.events()) {
       int type = event.type();
-      if (type >= 0 && keptEpochs[type] != NOT_PROBED) {
+      if (keeps(type)) {
         Column column = columns[type];
         if (column == null) {
           column = new Column(excerpts.get(type), expectedRows[type]);

@@ -56,7 +56,6 @@ public final class Settler implements Settling {
     this.segmentEpochs = segmentEpochs;
     this.states = new States(plans.rulebook().versions().getFirst().ruleSet().states());
     this.stateWatches = new StateWatches(states);
-    plans.rulebook().schema().types().forEach(_ -> watchedIndexes.add(new ArrayList<>()));
     this.histories = newHistories(List.of());
   }
 
@@ -216,7 +215,10 @@ public final class Settler implements Settling {
 
   private void match(List<Event> bunch, long epoch) {
     for (Event event : bunch) {
-      List<KeyIndex> indexes = event.type() < 0 ? List.of() : watchedIndexes.get(event.type());
+      List<KeyIndex> indexes =
+          event.type() < 0 || event.type() >= watchedIndexes.size()
+              ? List.of()
+              : watchedIndexes.get(event.type());
       for (int i = 0; i < indexes.size(); i++) {
         KeyIndex index = indexes.get(i);
         lookups.add(new Lookup(event, index, Keys.hash(event, index.fields())));
@@ -255,6 +257,9 @@ public final class Settler implements Settling {
     List<Probe> probes = watch.asked.question().probes();
     for (int slot = 0; slot < probes.size(); slot++) {
       KeyIndex index = ((Probe.Events) probes.get(slot).target()).index();
+      while (watchedIndexes.size() <= index.eventType()) {
+        watchedIndexes.add(new ArrayList<>());
+      }
       List<KeyIndex> ofType = watchedIndexes.get(index.eventType());
       if (!ofType.contains(index)) {
         ofType.add(index);

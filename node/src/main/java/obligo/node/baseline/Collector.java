@@ -65,7 +65,7 @@ public final class Collector {
     current.clear();
     current.integer(1, event.type());
     int number = 2;
-    if (event.type() >= 0) {
+    if (event.type() >= 0 && event.type() < schema.types().size()) {
       for (Field field : schema.type(event.type()).fields()) {
         write(event, field, number++);
       }

@@ -1,5 +1,6 @@
 package obligo.node.baseline;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -53,10 +54,29 @@ public final class TraceBaseline {
         .reduce(Baseline.ZERO, Baseline::plus);
   }
 
+  /** The first batch with events in a request that was accepted, as a message of its own. */
+  static Baseline ofFirstEvents(RuleSet rules, byte[] request) {
+    var scales = new TraceBaseline(rules);
+    try (var batches = scales.format().open(new ByteArrayInputStream(request));
+        var raw = JSON.createParser(ObjectReadContext.empty(), request)) {
+      for (var next = batches.next(); next.isPresent(); next = batches.next()) {
+        Batch batch = next.get().batch();
+        scales.addEvents(batch, 0, raw);
+        if (!batch.events().isEmpty()) {
+          return scales.collector.send(next.get().node(), batch.epoch());
+        }
+      }
+      return Baseline.ZERO;
+    }
+  }
+
+  private BatchJson format() {
+    return new BatchJson(new Vocabulary(rules.schema(), rules.topology(), true));
+  }
+
   /** Reads the file twice in step: once for the declared fields, and once for the rest. */
   private Baseline weigh(Path file) {
-    var format = new BatchJson(new Vocabulary(rules.schema(), rules.topology(), true));
-    try (var batches = format.open(Files.newInputStream(file));
+    try (var batches = format().open(Files.newInputStream(file));
         var raw = JSON.createParser(ObjectReadContext.empty(), file)) {
       Baseline total = Baseline.ZERO;
       Position saved = Position.START;

@@ -66,6 +66,10 @@ public record Cluster(
       String seats = String.join(",", deployment.seats(participant));
       sha.update((layout.partitionOf(participant) + ":" + seats + "\n").getBytes(UTF_8));
     }
+    if (deployment.settings().undeclaredTypes()) {
+      // Were it turned on later, a process could take an added event for payload as it starts.
+      sha.update("undeclared types\n".getBytes(UTF_8));
+    }
     sha.update(TopologyJson.toText(folder.topology()).getBytes(UTF_8));
     folder.sources().forEach(source -> sha.update((source.text() + "\n").getBytes(UTF_8)));
     return Arrays.copyOf(sha.digest(), 8);

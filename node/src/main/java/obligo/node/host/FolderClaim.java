@@ -26,7 +26,7 @@ final class FolderClaim {
       } else if (!found.equals(owner)) {
         throw new BadInput(
             folder
-                + " was written by another process, or with other rules, nodes or seats. Start"
+                + " was written by another process, or with other rules, nodes, seats or undeclared_types. Start"
                 + " with the ones that the cluster began with, or with an empty folder");
       }
     } catch (IOException e) {

@@ -2,6 +2,7 @@ package obligo.node.host;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.Tuning;
@@ -97,6 +100,17 @@ public final class Host implements AutoCloseable {
     return cluster;
   }
 
+  /** The last version that any replica here has heard of. It may have to be compiled first. */
+  public RuleSet newestRules() {
+    return replicas.values().stream()
+        .map(Replica::rulebook)
+        .max(Comparator.comparingInt(Rulebook::version))
+        .orElse(cluster.rulebook())
+        .versions()
+        .getLast()
+        .ruleSet();
+  }
+
   public String name() {
     return name;
   }
@@ -157,14 +171,14 @@ public final class Host implements AutoCloseable {
     replicas.values().forEach(Replica::tend);
   }
 
-  /** Reports on this process. Asking its monitors costs them a walk over their open instances. */
-  public ProcessReport report(boolean askMonitors) {
+  public ProcessReport report(Depth depth) {
+    boolean askMonitors = depth != Depth.COUNTERS;
     List<CompletableFuture<ProcessReport.Replica>> seats =
         replicas.values().stream()
             .map(
                 replica ->
                     askMonitors && replica.leading()
-                        ? replica.lead().thenApply(replica::report)
+                        ? replica.lead(depth).thenApply(replica::report)
                         : CompletableFuture.completedFuture(replica.report(Optional.empty())))
             .toList();
     Usage usage = Usage.now();

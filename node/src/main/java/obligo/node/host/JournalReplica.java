@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
@@ -14,7 +15,7 @@ import obligo.monitor.MonitorStatus;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
-import obligo.node.baseline.LeanEstimate;
+import obligo.node.baseline.CentralEstimate;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
@@ -34,7 +35,7 @@ public final class JournalReplica extends Replica {
 
   private final Journal journal;
   private final int epochMs;
-  private final LeanEstimate lean;
+  private final CentralEstimate central;
   private volatile @Nullable Long originMs;
   private volatile @Nullable SavedEpochs epochs;
   private Position counted = Position.START;
@@ -44,7 +45,7 @@ public final class JournalReplica extends Replica {
   JournalReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
     super(cluster, address, tuning);
     epochMs = tuning.epochMs();
-    lean = new LeanEstimate(cluster.rulebook().versions().getFirst().ruleSet());
+    central = new CentralEstimate(() -> rulebook().versions().getLast().ruleSet());
     journal = store.openJournal(group(), cluster.vocabulary().schema(), monitors);
     monitors.start(
         (term, inbox) -> {
@@ -78,6 +79,11 @@ public final class JournalReplica extends Replica {
             });
   }
 
+  /** See {@link CentralEstimate#sample}. */
+  public void sample(byte[] json) {
+    central.sample(json);
+  }
+
   /** The journal, for any thread to read, while this replica leads. */
   public Optional<SavedEpochs> saved() {
     return monitors.monitor().isPresent() ? Optional.ofNullable(epochs) : Optional.empty();
@@ -98,7 +104,7 @@ public final class JournalReplica extends Replica {
         batches++;
         events += batch.events().size();
         counted = batch.next();
-        lean.saved(batch);
+        central.saved(batch);
         if (batch.end() != Batch.End.MORE) {
           originMs = arrivedMs - batch.through() * epochMs;
         }
@@ -110,7 +116,14 @@ public final class JournalReplica extends Replica {
   }
 
   Activity.Intake intake() {
-    return new Activity.Intake(name(), events(), lean.bytes(), leading() ? originMs : null);
+    CentralEstimate.Totals weighed = central.totals();
+    return new Activity.Intake(
+        name(),
+        events(),
+        weighed.centralBytes(),
+        weighed.leanCentralBytes(),
+        weighed.bareEvents(),
+        leading() ? originMs : null);
   }
 
   public synchronized long events() {
@@ -122,16 +135,25 @@ public final class JournalReplica extends Replica {
   }
 
   @Override
+  Rulebook rulebook() {
+    return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
+        ? monitor.rulebook()
+        : cluster.rulebook();
+  }
+
+  @Override
   ReplicaStatus status() {
     return journal.status();
   }
 
   @Override
-  CompletableFuture<Optional<Lead>> lead() {
-    // The position comes first: it proves the lead, and so that what the monitor sees is not stale.
-    return journal
-        .position()
-        .copy()
+  CompletableFuture<Optional<Lead>> lead(Depth depth) {
+    // The position comes first: if it proves the lead, what the monitor sees is not stale.
+    CompletableFuture<Outcome> position =
+        depth == Depth.PROOF
+            ? journal.position().copy()
+            : CompletableFuture.completedFuture(new Outcome.Saved(journal.savedHere()));
+    return position
         .completeOnTimeout(
             new Outcome.Unavailable("slow"), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .thenCompose(

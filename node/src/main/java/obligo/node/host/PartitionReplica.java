@@ -89,10 +89,15 @@ public final class PartitionReplica extends Replica {
   }
 
   Activity.Output output() {
-    Counts counts =
-        verdictsByRule().values().stream().map(Counts::of).reduce(Counts.ZERO, Counts::plus);
+    tend();
+    Counts counts = Counts.of(tally.totals());
     return new Activity.Output(
         number(), log.first(), log.end(), counts, tally.origins().orElse(null));
+  }
+
+  @Override
+  Rulebook rulebook() {
+    return log.rulebook();
   }
 
   @Override
@@ -114,7 +119,7 @@ public final class PartitionReplica extends Replica {
   }
 
   @Override
-  CompletableFuture<Optional<Lead>> lead() {
+  CompletableFuture<Optional<Lead>> lead(Depth depth) {
     return monitors.ask(monitor -> describe(monitor.status(), null, -1, false), PATIENCE);
   }
 

@@ -39,8 +39,11 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
 
   abstract ReplicaStatus status();
 
+  /** The versions of the rules that it has heard of. */
+  abstract Rulebook rulebook();
+
   /** Asks the monitor how far it has come. */
-  abstract CompletableFuture<Optional<Lead>> lead();
+  abstract CompletableFuture<Optional<Lead>> lead(Depth depth);
 
   /** Chores that are done about once a second. */
   void tend() {}

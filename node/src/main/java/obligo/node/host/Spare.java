@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  * Where a process compiles rules, which takes long enough to make verdicts late anywhere else. So
  * it takes one core at most. Each version of the rules queues one task for each replica.
  */
-public final class Spare {
-  public static final Executor THREAD =
+final class Spare {
+  static final Executor THREAD =
       new ThreadPoolExecutor(
           0,
           1,

@@ -2,10 +2,10 @@ package obligo.node.host;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
@@ -105,8 +105,19 @@ final class VerdictCounter {
         version.number(), _ -> new long[version.ruleSet().rules().size() * KINDS]);
   }
 
+  /** A count for each verdict. */
+  synchronized long[] totals() {
+    long[] totals = new long[KINDS];
+    for (long[] counted : counts.values()) {
+      for (int at = 0; at < counted.length; at++) {
+        totals[at % KINDS] += counted[at];
+      }
+    }
+    return totals;
+  }
+
   synchronized Map<String, long[]> byRule() {
-    Map<String, long[]> byRule = new TreeMap<>();
+    Map<String, long[]> byRule = new LinkedHashMap<>();
     for (Rulebook.Version version : log.rulebook().versions()) {
       List<Rule> rules = version.ruleSet().rules();
       long[] counted = countsOf(version);

@@ -14,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.regex.Matcher;
 import obligo.formats.Json;
-import obligo.formats.SchemaJson;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
@@ -35,16 +34,16 @@ public final class Api implements HttpHandler {
     this.tokens = tokens;
     Peers peers = new Peers(directory, identity);
     Metrics metrics = new Metrics(host);
-    Ingest ingest = new Ingest(host, directory, metrics);
+    Leaders leaders = new Leaders(host.cluster(), peers);
+    Schemas schemas = new Schemas(host, leaders);
+    Ingest ingest = new Ingest(host, directory, schemas, metrics);
     Verdicts verdicts = new Verdicts(host, peers);
     Status status = new Status(host, directory, peers);
     Overviews overviews = new Overviews(host, directory, peers, status);
-    Leaders leaders = new Leaders(host.cluster(), peers);
     Records records = new Records(host, leaders);
     Explanations explanations = new Explanations(host.cluster(), leaders, records);
     Finder finder = new Finder(host.cluster(), leaders);
     Rulebooks rules = new Rulebooks(host, peers);
-    String schema = SchemaJson.toText(host.cluster().vocabulary());
     routes =
         List.of(
             post("/v1/batches", ANY_TOKEN, (request, _) -> ingest.append(request)),
@@ -52,7 +51,7 @@ public final class Api implements HttpHandler {
                 "/v1/nodes/([^/]+)/position",
                 ANY_TOKEN,
                 (request, path) -> ingest.position(request, path.group(1))),
-            get("/v1/schema", ANY_TOKEN, (request, _) -> request.json(schema)),
+            get("/v1/schema", ANY_TOKEN, (request, _) -> schemas.show(request)),
             get("/v1/verdicts", READER, (request, _) -> verdicts.read(request)),
             get("/v1/rules", READER, (request, _) -> rules.list(request)),
             get(

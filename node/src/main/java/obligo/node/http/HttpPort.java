@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import obligo.node.deployment.Port;
 import obligo.node.deployment.Settings;
 import obligo.node.security.Identity;
@@ -41,7 +42,10 @@ public final class HttpPort implements AutoCloseable {
       throw port.cannotListen(e);
     }
     server.createContext("/", api);
-    server.setExecutor(Thread::startVirtualThread);
+    // Not virtual threads: nothing preempts those, so a long answer would hold up the ledgers'.
+    // The limit on connections bounds their number.
+    server.setExecutor(
+        Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory()));
     server.start();
   }
 

@@ -4,7 +4,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import obligo.formats.BatchJson;
 import obligo.formats.BatchRequest;
 import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
@@ -25,21 +24,19 @@ final class Ingest {
   private final Directory directory;
   private final Metrics metrics;
   private final Vocabulary vocabulary;
-  private final BatchJson json;
-  private final BatchRequest binary;
+  private final Schemas schemas;
 
   /** Bytes of bodies in hand. They grow several times over as they become events. */
   private final Semaphore room =
       new Semaphore(
           Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * MAX_BODY_BYTES, 256 << 20));
 
-  Ingest(Host host, Directory directory, Metrics metrics) {
+  Ingest(Host host, Directory directory, Schemas schemas, Metrics metrics) {
     this.host = host;
     this.directory = directory;
     this.metrics = metrics;
     this.vocabulary = host.cluster().vocabulary();
-    this.json = new BatchJson(vocabulary);
-    this.binary = new BatchRequest(vocabulary);
+    this.schemas = schemas;
   }
 
   void append(Request request) throws IOException {
@@ -49,9 +46,14 @@ final class Ingest {
       throw Problem.forbidden("the role reader may not send batches");
     }
     try (Body body = new Body()) {
-      List<NodeBatch> batches = parse(request, body.read(request));
+      byte[] bytes = body.read(request);
+      List<NodeBatch> batches = parse(request, bytes);
       JournalReplica journal = journal(request, nodeOf(batches, grant));
-      answer(request, journal.append(batches.stream().map(NodeBatch::batch).toList()).join());
+      Outcome outcome = journal.append(batches.stream().map(NodeBatch::batch).toList()).join();
+      if (outcome instanceof Outcome.Saved && !isBinary(request) && hasEvents(batches)) {
+        journal.sample(bytes);
+      }
+      answer(request, outcome);
       metrics.acknowledged(System.nanoTime() - startNanos);
     } catch (Problem refusal) {
       metrics.refused(refusal.status());
@@ -78,12 +80,20 @@ final class Ingest {
           "compressed bodies are not taken; the binary form is the compact one");
     }
     try {
-      return request.header("Content-Type").orElse("").startsWith(BatchRequest.CONTENT_TYPE)
-          ? binary.read(body)
-          : json.read(body);
+      return schemas.read(
+          request,
+          readers -> isBinary(request) ? readers.binary().read(body) : readers.json().read(body));
     } catch (BadInput bad) {
       throw Problem.badRequest(String.valueOf(bad.getMessage()));
     }
+  }
+
+  private static boolean isBinary(Request request) {
+    return request.header("Content-Type").orElse("").startsWith(BatchRequest.CONTENT_TYPE);
+  }
+
+  private static boolean hasEvents(List<NodeBatch> batches) {
+    return batches.stream().anyMatch(each -> !each.batch().events().isEmpty());
   }
 
   private int nodeOf(List<NodeBatch> batches, Grant grant) {

@@ -63,7 +63,7 @@ final class Investigation {
     this.log = log;
     this.token = token;
     this.wanted = wanted;
-    events = new EventJson(cluster.vocabulary());
+    events = new EventJson(records.vocabulary());
     rulebook = log.rulebook();
     Version asked = rulebook.inForceAt(wanted.epoch.orElse(Epochs.MAX));
     Rule named =

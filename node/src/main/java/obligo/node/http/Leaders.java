@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts a request to whichever process leads a participant. Its other seats refuse it at once. */
 final class Leaders {
   static final int INQUIRY_MS = 5000;
+  private static final int GET_MS = 1000;
 
   private static final int AT_ONCE = 64;
 
@@ -40,6 +41,13 @@ final class Leaders {
     return call(participant, path, ReportJson.write(inquiry), token, INQUIRY_MS)
         .filter(answer -> answer.status() == 200)
         .map(answer -> ReportJson.read(answer.body(), type));
+  }
+
+  /** The leader's answer at a path, or nothing if there is none in time. */
+  Optional<String> get(int participant, String path, String token) {
+    return call(participant, path, null, token, GET_MS)
+        .filter(answer -> answer.status() == 200)
+        .map(Answer::body);
   }
 
   /** Asks about many things side by side, and gives the answers that came. */

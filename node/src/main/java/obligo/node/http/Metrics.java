@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.formats.VerdictJson;
 import obligo.model.Verdict;
+import obligo.node.host.Depth;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
 import obligo.node.host.PartitionReplica;
@@ -33,10 +34,13 @@ import obligo.node.report.ProcessReport;
  */
 final class Metrics {
   private static final double MIB = 1 << 20;
+  private static final String BY_RULE = "obligo_rule_verdicts_total";
 
   private enum Counted {
     EVENTS("obligo_events", "Events acknowledged."),
     BATCHES("obligo_batches", "Batches acknowledged."),
+    CENTRAL("obligo_estimated_central_bytes", "What forwarding them to a collector would cost."),
+    BARE("obligo_bare_events", "Events whose payload that leaves out, since none had been seen."),
     LEAN(
         "obligo_estimated_lean_central_bytes", "What their declared fields would cost to forward."),
     MESSAGES("obligo_sent_messages", "Messages sent to other processes."),
@@ -48,7 +52,6 @@ final class Metrics {
     UNDELIVERED("obligo_dropped_packets", "Packets that were malformed, or found the inbox full."),
     FAILURES("obligo_monitor_failures", "Monitors that failed and were replaced."),
     VERDICTS("obligo_verdicts", "Verdicts logged while this process led the partition."),
-    RULE_VERDICTS("obligo_rule_verdicts", "The same verdicts, by rule."),
     CPU("process_cpu_seconds", "CPU time used.");
 
     final String metric;
@@ -117,7 +120,7 @@ final class Metrics {
 
   void scrape(Request request) throws IOException {
     Reading reading = new Reading();
-    reading.process(host.report(true));
+    reading.process(host.report(Depth.GLANCE));
     host.replicas().forEach(reading::replica);
     List<MetricSnapshot> all =
         new ArrayList<>(List.of(acknowledgements.collect(), refusals.collect()));
@@ -125,13 +128,20 @@ final class Metrics {
     reading.gauges.values().forEach(gauge -> all.add(gauge.build()));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
-    request.send(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toString(UTF_8));
+    request.send(
+        200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toString(UTF_8) + reading.byRule);
   }
 
   /** The samples of one scrape. */
   private static final class Reading {
     final Map<Counted, CounterSnapshot.Builder> counters = new EnumMap<>(Counted.class);
     final Map<Gauged, GaugeSnapshot.Builder> gauges = new EnumMap<>(Gauged.class);
+
+    /**
+     * Thousands of series, written by hand because the library makes kilobytes of garbage for each.
+     * Their labels are numbers and NAMEs, which need no escapes.
+     */
+    final StringBuilder byRule = new StringBuilder();
 
     void process(ProcessReport report) {
       add(Counted.CPU, report.cpuS());
@@ -151,6 +161,8 @@ final class Metrics {
     }
 
     private void intake(Activity.Intake node) {
+      add(Counted.CENTRAL, node.centralBytes(), "node", node.node());
+      add(Counted.BARE, node.bareEvents(), "node", node.node());
       add(Counted.LEAN, node.leanCentralBytes(), "node", node.node());
       if (node.originMs() != null) {
         add(Gauged.LEDGER_ORIGIN, node.originMs() / 1e3, "node", node.node());
@@ -211,27 +223,28 @@ final class Metrics {
       }
     }
 
-    private void verdicts(String partition, Map<String, long[]> byRule) {
+    private void verdicts(String partition, Map<String, long[]> counts) {
       for (Verdict verdict : Verdict.values()) {
         String word = VerdictJson.word(verdict);
         long total = 0;
-        for (var rule : byRule.entrySet()) {
+        for (var rule : counts.entrySet()) {
           long count = rule.getValue()[verdict.ordinal()];
           total += count;
           if (count > 0) {
-            add(
-                Counted.RULE_VERDICTS,
-                count,
-                "partition",
-                partition,
-                "rule",
-                rule.getKey(),
-                "verdict",
-                word);
+            addByRule(partition, rule.getKey(), word, count);
           }
         }
         add(Counted.VERDICTS, total, "partition", partition, "verdict", word);
       }
+    }
+
+    private void addByRule(String partition, String rule, String verdict, long count) {
+      if (byRule.isEmpty()) {
+        byRule.append("# HELP " + BY_RULE + " Verdicts logged while it led, by rule.\n");
+        byRule.append("# TYPE " + BY_RULE + " counter\n");
+      }
+      byRule.append(BY_RULE + "{partition=\"").append(partition).append("\",rule=\"").append(rule);
+      byRule.append("\",verdict=\"").append(verdict).append("\"} ").append(count).append(".0\n");
     }
 
     private void add(Counted kind, Number value, String... labels) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
+import obligo.node.host.Depth;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
 import obligo.node.report.Counts;
@@ -77,7 +78,7 @@ final class Overviews {
   private Record look(String token) {
     Deployment deployment = directory.deployment();
     long atMs = System.currentTimeMillis();
-    List<ProcessReport> reports = status.reports(deployment, token);
+    List<ProcessReport> reports = status.reports(deployment, Depth.GLANCE, token);
     return history.add(deployment, status.of(deployment, reports), new Look(atMs, reports));
   }
 

@@ -14,6 +14,7 @@ import obligo.formats.Json;
 import obligo.formats.VerdictFrame;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
+import obligo.node.host.Depth;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
@@ -51,8 +52,8 @@ final class Peers {
   }
 
   /** A process's report, or nothing if it does not answer in time. */
-  Optional<ProcessReport> report(String process, String token) {
-    return ask(process, "/v1/process", token, ProcessReport.class)
+  Optional<ProcessReport> report(String process, Depth depth, String token) {
+    return ask(process, "/v1/process?glance=" + (depth == Depth.GLANCE), token, ProcessReport.class)
         .filter(report -> report.name().equals(process));
   }
 

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import obligo.formats.EventJson;
 import obligo.formats.Json;
 import obligo.formats.VerdictJson;
+import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.model.Event;
@@ -55,7 +56,6 @@ final class Records {
   private final Host host;
   private final Cluster cluster;
   private final Leaders leaders;
-  private final EventJson events;
   private final ThreadPoolExecutor reader =
       new ThreadPoolExecutor(
           0,
@@ -69,7 +69,6 @@ final class Records {
     this.leaders = leaders;
     this.host = host;
     this.cluster = host.cluster();
-    this.events = new EventJson(cluster.vocabulary());
   }
 
   void event(Request request) throws IOException {
@@ -79,7 +78,7 @@ final class Records {
 
   void key(Request request) throws IOException {
     Inquiry.Key asked = parse(request, Inquiry.Key.class);
-    Search search = new Search(cluster.vocabulary(), asked.key());
+    Search search = new Search(vocabulary(), asked.key());
     Span epochs = new Span(asked.from(), asked.to());
     int limit = Math.clamp(asked.limit(), 1, MOST_HITS);
     fromJournal(request, asked, (journal, mayGoOn) -> search.in(journal, epochs, limit, mayGoOn));
@@ -90,7 +89,7 @@ final class Records {
     if (asked.lookups().size() > MOST_LOOKUPS) {
       throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
     }
-    RuleSet declared = cluster.rulebook().versions().getFirst().ruleSet();
+    RuleSet declared = host.newestRules();
     Span epochs = new Span(asked.from(), asked.to());
     fromJournal(
         request,
@@ -112,7 +111,7 @@ final class Records {
   }
 
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {
-    Event event = events.of(hit.event());
+    Event event = new EventJson(vocabulary()).of(hit.event());
     List<Rule> rules = log.rulebook().inForceAt(Math.max(0, hit.epoch())).ruleSet().rules();
     List<Integer> triggered =
         IntStream.range(0, rules.size())
@@ -180,12 +179,18 @@ final class Records {
     long firstKept = journal.first();
     List<Event> saved =
         epoch >= firstKept && epoch < journal.next() ? journal.read(epoch).events() : List.of();
+    Event event = index >= 0 && index < saved.size() ? saved.get(index) : Event.UNDECLARED;
+    Vocabulary known = vocabulary();
     return new Search.Result(
         firstKept,
         -1,
-        index >= 0 && index < saved.size() && saved.get(index).type() >= 0
-            ? List.of(new Search.Hit(epoch, index, events.members(saved.get(index))))
+        event.type() >= 0 && event.type() < known.schema().types().size()
+            ? List.of(new Search.Hit(epoch, index, new EventJson(known).members(event)))
             : List.of());
+  }
+
+  Vocabulary vocabulary() {
+    return cluster.vocabulary().widened(host.newestRules().schema());
   }
 
   private static Findings.Instance instance(Rule rule, LogSearch.@Nullable Entry logged) {

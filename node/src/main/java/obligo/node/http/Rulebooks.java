@@ -4,11 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import obligo.formats.Json;
 import obligo.language.Amendment;
 import obligo.language.Difference;
@@ -17,7 +14,6 @@ import obligo.language.Rulebook;
 import obligo.monitor.plan.Plans;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
-import obligo.node.host.Spare;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
@@ -110,16 +106,23 @@ final class Rulebooks {
         });
   }
 
-  private static RuleChange change(PartitionReplica leader, Json body) {
+  private RuleChange change(PartitionReplica leader, Json body) {
     Rulebook rulebook = leader.log().rulebook();
     long wanted = body.get("base").integer();
     if (wanted < 1 || wanted > rulebook.version()) {
       throw stale(rulebook.version());
     }
     Rulebook.Version base = rulebook.version((int) wanted);
-    Amendment amendment = aside(() -> RuleSetJson.readAmendment(base.ruleSet(), body));
+    Amendment amendment = RuleSetJson.readAmendment(base.ruleSet(), body);
     Difference difference = amendment.difference();
-    Proposal proposal = aside(() -> Plans.propose(base, amendment));
+    if (!difference.declared().isEmpty() && host.cluster().vocabulary().allowsUndeclared()) {
+      throw Problem.badRequest(
+          "the event '"
+              + difference.declared().getFirst()
+              + "' is new, but this cluster takes undeclared types, so a node that had not heard of"
+              + " the change would save such events as payload; start another cluster for that");
+    }
+    Proposal proposal = Plans.propose(base, amendment);
     if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {
       if (base.number() != rulebook.version()) {
         throw stale(rulebook.version());
@@ -135,15 +138,6 @@ final class Rulebooks {
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
-  }
-
-  /** A request's thread is virtual, and would keep its carrier from the ledgers meanwhile. */
-  private static <T> T aside(Supplier<T> work) {
-    try {
-      return CompletableFuture.supplyAsync(work, Spare.THREAD).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
   }
 
   private static Problem stale(int version) {

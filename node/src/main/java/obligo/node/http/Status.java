@@ -2,12 +2,14 @@ package obligo.node.http;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
+import obligo.node.host.Depth;
 import obligo.node.host.Host;
 import obligo.node.report.Census;
 import obligo.node.report.ClusterStatus;
@@ -39,8 +41,11 @@ final class Status {
   }
 
   void process(Request request) throws IOException {
-    boolean countersOnly = "true".equals(request.parameters().get("counters"));
-    request.json(ReportJson.write(host.report(!countersOnly)));
+    Map<String, String> asked = request.parameters();
+    Depth depth = "true".equals(asked.get("glance")) ? Depth.GLANCE : Depth.PROOF;
+    request.json(
+        ReportJson.write(
+            host.report("true".equals(asked.get("counters")) ? Depth.COUNTERS : depth)));
   }
 
   void cluster(Request request) throws IOException {
@@ -49,7 +54,8 @@ final class Status {
     }
     try {
       Deployment deployment = directory.deployment();
-      request.json(ReportJson.write(of(deployment, reports(deployment, request.token()))));
+      request.json(
+          ReportJson.write(of(deployment, reports(deployment, Depth.PROOF, request.token()))));
     } finally {
       censuses.release();
     }
@@ -64,20 +70,20 @@ final class Status {
     return new Census(deployment, reports).status();
   }
 
-  List<ProcessReport> reports(Deployment deployment, String token) {
+  List<ProcessReport> reports(Deployment deployment, Depth depth, String token) {
     List<CompletableFuture<Optional<ProcessReport>>> answers =
         deployment.processes().stream()
             .map(
                 process ->
                     CompletableFuture.supplyAsync(
-                        () -> report(process.name(), token), Thread::startVirtualThread))
+                        () -> report(process.name(), depth, token), Thread::startVirtualThread))
             .toList();
     return answers.stream().flatMap(answer -> answer.join().stream()).toList();
   }
 
-  private Optional<ProcessReport> report(String process, String token) {
+  private Optional<ProcessReport> report(String process, Depth depth, String token) {
     if (process.equals(host.name())) {
-      return Optional.of(host.report(true));
+      return Optional.of(host.report(depth));
     }
     asking.acquireUninterruptibly();
     // Silent processes soon give up their turn, or the others would be asked seconds apart, and
@@ -85,7 +91,7 @@ final class Status {
     var turn = new CompletableFuture<Boolean>();
     var _ = turn.completeOnTimeout(false, TURN_MS, TimeUnit.MILLISECONDS).thenRun(asking::release);
     try {
-      return peers.report(process, token);
+      return peers.report(process, depth, token);
     } finally {
       turn.complete(true);
     }

@@ -123,8 +123,6 @@ final class Verdicts {
     out.write(frame.encode());
   }
 
-  // It yields because virtual threads are not preempted, and ledgers share their carriers.
-  @SuppressWarnings("ThreadPriorityCheck")
   private void sendLines(Subscription subscription, Cursor start, OutputStream out)
       throws IOException, InterruptedException {
     Versions versions = new Versions();
@@ -150,7 +148,6 @@ final class Verdicts {
         out.flush();
         wroteNanos = System.nanoTime();
       }
-      Thread.yield();
     }
     lines.flush();
   }

@@ -14,10 +14,17 @@ public record Activity(List<Intake> nodes, List<Output> partitions) {
   /**
    * What this process has taken from one node's ledger.
    *
-   * @param leanCentralBytes an estimate
+   * @param centralBytes an estimate, as is the lean figure
+   * @param bareEvents those whose payload it leaves out, because this process had seen none
    * @param originMs of the last epoch that the ledger ended, if this process leads the node
    */
-  public record Intake(String node, long events, long leanCentralBytes, @Nullable Long originMs) {}
+  public record Intake(
+      String node,
+      long events,
+      long centralBytes,
+      long leanCentralBytes,
+      long bareEvents,
+      @Nullable Long originMs) {}
 
   /**
    * What a partition has logged. The counts are of this process's time as its leader.

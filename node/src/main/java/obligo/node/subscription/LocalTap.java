@@ -132,6 +132,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
 
   private static VerdictFrame.Version frameOf(Rulebook.Version version) {
     List<String> names = version.ruleSet().rules().stream().map(Rule::name).toList();
-    return new VerdictFrame.Version(version.number(), version.start(), names);
+    return new VerdictFrame.Version(
+        version.number(), version.start(), names, version.ruleSet().schema());
   }
 }

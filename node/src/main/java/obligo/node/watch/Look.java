@@ -31,7 +31,9 @@ public record Look(long atMs, List<ProcessReport> reports) {
         rate(pairs, seconds, report -> report.monitoring().messages() + report.copy().messages()),
         rate(pairs, seconds, report -> report.monitoring().bytes()),
         rate(pairs, seconds, report -> report.copy().bytes()),
-        rate(pairs, seconds, Look::leanCentralBytes),
+        rate(pairs, seconds, ofIntakes(Activity.Intake::centralBytes)),
+        rate(pairs, seconds, ofIntakes(Activity.Intake::leanCentralBytes)),
+        rate(pairs, seconds, ofIntakes(Activity.Intake::bareEvents)),
         rate(pairs, seconds, report -> counts(report).met()),
         rate(pairs, seconds, report -> counts(report).broken()),
         rate(pairs, seconds, report -> counts(report).undecided()),
@@ -137,8 +139,8 @@ public record Look(long atMs, List<ProcessReport> reports) {
     return Stream.ofNullable(report.activity()).flatMap(each -> each.nodes().stream());
   }
 
-  private static long leanCentralBytes(ProcessReport report) {
-    return intakes(report).mapToLong(Activity.Intake::leanCentralBytes).sum();
+  private static ToLongFunction<ProcessReport> ofIntakes(ToLongFunction<Activity.Intake> counter) {
+    return report -> intakes(report).mapToLong(counter).sum();
   }
 
   private static Counts counts(ProcessReport report) {

@@ -50,7 +50,8 @@ public record Overview(
   /**
    * Rates between two looks at the cluster, over the processes that answered both times.
    *
-   * @param leanCentralBytesPerS an estimate
+   * @param centralBytesPerS an estimate, as is the lean figure
+   * @param bareEventsPerS those whose payload it leaves out
    * @param delayMs an estimate, for the slowest partition
    */
   public record Sample(
@@ -59,7 +60,9 @@ public record Overview(
       double messagesPerS,
       double monitoringBytesPerS,
       double copyBytesPerS,
+      double centralBytesPerS,
       double leanCentralBytesPerS,
+      double bareEventsPerS,
       double metPerS,
       double brokenPerS,
       double undecidedPerS,

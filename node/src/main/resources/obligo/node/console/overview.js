@@ -9,18 +9,25 @@ import { PROMISED_EPOCHS, summary } from "./health.js";
 import { nodeMap } from "./map.js";
 
 export const EVERY_MS = 3000;
+const PROMISED_SHARE = 0.1;
 
 const messageShare = (sample) => sample.messages_per_s / sample.events_per_s;
+const byteShare = (sample) => sample.monitoring_bytes_per_s / sample.central_bytes_per_s;
 const leanShare = (sample) => sample.monitoring_bytes_per_s / sample.lean_central_bytes_per_s;
 const verdicts = (sample) => sample.met_per_s + sample.broken_per_s + sample.undecided_per_s;
 
-const SHARES = {
+/** Without some payloads central forwarding weighs too little, and so the byte share too much. */
+const isBound = (sample) => sample?.bare_events_per_s > 0;
+
+const shares = (now) => ({
   format: percent,
+  limit: { name: "promised", value: PROMISED_SHARE },
   series: [
-    { name: "lean share (estimate)", read: leanShare, tone: "first" },
-    { name: "message share", read: messageShare, tone: "second" },
+    { name: isBound(now) ? "bytes, at most" : "bytes", read: byteShare, tone: "first" },
+    { name: "lean", read: leanShare, tone: "closed" },
+    { name: "messages", read: messageShare, tone: "second" },
   ],
-};
+});
 
 const FAILURES = {
   format: compact,
@@ -54,9 +61,9 @@ function figures({ history, nodes, partitions }) {
     figure("Open instances", compact(open), `${compact(waiting)} wait on a late node`),
     figure("Delay, p99", duration(now.delay_ms?.p99), `estimate; at most ${duration(now.delay_ms?.max)}`),
     figure(
-      "Monitoring, an event",
-      perEvent(now.monitoring_bytes_per_s),
-      `and ${perEvent(now.copy_bytes_per_s)} of copies`,
+      "Byte share",
+      (isBound(now) ? "≤ " : "") + percent(byteShare(now)),
+      `estimate; ${perEvent(now.monitoring_bytes_per_s)} an event, and ${perEvent(now.copy_bytes_per_s)} of copies`,
     ),
   ];
 }
@@ -67,8 +74,12 @@ function charts({ history, epoch_ms: epochMs, journal }) {
     card(
       "Shares of central forwarding",
       html("span.chip", `${journal} journal`),
-      chart(history, SHARES),
-      note("The byte share is below the lean share. It counts payloads, which nodes do not keep."),
+      chart(history, shares(history.at(-1))),
+      note(
+        isBound(history.at(-1))
+          ? "Bytes and lean are estimates. Some nodes have seen no batch in JSON, so payloads are left out."
+          : "Bytes and lean are estimates: each node weighs a recent batch as a collector would get it.",
+      ),
     ),
     card(
       "Delay",

@@ -68,7 +68,8 @@ class LookTest {
   }
 
   private static ProcessReport node(String name, long pid, long events, long originMs) {
-    var activity = new Activity(List.of(new Activity.Intake(name, events, 0, originMs)), List.of());
+    var activity =
+        new Activity(List.of(new Activity.Intake(name, events, 0, 0, 0, originMs)), List.of());
     return new ProcessReport(name, pid, events, 0, 0, 0, 0, NONE, NONE, List.of(), activity);
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class JournalMachine implements Machine {
   private static final int CUTS_IN_RETENTION = 4;
   private static final int RECENT_COMMANDS = 4;
+  private static final int FEW_EPOCHS = 4;
 
   /** A command of batches, which speak of the epochs {@code from} to {@code through}. */
   private record Entry(Pieces.Span span, long from, long through, Frontier after) {}
@@ -89,6 +91,17 @@ final class JournalMachine implements Machine {
       batches.addAll(Batches.of(epoch, decode(entry)));
     }
     return batches;
+  }
+
+  /** Whether a command that speaks of an epoch passes a test. It decodes nothing. */
+  boolean anyCommandOf(long epoch, Predicate<byte[]> test) throws IOException {
+    for (Entry entry : entriesOf(epoch)) {
+      // One of many epochs is decoded once, but would be read for each.
+      if (entry.through() - entry.from() > FEW_EPOCHS || test.test(log.read(entry.span()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

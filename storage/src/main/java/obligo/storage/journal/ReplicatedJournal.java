@@ -10,9 +10,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
+import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
 import obligo.storage.Journal;
@@ -47,8 +49,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   public ReplicatedJournal(Settings settings, Replica replica, Schema schema) {
     this.settings = settings;
     this.replica = replica;
-    // Whoever parsed the batches has checked the nodes that they name.
-    this.codec = new BatchBytes(schema, Integer.MAX_VALUE);
+    this.codec = BatchBytes.stored(schema);
     this.machine = new JournalMachine(0, codec, Snapshot.NONE, _ -> new byte[0], whenMore);
   }
 
@@ -85,6 +86,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   @Override
   public CompletableFuture<Outcome> position() {
     return append(List.of());
+  }
+
+  @Override
+  public Position savedHere() {
+    return machine.frontier().next();
   }
 
   private CompletableFuture<Outcome> write(Tenure tenure, List<Batch> batches) {
@@ -161,6 +167,15 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       }
       try {
         return Batches.join(epoch, saved.batchesOf(epoch));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public boolean mayHold(long epoch, Predicate<byte[]> stored) {
+      try {
+        return saved.anyCommandOf(epoch, stored);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

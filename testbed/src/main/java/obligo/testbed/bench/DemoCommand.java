@@ -5,17 +5,24 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import obligo.cli.Subcommand;
+import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.LocalCluster;
 import obligo.client.LoggedVerdict;
+import obligo.client.Operator;
 import obligo.client.Subscriber;
+import obligo.formats.EventJson;
+import obligo.formats.Json;
 import obligo.formats.VerdictQuery;
+import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.model.Verdict;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
+import obligo.testbed.workload.Ledger;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.Variant;
@@ -30,6 +37,7 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Subcommand {
   private static final int NODES = 5;
   private static final int RULES = 200;
+  private static final int SAMPLED_EPOCH = 20;
   private static final int BROKEN_SHOWN_A_SECOND = 2;
 
   @Option(names = "--rate", paramLabel = "EVENTS_PER_S", description = "Default: ${DEFAULT-VALUE}.")
@@ -55,6 +63,7 @@ public final class DemoCommand implements Subcommand {
         var crew = new Crew()) {
       introduce(cluster);
       crew.start("broken", () -> broken.forEach(verdict -> show(verdict, workload)));
+      crew.start("payloads", () -> showPayloads(workload, cluster.connection()));
       Results results =
           new LocalRun(plan, workload, cluster)
               .drive(List.of(), Duration.ofSeconds(30), this::show);
@@ -83,6 +92,26 @@ public final class DemoCommand implements Subcommand {
 
         """,
         NODES, rate, RULES, console, cluster.folder().path());
+  }
+
+  /**
+   * The ledgers use the binary form, which has no payloads. So that the console can estimate the
+   * byte share, this sends one saved batch of each node again, in JSON.
+   */
+  private static void showPayloads(Meridian workload, Connection connection)
+      throws InterruptedException {
+    var format = new EventJson(new Vocabulary(workload.rules().schema(), workload.topology()));
+    for (int node = 0; node < NODES; node++) {
+      String name = workload.topology().nodes().get(node);
+      var replicas = new Operator(connection.replicasOf(node));
+      String position = "/v1/nodes/" + name + "/position";
+      while (Json.parse(replicas.get(position)).get("epoch").integer() <= SAMPLED_EPOCH) {
+        Thread.sleep(Duration.ofMillis(200));
+      }
+      Ledger ledger = workload.ledger(node);
+      IntStream.range(0, SAMPLED_EPOCH).forEach(_ -> ledger.next());
+      replicas.post("/v1/batches", Json.write(out -> ledger.next().write(name, format, out)));
+    }
   }
 
   private void show(Progress progress) {

@@ -4,11 +4,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Schema;
 import obligo.model.Topology;
 
 /**
@@ -101,6 +105,43 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
         .filter(_ -> dice.chance(kept))
         .forEach(rule -> byName.put(rule.split(" ", 3)[1], rule));
     return new RandomCase(next, List.copyOf(byName.values()), batches);
+  }
+
+  /** The same, but every other {@code done} is a {@code late}, which is not declared. */
+  public RandomCase withLateEvents() {
+    Schema schema = Rules.compile(DECLARATIONS, topology).schema();
+    int done = schema.type("done").orElseThrow().id();
+    UnaryOperator<Event> retype =
+        event ->
+            event.type() == done && event.hashCode() % 2 == 0
+                ? new Event(schema.types().size(), event.words(), event.texts())
+                : event;
+    return new RandomCase(
+        topology,
+        rules,
+        batches.stream().map(own -> own.stream().map(each -> map(each, retype)).toList()).toList());
+  }
+
+  /** The same, but it declares {@code late}, and the rules say that in place of {@code done}. */
+  public RandomCase aboutLateEvents() {
+    Stream<String> declaration = DECLARATIONS.lines().filter(line -> line.startsWith("event done"));
+    return new RandomCase(
+        topology,
+        Stream.concat(declaration, rules.stream())
+            .map(line -> line.replaceAll("\\bdone\\b", "late"))
+            .toList(),
+        batches);
+  }
+
+  private static Batch map(Batch batch, UnaryOperator<Event> change) {
+    return new Batch(
+        batch.epoch(),
+        batch.offset(),
+        batch.events().stream().map(change).toList(),
+        batch.end(),
+        batch.through(),
+        batch.restate(),
+        batch.close());
   }
 
   /** Few rules let journals forget sooner, and many share more work, so both are common. */

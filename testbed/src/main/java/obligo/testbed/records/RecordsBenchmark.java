@@ -107,7 +107,7 @@ public final class RecordsBenchmark implements Registrar.Listener {
   public void leased(int owner, int seat, int incarnation) {}
 
   private Cost play(int[] nodes, List<Script> scripts, int epochs) {
-    int hold = rulebook.schema().type("hold").orElseThrow().id();
+    int hold = rulebook.firstSchema().type("hold").orElseThrow().id();
     for (int epoch = 0; epoch < epochs; epoch++) {
       if (epoch == WARM_UP_EPOCHS) {
         cost = new Cost();

@@ -21,7 +21,9 @@ public enum Mode {
   CHANGING,
 
   /** As healthy, while operators change the rules. */
-  CHANGING_HEALTHY;
+  CHANGING_HEALTHY,
+  /** As changing, and each change declares an event that journals hold before monitors know it. */
+  DECLARING;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
@@ -43,6 +45,6 @@ public enum Mode {
   }
 
   boolean changesRules() {
-    return this == CHANGING || this == CHANGING_HEALTHY;
+    return this == CHANGING || this == CHANGING_HEALTHY || this == DECLARING;
   }
 }

@@ -14,6 +14,7 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
         switch (mode) {
           case SIEGE -> RandomCase.enduring(seed);
           case CHANGING, CHANGING_HEALTHY -> RandomCase.lengthy(seed);
+          case DECLARING -> RandomCase.lengthy(seed).withLateEvents();
           default -> RandomCase.of(seed);
         };
     int epochs = new Trace(workload.batches()).length();
@@ -24,7 +25,9 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
     for (int left = mode.changesRules() ? dice.oneOf(1, 1, 2, 4) : 0; left > 0; left--) {
       long atMs = dice.between(0, epochs * Ledger.EPOCH_MS * dice.oneOf(1, 2, 4) / 4);
       rules = rules.revised(dice);
-      changes.add(new Change(atMs, rules, dice.chance(0.7)));
+      changes.add(
+          new Change(
+              atMs, mode == Mode.DECLARING ? rules.aboutLateEvents() : rules, dice.chance(0.7)));
       trouble = mode.isHealthy() ? trouble : trouble.strikingAt(atMs, dice);
     }
     return new Scenario(mode, workload, trouble, changes);

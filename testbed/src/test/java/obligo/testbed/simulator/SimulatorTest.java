@@ -52,6 +52,11 @@ class SimulatorTest {
     assertEveryInvariantHolds(Mode.CHANGING, 60);
   }
 
+  @Test
+  void aChangeMayDeclareAnEventThatJournalsAlreadyHold() {
+    assertEveryInvariantHolds(Mode.DECLARING, 20);
+  }
+
   /** Random seeds hardly ever have a hub with no nodes and no rules that stalls just then. */
   @Test
   void journalsWaitForAnIdleHubThatHasJustBeenGivenARule() {

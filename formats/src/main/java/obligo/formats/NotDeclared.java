@@ -1,0 +1,10 @@
+package obligo.formats;
+
+import obligo.model.BadInput;
+
+/** Input that could be right after all, if more events have been declared than its reader knows. */
+public final class NotDeclared extends BadInput {
+  public NotDeclared(String message) {
+    super(message);
+  }
+}

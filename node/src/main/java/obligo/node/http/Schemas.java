@@ -1,0 +1,87 @@
+package obligo.node.http;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Function;
+import obligo.formats.BatchJson;
+import obligo.formats.BatchRequest;
+import obligo.formats.NotDeclared;
+import obligo.formats.SchemaJson;
+import obligo.formats.Vocabulary;
+import obligo.model.Schema;
+import obligo.node.host.Host;
+import obligo.node.host.PartitionReplica;
+
+/**
+ * The declared events, as far as this process knows. Each version of the rules can only add to
+ * them, so what it has learnt stays true, and it asks the log only about a type that it has not
+ * heard of.
+ */
+final class Schemas {
+  private static final String CONFIRMED = "/v1/schema?confirm=true";
+
+  /** The means to read batches, under one schema. */
+  record Readers(Vocabulary vocabulary, BatchJson json, BatchRequest binary) {
+    Readers(Vocabulary vocabulary) {
+      this(vocabulary, new BatchJson(vocabulary), new BatchRequest(vocabulary));
+    }
+  }
+
+  private final Host host;
+  private final Leaders leaders;
+  private volatile Readers known;
+
+  Schemas(Host host, Leaders leaders) {
+    this.host = host;
+    this.leaders = leaders;
+    known = new Readers(host.cluster().vocabulary());
+  }
+
+  /** Answers {@code GET /v1/schema}. */
+  void show(Request request) throws IOException {
+    boolean confirm = "true".equals(request.parameters().get("confirm"));
+    request.json(SchemaJson.toText((confirm ? confirmed(request) : heardOf()).vocabulary()));
+  }
+
+  /** Throws {@link NotDeclared} only if the log says so. */
+  <T> T read(Request request, Function<Readers, T> reading) {
+    try {
+      return reading.apply(known);
+    } catch (NotDeclared _) {
+      try {
+        return reading.apply(heardOf());
+      } catch (NotDeclared _) {
+        return reading.apply(confirmed(request));
+      }
+    }
+  }
+
+  private Readers heardOf() {
+    return learn(host.newestRules().schema());
+  }
+
+  private Readers confirmed(Request request) {
+    if (host.partition(0).filter(PartitionReplica::leading).isPresent()) {
+      return heardOf();
+    }
+    Optional<String> answer =
+        request.relayed()
+            ? Optional.empty()
+            : leaders.get(host.cluster().layout().hub(0), CONFIRMED, request.token());
+    return answer
+        .map(text -> learn(SchemaJson.fromText(text).schema()))
+        .orElseThrow(
+            () ->
+                Problem.unavailable(
+                    "partition 0 of the verdict log does not say whether more events have been"
+                        + " declared than this process knows"));
+  }
+
+  private synchronized Readers learn(Schema schema) {
+    Vocabulary wider = known.vocabulary().widened(schema);
+    if (wider.schema().types().size() > known.vocabulary().schema().types().size()) {
+      known = new Readers(wider);
+    }
+    return known;
+  }
+}
