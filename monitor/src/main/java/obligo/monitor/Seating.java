@@ -1,6 +1,6 @@
 package obligo.monitor;
 
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
 import obligo.monitor.plan.Plannings;
@@ -24,4 +24,4 @@ public record Seating(
     Rulebook rulebook,
     Plannings plannings,
     Tuning tuning,
-    Executor spare) {}
+    Consumer<Runnable> spare) {}

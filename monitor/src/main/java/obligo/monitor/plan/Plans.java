@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import obligo.language.Amendment;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
@@ -23,7 +23,7 @@ public final class Plans {
   private static final int SHARED_QUESTIONS = 1 << 12;
 
   private final @Nullable Question[] questions = new Question[SHARED_QUESTIONS];
-  private final Executor spare;
+  private final Consumer<Runnable> spare;
   private final Plannings plannings;
   private final Map<Integer, Plan> byVersion = new HashMap<>();
   private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
@@ -39,7 +39,7 @@ public final class Plans {
   }
 
   /** Versions that it learns of later are compiled by {@code spare}, to be ready at their start. */
-  public Plans(Rulebook rulebook, Plannings plannings, Executor spare) {
+  public Plans(Rulebook rulebook, Plannings plannings, Consumer<Runnable> spare) {
     this.rulebook = rulebook;
     this.plannings = plannings;
     this.spare = spare;
@@ -66,7 +66,7 @@ public final class Plans {
     if (longer.version() > rulebook.version()) {
       rulebook = longer;
       newest = planning(longer.version());
-      spare.execute(newest::get);
+      spare.accept(newest::get);
     }
   }
 

@@ -92,7 +92,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         rulebook,
         cluster.plannings(),
         tuning,
-        Spare.THREAD);
+        Spare.THREAD::execute);
   }
 
   ProcessReport.Replica report(Optional<Lead> lead) {

@@ -5,24 +5,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.LocalCluster;
 import obligo.client.LoggedVerdict;
 import obligo.client.Operator;
 import obligo.client.Subscriber;
-import obligo.formats.EventJson;
 import obligo.formats.Json;
 import obligo.formats.VerdictQuery;
-import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.model.Verdict;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
-import obligo.testbed.workload.Ledger;
+import obligo.testbed.workload.Folders;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.Variant;
@@ -100,7 +97,6 @@ public final class DemoCommand implements Subcommand {
    */
   private static void showPayloads(Meridian workload, Connection connection)
       throws InterruptedException {
-    var format = new EventJson(new Vocabulary(workload.rules().schema(), workload.topology()));
     for (int node = 0; node < NODES; node++) {
       String name = workload.topology().nodes().get(node);
       var replicas = new Operator(connection.replicasOf(node));
@@ -108,9 +104,7 @@ public final class DemoCommand implements Subcommand {
       while (Json.parse(replicas.get(position)).get("epoch").integer() <= SAMPLED_EPOCH) {
         Thread.sleep(Duration.ofMillis(200));
       }
-      Ledger ledger = workload.ledger(node);
-      IntStream.range(0, SAMPLED_EPOCH).forEach(_ -> ledger.next());
-      replicas.post("/v1/batches", Json.write(out -> ledger.next().write(name, format, out)));
+      replicas.post("/v1/batches", Folders.line(workload, node, SAMPLED_EPOCH));
     }
   }
 

@@ -30,7 +30,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
             var crash = new Fault.Crash(dice.below(nodes));
             yield List.of(new Fault(atMs, traceOverMs + 2 * CLOSE_AFTER_MS - atMs, crash));
           }
-          case FAULTY, LOADED, CHANGING ->
+          case FAULTY, LOADED, CHANGING, DECLARING ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();

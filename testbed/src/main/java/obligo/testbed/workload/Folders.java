@@ -35,6 +35,15 @@ public final class Folders {
             });
   }
 
+  /** One epoch of a node's trace, payloads included. */
+  public static String line(Meridian workload, int node, int epoch) {
+    var format = new EventJson(new Vocabulary(workload.rules().schema(), workload.topology()));
+    Ledger ledger = workload.ledger(node);
+    IntStream.range(0, epoch).forEach(_ -> ledger.next());
+    return Json.write(
+        out -> ledger.next().write(workload.topology().nodes().get(node), format, out));
+  }
+
   private static void writeNode(Meridian workload, int node, Path trace) {
     String name = workload.topology().nodes().get(node);
     var format = new EventJson(new Vocabulary(workload.rules().schema(), workload.topology()));
