@@ -1,9 +1,9 @@
 package obligo.monitor.settler;
 
-import java.util.Comparator;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +91,11 @@ final class History {
   }
 
   private static List<Excerpt> excerptsFor(List<Plan> plans) {
-    List<EventType> types = plans.stream().map(plan -> plan.version().ruleSet().schema().types()).max(Comparator.comparingInt(List::size)).orElseThrow();
+    List<EventType> types =
+        plans.stream()
+            .map(plan -> plan.version().ruleSet().schema().types())
+            .max(Comparator.comparingInt(List::size))
+            .orElseThrow();
     List<Set<Field>> tested = types.stream().<Set<Field>>map(_ -> new HashSet<>()).toList();
     for (Plan plan : plans) {
       for (Probe probe : plan.probes()) {
@@ -109,9 +113,7 @@ final class History {
     return span == wantedSpan
         && keepsJust(wantedEpochs)
         && IntStream.range(0, wanted.size())
-            .allMatch(
-                type ->
-                    !keeps(type) || excerpts.get(type).covers(wanted.get(type)));
+            .allMatch(type -> !keeps(type) || excerpts.get(type).covers(wanted.get(type)));
   }
 
   private History(

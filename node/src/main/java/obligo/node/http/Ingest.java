@@ -3,7 +3,7 @@ package obligo.node.http;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import obligo.formats.BatchRequest;
 import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
@@ -27,8 +27,8 @@ final class Ingest {
   private final Schemas schemas;
 
   /** Bytes of bodies in hand. They grow several times over as they become events. */
-  private final Semaphore room =
-      new Semaphore(
+  private final AtomicLong room =
+      new AtomicLong(
           Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * MAX_BODY_BYTES, 256 << 20));
 
   Ingest(Host host, Directory directory, Schemas schemas, Metrics metrics) {
@@ -149,7 +149,10 @@ final class Ingest {
       byte[] piece;
       do {
         // Room is taken as bytes come, so a sender that stalls holds only what it has sent.
-        if (!room.tryAcquire(PIECE_BYTES)) {
+        // One that is refused gives its room up in the same step, or two could refuse each other.
+        if (room.getAndUpdate(free -> free + (free < PIECE_BYTES ? held : -PIECE_BYTES))
+            < PIECE_BYTES) {
+          held = 0;
           throw Problem.busy("too many batches are in hand");
         }
         held += PIECE_BYTES;
@@ -171,7 +174,7 @@ final class Ingest {
 
     @Override
     public void close() {
-      room.release(held);
+      room.addAndGet(held);
     }
   }
 }
