@@ -52,13 +52,14 @@ public final class NodeMonitor implements Monitor {
   private long reviewAtMs = Long.MIN_VALUE;
   private long ownFloor = Notices.NO_FLOOR;
   private long sharedFloor;
-  private volatile Pressure pressure = new Pressure(false, 0);
+  private volatile Pressure pressure;
 
   public NodeMonitor(Seating seating, SavedEpochs journal, Wire wire) {
     Tuning tuning = seating.tuning();
     Desk desk = new Desk();
     this.seating = seating;
     this.journal = journal;
+    pressure = new Pressure(false, 0, seating.rulebook());
     hub = seating.layout().hubOf(seating.self().participant());
     pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
     plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
@@ -82,17 +83,13 @@ public final class NodeMonitor implements Monitor {
    *
    * @param overloaded whether so many instances are open that batches should be refused
    * @param lagEpochs how many saved epochs it has yet to start on
+   * @param rulebook the versions that it has heard of, which may declare more events
    */
-  public record Pressure(boolean overloaded, long lagEpochs) {}
+  public record Pressure(boolean overloaded, long lagEpochs, Rulebook rulebook) {}
 
   /** Any thread may ask. */
   public Pressure pressure() {
     return pressure;
-  }
-
-  /** The versions that it has heard of. Any thread may ask. */
-  public Rulebook rulebook() {
-    return plans.rulebook();
   }
 
   @Override
@@ -178,7 +175,8 @@ public final class NodeMonitor implements Monitor {
     pressure =
         new Pressure(
             owner.shelved() > MOST_SHELVED_FOR_A_LIVE_CASE * seating.tuning().liveCases(),
-            journal.next() - reporter.docket().next());
+            journal.next() - reporter.docket().next(),
+            plans.rulebook());
     return isLeft;
   }
 

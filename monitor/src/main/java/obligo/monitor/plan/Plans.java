@@ -30,7 +30,7 @@ public final class Plans {
   private final List<Plan> compiled = new ArrayList<>();
   private final Set<String> globalRules = new HashSet<>();
   private int versionsScanned;
-  private volatile Rulebook rulebook;
+  private Rulebook rulebook;
   private Deferred<Plan> newest;
   private long lookBack;
 
@@ -56,7 +56,6 @@ public final class Plans {
         new Plans(Rulebook.of(change.next())).lookBack());
   }
 
-  /** Any thread may ask. */
   public Rulebook rulebook() {
     return rulebook;
   }

@@ -137,7 +137,7 @@ public final class JournalReplica extends Replica {
   @Override
   Rulebook rulebook() {
     return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
-        ? monitor.rulebook()
+        ? monitor.pressure().rulebook()
         : cluster.rulebook();
   }
 
