@@ -45,7 +45,8 @@ public final class JavaCommand {
           "-XX:InitiatingHeapOccupancyPercent=35",
           "-XX:MinHeapFreeRatio=20",
           "-XX:MaxHeapFreeRatio=55",
-          "-XX:MetaspaceSize=96m");
+          "-XX:MetaspaceSize=96m",
+          "-XX:TrimNativeHeapInterval=20000");
 
   private final Path deploymentFile;
   private final boolean crowded;

@@ -85,6 +85,8 @@ final class Rehearsal {
       ProcessSpec process = DeploymentFile.read(Path.of(arguments[0])).process(arguments[1]);
       if (!Files.exists(Path.of(process.data()))) {
         attempt(process.busy());
+        // Now, and not in the first epochs, and so that the heap starts small.
+        System.gc();
       }
     } catch (BadInput _) {
       // The process will meet the same, and report it.

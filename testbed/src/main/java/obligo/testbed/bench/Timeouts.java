@@ -16,8 +16,8 @@ final class Timeouts {
   static long count() {
     try {
       List<String> lines = Files.readAllLines(Path.of("/proc/net/netstat"));
-      int column = List.of(lines.getFirst().split(" ")).indexOf("TCPTimeouts");
-      return column < 0 ? 0 : Long.parseLong(lines.get(1).split(" ")[column]);
+      int column = List.of(lines.getFirst().split(" ", -1)).indexOf("TCPTimeouts");
+      return column < 0 ? 0 : Long.parseLong(lines.get(1).split(" ", -1)[column]);
     } catch (IOException _) {
       return 0;
     }
