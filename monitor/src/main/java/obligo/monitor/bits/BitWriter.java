@@ -73,6 +73,10 @@ public final class BitWriter {
     }
   }
 
+  public long bits() {
+    return (long) Byte.SIZE * size + pendingBits;
+  }
+
   /** Fills up the last byte with zeros. */
   public byte[] finish() {
     write(0, -pendingBits & 7);

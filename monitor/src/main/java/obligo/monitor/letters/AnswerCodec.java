@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import obligo.model.Epochs;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
@@ -16,10 +17,13 @@ import obligo.monitor.logic.EpochSet;
  *
  * <pre>
  * answers = heard, ended, unusual? [closed? forgotten? rate gaps], runs, run*, [digest? [digest]]
- * run     = epoch, slot, amount, sightings, cell bits, (gap between ages, cell)*
+ * run     = epoch, slot, amount, sightings, cell bits, ranked?, (gap between ranks or ages, cell)*
  * </pre>
  */
 final class AnswerCodec {
+  private static final int USUAL_STEP = 2;
+
+  private final Sighted sighted = new Sighted();
   private long heard;
   private long ended = -1;
   private int rateBits = Answers.UNKNOWN_RATE;
@@ -40,22 +44,13 @@ final class AnswerCodec {
       write(answers.gaps(), out);
     }
     remember(answers);
+    sighted.begin(answers.serials());
     out.writeSmall(answers.runs().size());
     long epoch = ended;
     for (Answers.Run run : answers.runs()) {
       out.writeSigned(run.epoch() - epoch);
       epoch = run.epoch();
-      out.writeSmall(run.slot());
-      out.writeSigned(run.amount() - 1);
-      out.writeSmall(run.ages().length - 1);
-      int cellBits =
-          Integer.SIZE - Integer.numberOfLeadingZeros(Arrays.stream(run.cells()).max().orElse(0));
-      out.writeSmall(cellBits);
-      Deltas deltas = new Deltas(8);
-      for (int i = 0; i < run.ages().length; i++) {
-        deltas.write(run.ages()[i] - (i == 0 ? 0 : run.ages()[i - 1]), out);
-        out.write(run.cells()[i], cellBits);
-      }
+      write(run, out);
     }
     if (!answers.runs().isEmpty()) {
       out.write(answers.digest().length > 0);
@@ -63,8 +58,11 @@ final class AnswerCodec {
     }
   }
 
-  Answers read(BitReader in) {
+  /** Asks once how many obligations the letters that the settler has heard had. */
+  Answers read(LongUnaryOperator serialsIn, BitReader in) {
     long nowHeard = heard + in.readSmall();
+    long serials = serialsIn.applyAsLong(nowHeard);
+    sighted.begin(serials);
     long nowEnded = ended + in.readNear(2);
     in.require(nowEnded <= 2 * Epochs.MAX);
     boolean unusual = in.readBit();
@@ -77,27 +75,55 @@ final class AnswerCodec {
     for (int left = in.readCount(); left > 0; left--) {
       epoch += in.readSigned();
       in.require(epoch >= 0 && epoch < FOREVER);
-      runs.add(readRun(epoch, in));
+      runs.add(readRun(epoch, serials, in));
     }
     byte[] digest = in.readBytes(!runs.isEmpty() && in.readBit() ? Values.DIGEST_BYTES : 0);
     Answers answers =
-        new Answers(nowHeard, nowEnded, closed, forgotten, nowRateBits, gaps, runs, digest);
+        new Answers(
+            nowHeard, serials, nowEnded, closed, forgotten, nowRateBits, gaps, runs, digest);
     remember(answers);
     return answers;
   }
 
-  private static Answers.Run readRun(long epoch, BitReader in) {
+  private void write(Answers.Run run, BitWriter out) {
+    out.writeSmall(run.slot());
+    out.writeSigned(run.amount() - 1);
+    out.writeSmall(run.ages().length - 1);
+    int cellBits =
+        Integer.SIZE - Integer.numberOfLeadingZeros(Arrays.stream(run.cells()).max().orElse(0));
+    out.writeSmall(cellBits);
+    long[] ranks = sighted.ranksOf(run.ages());
+    out.write(ranks != null);
+    long[] places = ranks != null ? ranks : run.ages();
+    Deltas steps = new Deltas(USUAL_STEP);
+    long least = 0;
+    for (int i = 0; i < places.length; i++) {
+      steps.write(places[i] - least, out);
+      least = places[i] + (ranks != null ? 1 : 0);
+      out.write(run.cells()[i], cellBits);
+    }
+    sighted.add(run.ages());
+  }
+
+  private Answers.Run readRun(long epoch, long serials, BitReader in) {
     int slot = in.readAtMost(Integer.MAX_VALUE);
     long amount = in.readSigned() + 1;
     in.require(amount >= 0 && amount <= Integer.MAX_VALUE);
-    long[] ages = new long[in.readCount() + 1];
-    int[] cells = new int[ages.length];
+    long[] places = new long[in.readCount() + 1];
+    int[] cells = new int[places.length];
     int cellBits = in.readAtMost(Integer.SIZE - 1);
-    Deltas deltas = new Deltas(8);
-    for (int i = 0; i < ages.length; i++) {
-      ages[i] = (i == 0 ? 0 : ages[i - 1]) + deltas.read(in);
+    boolean ranked = in.readBit();
+    Deltas steps = new Deltas(USUAL_STEP);
+    long least = 0;
+    for (int i = 0; i < places.length; i++) {
+      long step = steps.read(in);
+      in.require(step < serials - least);
+      places[i] = least + step;
+      least = places[i] + (ranked ? 1 : 0);
       cells[i] = (int) in.read(cellBits);
     }
+    long[] ages = ranked ? sighted.agesOf(places) : places;
+    sighted.add(ages);
     return new Answers.Run(epoch, slot, (int) amount, ages, cells);
   }
 

@@ -200,6 +200,7 @@ public final class Answerer {
     answerCodec.write(
         new Answers(
             heard,
+            serials,
             settler.ended(),
             settler.closed(),
             forgotten,

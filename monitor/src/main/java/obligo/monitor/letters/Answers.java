@@ -7,6 +7,7 @@ import obligo.monitor.logic.EpochSet;
  * One letter's answers. With them goes a progress mark: for the obligations of the first {@code
  * heard} letters, nothing is left to say of the epochs up to {@code ended}.
  *
+ * @param serials how many obligations those letters had
  * @param forgotten whether the settler has dropped all obligations, because their owner did not
  *     take its answers
  * @param rateBits the settler's events in an epoch, as a power of two
@@ -15,6 +16,7 @@ import obligo.monitor.logic.EpochSet;
  */
 record Answers(
     long heard,
+    long serials,
     long ended,
     boolean closed,
     boolean forgotten,

@@ -33,6 +33,7 @@ final class AskCodec {
   /** The most recently used first. */
   private final List<Question> questions = new ArrayList<>(2);
 
+  private final Series.ByFields series = new Series.ByFields();
   private long anchor;
   private int fingerprintBits = Watch.WHOLE;
   private long serials;
@@ -90,16 +91,18 @@ final class AskCodec {
     out.writeSmall(group.items().size() - 1);
     serials += group.items().size();
     int gapBits = gapBits(group.items().size());
+    Series keys = keysOf(question);
+    Series parameters = series.of(question.parameters());
     long previous = 0;
     for (Asks.Item item : group.items()) {
       if (fingerprintBits == Watch.WHOLE) {
-        Values.write(item.trigger(), question.strand().key(), out);
+        keys.write(item.trigger(), out);
       } else {
         long fingerprint = item.keyHash() >>> (Watch.WHOLE - fingerprintBits);
         writeRice(fingerprint - previous, gapBits, out);
         previous = fingerprint;
       }
-      Values.write(item.trigger(), question.parameters(), out);
+      parameters.write(item.trigger(), out);
     }
   }
 
@@ -121,23 +124,29 @@ final class AskCodec {
     boolean whole = fingerprintBits == Watch.WHOLE;
     boolean bare = question.parameters().isEmpty() && (!whole || question.strand().key().isEmpty());
     int gapBits = gapBits(count);
+    Series keys = keysOf(question);
+    Series parameters = series.of(question.parameters());
     List<Received> items = new ArrayList<>();
     long fingerprint = 0;
     while (items.size() < count) {
       Event trigger = bare ? Event.UNDECLARED : Values.blank(question.strand().trigger());
       long keyHash;
       if (whole) {
-        Values.read(trigger, question.strand().key(), in);
+        keys.read(trigger, in);
         keyHash = question.strand().keyHash(trigger);
       } else {
         fingerprint += readRice(gapBits, in);
         keyHash = fingerprint << (Watch.WHOLE - fingerprintBits);
       }
-      Values.read(trigger, question.parameters(), in);
+      parameters.read(trigger, in);
       items.add(new Received(keyHash, trigger));
     }
     long resume = Math.max(0, anchor + question.first()) + skipped;
     return new Asks.Group(new Watch.Asked(question, anchor, resume, fingerprintBits), items);
+  }
+
+  private Series keysOf(Question question) {
+    return series.of(fingerprintBits == Watch.WHOLE ? question.strand().key() : List.of());
   }
 
   private void write(Question question, BitWriter out) {

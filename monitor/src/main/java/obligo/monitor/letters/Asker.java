@@ -59,6 +59,17 @@ public final class Asker extends Source {
     long written() {
       return heard + unheard.size();
     }
+
+    /**
+     * How many obligations the first so many letters had. {@link #heard} must be set to it next.
+     */
+    long serialsIn(long letters, BitReader in) {
+      in.require(letters <= written());
+      for (long letter = heard; letter < letters; letter++) {
+        serialsHeard = unheard.dequeueLong();
+      }
+      return serialsHeard;
+    }
   }
 
   private final Line line;
@@ -186,14 +197,9 @@ public final class Asker extends Source {
   }
 
   public void read(BitReader in) {
-    Answers answers = session.answerCodec.read(in);
-    in.require(answers.heard() <= session.written());
-    long serials = session.serialsHeard;
-    for (long letter = session.heard; letter < answers.heard(); letter++) {
-      serials = session.unheard.dequeueLong();
-    }
+    Answers answers = session.answerCodec.read(heard -> session.serialsIn(heard, in), in);
     // Until the sightings are taken, the old mark must stand for whatever has to be asked again.
-    List<Slip> doubted = answers.forgotten() ? session.sent.live() : doubted(answers, serials, in);
+    List<Slip> doubted = answers.forgotten() ? session.sent.live() : doubted(answers, in);
     List<Obligation> again = new ArrayList<>();
     for (Slip slip : doubted) {
       Obligation obligation = Objects.requireNonNull(slip.obligation);
@@ -202,14 +208,15 @@ public final class Asker extends Source {
       obligation.suspend();
     }
     session.heard = answers.heard();
-    session.serialsHeard = serials;
-    forEachSighting(answers, serials, Slip::sight);
+
+    forEachSighting(answers, Slip::sight);
     gaps = gaps.union(answers.gaps());
     ended = Math.max(ended, answers.ended());
     session.mark = answers.closed() ? FOREVER : answers.ended();
     session.rateBits = answers.rateBits();
     answers.runs().forEach(run -> session.sightings += run.ages().length);
-    session.keysRepeat |= session.sightings > SIGHTINGS_OF_A_REPEATED_KEY * (serials + 16);
+    session.keysRepeat |=
+        session.sightings > SIGHTINGS_OF_A_REPEATED_KEY * (answers.serials() + 16);
     quietSince = line.pace().epoch();
     for (Obligation obligation : again) {
       if (obligation.through() < FOREVER) {
@@ -223,11 +230,10 @@ public final class Asker extends Source {
   }
 
   /** No sighting of a fingerprint is believed unless the settler saw the very keys that we hold. */
-  private List<Slip> doubted(Answers answers, long serials, BitReader in) {
+  private List<Slip> doubted(Answers answers, BitReader in) {
     List<Slip> fingerprints = new ArrayList<>();
     forEachSighting(
         answers,
-        serials,
         (slip, run, _) -> {
           var question = Objects.requireNonNull(slip.asked).question();
           in.require(run.slot() < question.probes().size());
@@ -248,10 +254,10 @@ public final class Asker extends Source {
     void accept(Slip slip, Answers.Run run, int cell);
   }
 
-  private void forEachSighting(Answers answers, long serials, SightingVisitor visitor) {
+  private void forEachSighting(Answers answers, SightingVisitor visitor) {
     for (Answers.Run run : answers.runs()) {
       for (int i = 0; i < run.ages().length; i++) {
-        Slip slip = session.sent.get(serials - 1 - run.ages()[i]);
+        Slip slip = session.sent.get(answers.serials() - 1 - run.ages()[i]);
         if (slip != null) {
           visitor.accept(slip, run, run.cells()[i]);
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import obligo.monitor.Tuning;
+import obligo.monitor.bits.BitWriter;
 import obligo.monitor.owner.Obligation;
 import obligo.monitor.plan.Question;
 import obligo.monitor.settler.Watch;
@@ -30,6 +31,7 @@ final class UnsentSlips {
   /** While a long window fills, few fingerprints are exposed yet, but they may stay so. */
   private static final int LEAST_PART_OF_WINDOW = 8;
 
+  private static final int KEYS_TRIED = 6;
   private static final int LONGEST_FINGERPRINT = 56;
   private static final long LONGEST_EXPOSURE_EPOCHS = 1 << 16;
 
@@ -37,6 +39,7 @@ final class UnsentSlips {
 
   private final int fingerprintSetting;
   private final List<Slip> slips = new ArrayList<>();
+  private final Series.ByFields trials = new Series.ByFields();
   private int dropped;
 
   UnsentSlips(int fingerprintSetting) {
@@ -91,7 +94,7 @@ final class UnsentSlips {
     for (var entry : kinds.entrySet()) {
       Kind kind = entry.getKey();
       List<Slip> alike = entry.getValue();
-      int bits = fingerprintBits(kind, alike.getFirst(), count, exposed, rateBits);
+      int bits = fingerprintBits(kind, alike, count, exposed, rateBits);
       Watch.Asked asked = new Watch.Asked(kind.question, kind.anchor, kind.resume, bits);
       if (bits != Watch.WHOLE) {
         alike.sort((left, right) -> Long.compareUnsigned(left.keyHash(), right.keyHash()));
@@ -106,7 +109,8 @@ final class UnsentSlips {
    * A fingerprint must tell its key from all the settler's events until it meets its own, and do so
    * for every obligation in a letter. Sorting gives back the bits spent on the latter.
    */
-  private int fingerprintBits(Kind kind, Slip sample, int inLetter, long exposed, int rateBits) {
+  private int fingerprintBits(
+      Kind kind, List<Slip> alike, int inLetter, long exposed, int rateBits) {
     Question question = kind.question;
     if (kind.needsWholeKey
         || question.strand().key().isEmpty()
@@ -120,13 +124,23 @@ final class UnsentSlips {
     long exposure =
         Math.max(EPOCHS_AN_ANSWER * (exposed + inLetter), window * inLetter / LEAST_PART_OF_WINDOW);
     int bits = rateBits + bitsOf(exposure) + MARGIN_BITS;
-    long saved =
-        (long) inLetter
-            * (Values.bits(sample.trigger(), question.strand().key()) - bits + bitsOf(inLetter));
+    long saved = (long) inLetter * (wholeKeyBits(question, alike) - bits + bitsOf(inLetter));
     boolean worthADigest = saved > 3L * Byte.SIZE * Values.DIGEST_BYTES / 2;
     return rateBits != Answers.UNKNOWN_RATE && worthADigest && bits <= LONGEST_FINGERPRINT
         ? bits
         : Watch.WHOLE;
+  }
+
+  /** By trial on the last few. The first of several only sets the scene for the others. */
+  private long wholeKeyBits(Question question, List<Slip> alike) {
+    Series keys = trials.of(question.strand().key());
+    int from = Math.max(0, alike.size() - KEYS_TRIED);
+    if (alike.size() > 1) {
+      keys.write(alike.get(from++).trigger(), new BitWriter());
+    }
+    BitWriter out = new BitWriter();
+    alike.subList(from, alike.size()).forEach(slip -> keys.write(slip.trigger(), out));
+    return out.bits() / (alike.size() - from);
   }
 
   private void purge() {

@@ -55,14 +55,14 @@ public final class Values {
   }
 
   /** By UTF-16 units, as UTF-8 would make all lone surrogates equal. ASCII takes a byte each. */
-  private static void write(String text, BitWriter out) {
+  static void write(String text, BitWriter out) {
     out.writeSmall(text.length());
     for (int i = 0; i < text.length(); i++) {
       out.writeNear(text.charAt(i), ASCII_BITS);
     }
   }
 
-  private static String readText(BitReader in) {
+  static String readText(BitReader in) {
     StringBuilder text = new StringBuilder();
     for (int left = in.readCount(); left > 0; left--) {
       text.append((char) in.readNear(ASCII_BITS));
@@ -77,12 +77,6 @@ public final class Values {
       length += text.length();
     }
     return length;
-  }
-
-  static int bits(Event event, List<Field> fields) {
-    BitWriter out = new BitWriter();
-    write(event, fields, out);
-    return Byte.SIZE * out.finish().length;
   }
 
   /** 128 bits of SHA-256 over a run of keys. No key's code is a prefix of another's. */

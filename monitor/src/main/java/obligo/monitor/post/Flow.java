@@ -3,26 +3,26 @@ package obligo.monitor.post;
 /** Whether enough passes between two participants to be worth packets of their own. */
 final class Flow {
   /**
-   * A datagram costs about 48 bytes, and one goes each way five times a second, if only to
-   * acknowledge the other. A relay costs the payload again. The two limits differ so that routes do
-   * not flap.
+   * A flow of its own takes a packet each way five times a second, and a relay costs the payload
+   * again. These are the payloads, in overheads of a packet a second, at which it changes over.
+   * They differ so that routes do not flap.
    */
-  private static final double HEAVY_BYTES_A_SECOND = 600;
+  private static final double HEAVY = 11;
 
-  private static final double THIN_BYTES_A_SECOND = 450;
+  private static final double THIN = 8;
   private static final double MEMORY_SECONDS = 4;
   private static final int STEP_MS = 100;
 
   /** A link with a far hub saves less: our own may well deliver the parcel itself. */
   private static final double HUB_FACTOR = 4;
 
-  private final double factor;
+  private final double unitBytes;
   private double recentBytes;
   private long asOfMs;
   private boolean heavy;
 
-  Flow(boolean withHub) {
-    factor = withHub ? HUB_FACTOR : 1;
+  Flow(int overheadBytes, boolean withHub) {
+    unitBytes = overheadBytes * (withHub ? HUB_FACTOR : 1);
   }
 
   boolean isHeavy() {
@@ -35,8 +35,6 @@ final class Flow {
       asOfMs = nowMs;
     }
     recentBytes += bytes;
-    heavy =
-        recentBytes / MEMORY_SECONDS
-            > factor * (heavy ? THIN_BYTES_A_SECOND : HEAVY_BYTES_A_SECOND);
+    heavy = recentBytes / MEMORY_SECONDS > unitBytes * (heavy ? THIN : HEAVY);
   }
 }

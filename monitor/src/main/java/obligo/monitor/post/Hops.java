@@ -40,7 +40,13 @@ final class Hops {
     this.turn = new Turn(pace);
     this.seats = new byte[layout.participants()];
     Arrays.fill(seats, (byte) Address.EVERY_SEAT);
-    this.routes = new Routes(layout, self, relay, to -> wire.prepare(new Address(to, seatOf(to))));
+    this.routes =
+        new Routes(
+            layout,
+            self,
+            relay,
+            wire.overheadBytes(),
+            to -> wire.prepare(new Address(to, seatOf(to))));
   }
 
   long dueMs() {

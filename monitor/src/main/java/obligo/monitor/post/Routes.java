@@ -18,11 +18,13 @@ final class Routes {
   private final Layout layout;
   private final int self;
   private final boolean relay;
+  private final int overheadBytes;
   private final IntPredicate connected;
   private final Int2ObjectMap<Flow> flows = new Int2ObjectOpenHashMap<>();
   private final Int2LongMap silentUntilMs = new Int2LongOpenHashMap(0);
 
-  Routes(Layout layout, int self, boolean relay, IntPredicate connected) {
+  Routes(Layout layout, int self, boolean relay, int overheadBytes, IntPredicate connected) {
+    this.overheadBytes = overheadBytes;
     this.layout = layout;
     this.self = self;
     this.relay = relay;
@@ -70,7 +72,8 @@ final class Routes {
   }
 
   private Flow flowWith(int other) {
-    return flows.computeIfAbsent(other, _ -> new Flow(layout.isHub(self) || layout.isHub(other)));
+    return flows.computeIfAbsent(
+        other, _ -> new Flow(overheadBytes, layout.isHub(self) || layout.isHub(other)));
   }
 
   /**

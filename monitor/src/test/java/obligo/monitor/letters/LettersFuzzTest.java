@@ -33,7 +33,7 @@ class LettersFuzzTest {
   @FuzzTest(maxDuration = "60s")
   void anyLetterIsReadOrRefused(byte[] letter) {
     readOrRefuse(letter, in -> new AskCodec().read(PLANS, in));
-    readOrRefuse(letter, in -> new AnswerCodec().read(in));
+    readOrRefuse(letter, in -> new AnswerCodec().read(_ -> 1_000, in));
     readOrRefuse(letter, in -> Notices.read(5, in));
   }
 

@@ -13,7 +13,7 @@ class RoutesTest {
   void aHeavyFlowKeepsToTheHubUntilItsConnectionIsUp() {
     Layout layout = new Layout(List.of(0, 0), 1);
     Set<Integer> connected = new HashSet<>();
-    Routes routes = new Routes(layout, 0, true, connected::contains);
+    Routes routes = new Routes(layout, 0, true, 52, connected::contains);
     routes.count(1, 1 << 20, 0);
     assertThat(routes.nextHop(1, Route.USUAL, 0)).isEqualTo(layout.hub(0));
 
