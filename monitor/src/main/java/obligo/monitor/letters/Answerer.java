@@ -76,8 +76,7 @@ public final class Answerer {
   private long serials;
   private long forgottenBelow;
   private boolean forgotten;
-  private long wishFrom = FOREVER;
-  private long wishThrough = -1;
+  private EpochSet wished = EpochSet.NONE;
   private long marked = -1;
   private long firstAsked = FOREVER;
   private EpochSet toldGaps = EpochSet.NONE;
@@ -132,11 +131,11 @@ public final class Answerer {
       }
     }
     heard++;
-    if (asks.wish() instanceof Asks.Wish(long from, long through)) {
-      wishFrom = marked >= wishThrough ? from : Math.min(wishFrom, from);
-      wishThrough = Math.max(wishThrough, through);
-      if (from <= settler.through()) {
-        owe(Math.max(from, firstAnchor));
+    Asks.Wish wish = asks.wish();
+    if (wish != null) {
+      wished = wished.union(wish.epochs()).intersection(EpochSet.of(marked + 1, FOREVER));
+      if (wish.from() <= settler.through()) {
+        owe(Math.max(wish.from(), firstAnchor));
       }
     }
     if (settler.closed()) {
@@ -147,8 +146,8 @@ public final class Answerer {
 
   /** The settler has moved on, so a progress mark may be owed. */
   public void review() {
-    long wanted = Math.max(wishFrom, marked + 1);
-    if (wanted <= Math.min(wishThrough, settler.through()) && marked < FOREVER) {
+    long wanted = wished.ceiling(marked + 1);
+    if (wanted <= settler.through() && wanted < FOREVER) {
       owe(wanted);
     } else if (settler.closed() && marked < FOREVER) {
       owe(settler.ended());
@@ -156,7 +155,7 @@ public final class Answerer {
   }
 
   boolean isAtRest() {
-    return !hasLetter() && marked >= wishThrough;
+    return !hasLetter() && wished.ceiling(marked + 1) >= FOREVER;
   }
 
   public boolean hasLetter() {

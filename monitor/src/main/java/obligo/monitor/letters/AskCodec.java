@@ -19,7 +19,7 @@ import obligo.monitor.settler.Watch;
  * Packs obligations. Each end has one for a stream, and both remember the same of earlier letters.
  *
  * <pre>
- * asks     = groups, group*, withdrawals, serial gap*, wish? [from, length]
+ * asks     = groups, group*, withdrawals, serial gap*, wish? [from, length, skips? [a bit for each]]
  * group    = question, anchor, resume? [resume], fingerprint bits, items, item*
  * question = its place among those used before; or else its version and probes
  * item     = (gap between sorted fingerprints | whole key), parameters
@@ -52,7 +52,13 @@ final class AskCodec {
     out.write(wish != null);
     if (wish != null) {
       out.writeSigned(wish.from() - anchor);
-      out.writeSmall(wish.through() == FOREVER ? 0 : wish.through() - wish.from() + 1);
+      out.writeSmall(wish.through() - wish.from());
+      if (wish.through() > wish.from()) {
+        out.write(wish.skipped() != 0);
+        out.write(
+            wish.skipped() >>> 1,
+            wish.skipped() == 0 ? 0 : (int) (wish.through() - wish.from() - 1));
+      }
     }
   }
 
@@ -74,8 +80,11 @@ final class AskCodec {
     }
     long from = anchor + in.readSigned();
     long length = in.readSmall();
+    boolean skips = length > 0 && in.readBit();
+    in.require(Math.abs(from) < FOREVER && length < (skips ? Long.SIZE : FOREVER));
+    long skipped = skips ? in.read((int) length - 1) << 1 : 0;
     return new Asks(
-        groups, withdrawn, new Asks.Wish(from, length == 0 ? FOREVER : from + length - 1));
+        groups, withdrawn, new Asks.Wish(from, Math.min(from + length, FOREVER), skipped));
   }
 
   private void write(Asks.Group group, BitWriter out) {

@@ -26,6 +26,9 @@ public final class Asker extends Source {
   private static final int WISH_AHEAD_EPOCHS = 3;
   private static final int WISH_LENGTH_EPOCHS = 32;
 
+  /** From a mark that is still on its way to a deadline that is just coming near. */
+  private static final int NEAR_DUES_EPOCHS = 8;
+
   /**
    * However far off its deadlines, an obligation hears this often, so that journals can be trimmed.
    */
@@ -138,7 +141,9 @@ public final class Asker extends Source {
   public void review() {
     Asks.Wish wish = wish(false);
     if (wish != null) {
-      hurry(Math.max(wish.from(), unsent.size() > 0 ? line.pace().epoch() : 0));
+      long unwished = markHungry == 0 ? firstUnwished() : FOREVER;
+      long needed = unwished < FOREVER ? unwished : wish.from();
+      hurry(Math.max(needed, unsent.size() > 0 ? line.pace().epoch() : 0));
     } else if (!session.withdrawn.isEmpty() && session.sent.isEmpty()) {
       hurry(line.pace().epoch());
     }
@@ -311,13 +316,27 @@ public final class Asker extends Source {
           ? null
           : new Asks.Wish(dueSoon ? Math.min(from, epoch) : from, epoch + WISH_LENGTH_EPOCHS);
     }
-    if (isNear(due) && (dueSoon || !isWishedFor(due))) {
-      return new Asks.Wish(due, lastDueWithin(WISH_LENGTH_EPOCHS));
+    if (isNear(due) && (dueSoon || firstUnwished() < FOREVER)) {
+      return Asks.Wish.of(due, duesWithin(WISH_LENGTH_EPOCHS));
     }
     boolean longQuiet = line.pace().epoch() - quietSince > REFRESH_EPOCHS;
     return longQuiet && !session.sent.isEmpty()
         ? new Asks.Wish(line.pace().epoch(), line.pace().epoch())
         : null;
+  }
+
+  /** The first epoch that is nearly due and has no mark coming, or {@code FOREVER}. */
+  private long firstUnwished() {
+    long first = firstDue();
+    for (long left = isNear(first) ? duesWithin(NEAR_DUES_EPOCHS) : 0;
+        left != 0;
+        left &= left - 1) {
+      long due = first + Long.numberOfTrailingZeros(left);
+      if (isNear(due) && !isWishedFor(due)) {
+        return due;
+      }
+    }
+    return FOREVER;
   }
 
   private boolean isNear(long due) {
@@ -330,6 +349,6 @@ public final class Asker extends Source {
     if (due <= session.mark) {
       return session.wishedIn >= session.heard && wished.from() <= session.mark;
     }
-    return wished.from() <= due && due <= wished.through();
+    return wished.contains(due);
   }
 }

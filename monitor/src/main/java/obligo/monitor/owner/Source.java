@@ -1,7 +1,5 @@
 package obligo.monitor.owner;
 
-import static obligo.model.Epochs.FOREVER;
-
 import java.util.List;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.time.Agenda;
@@ -71,13 +69,9 @@ public abstract class Source implements Waits.Awaited {
     return Math.min(shelvedDue, agenda.isEmpty() ? Long.MAX_VALUE : agenda.first());
   }
 
-  /** The last awaited epoch that is at most this far after the first. */
-  protected final long lastDueWithin(long epochs) {
-    long first = firstDue();
-    long limit = Math.min(FOREVER, first + epochs);
-    return agenda.isEmpty() || agenda.first() > limit
-        ? first
-        : Math.max(first, agenda.lastBefore(limit + 1));
+  /** A bit for each of so many epochs from the first that is awaited on, set if it is awaited. */
+  protected final long duesWithin(int epochs) {
+    return 1 | agenda.dueFrom(firstDue(), epochs);
   }
 
   /** Wakes what was waiting for the present mark. */

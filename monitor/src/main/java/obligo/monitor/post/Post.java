@@ -105,9 +105,9 @@ public final class Post {
       return;
     }
     if (itsIncarnation > incarnations[participant]) {
-      // Most pairs of nodes never write to each other, so a lease alone does not make them peers.
-      boolean involvesHub = layout.isHub(self) || layout.isHub(participant);
-      Peer peer = involvesHub ? peer(participant) : peers.get(participant);
+      // Most participants never write to each other, so a lease alone does not make them peers.
+      boolean isNear = layout.isHub(participant) || layout.hubOf(participant) == self;
+      Peer peer = isNear ? peer(participant) : peers.get(participant);
       incarnations[participant] = itsIncarnation;
       hops.replace(participant, seat);
       if (peer != null) {

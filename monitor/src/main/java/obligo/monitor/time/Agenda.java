@@ -89,9 +89,13 @@ public final class Agenda<T extends Agenda.Entry> {
     return rows.isEmpty() ? FOREVER : rows.firstLongKey();
   }
 
-  /** The last epoch before {@code limit} at which something is due. There must be one. */
-  public long lastBefore(long limit) {
-    return rows.headMap(limit).lastLongKey();
+  /** A bit for each of so many epochs from {@code first} on, set if something is due then. */
+  public long dueFrom(long first, int epochs) {
+    long bits = 0;
+    for (var due = rows.subMap(first, first + epochs).keySet().iterator(); due.hasNext(); ) {
+      bits |= 1L << (due.nextLong() - first);
+    }
+    return bits;
   }
 
   public void schedule(T scheduled, long epoch) {
