@@ -66,12 +66,12 @@ regions 1.2, verdict records 1.3, and packets 2.7 (now 1.8).
 
 **The total share with local journals is missed**: 11.3% here, as each record is copied twice more. It needs a byte
 share of 7.5%. Datagrams in place of TCP would save about 1.0 by arithmetic, and the settler's own detection of false
-matches 0.3; together they would just do. Neither was tried.
+matches 0.3; together they would just do. [the-last-two-points.md](the-last-two-points.md) goes on from here.
 
 ## A deadline counted from the wrong news
 
 One healthy seed in a run of 10,000 (500648) came in at 532 ms. A rule looked at a group, and the owner's own event
 decided it while an earlier one was still on its way from another member. The verdict waited as if it were fresh. A
-verdict that more than one node could have proved is now taken to be two epochs old. Meridian's figures in the
+verdict that more than one node could have proved is now taken to be two epochs old; seed 777040 later showed that it must be three. Meridian's figures in the
 simulator (40 nodes) did not move. A chain or an `until` whose goal is at either of two nodes can still be late in
 this way, in principle; no seed has shown it.
