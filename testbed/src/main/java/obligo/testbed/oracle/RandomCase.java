@@ -68,6 +68,20 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
     return new RandomCase(usual.topology, List.copyOf(rules), usual.batches);
   }
 
+  /** A long case whose rules all look for keys, at groups or at the nodes that triggers name. */
+  public static RandomCase keyed(long seed) {
+    RandomCase usual = lengthy(seed);
+    Dice dice = new Dice(seed + 2);
+    List<String> rules = new ArrayList<>();
+    for (int strands = dice.between(1, 2); strands > 0; strands--) {
+      KeyedRules writer = new KeyedRules(dice);
+      for (int left = dice.oneOf(1, 2, 3, 6); left > 0; left--) {
+        rules.add("rule k" + rules.size() + " " + writer.next());
+      }
+    }
+    return new RandomCase(usual.topology, List.copyOf(rules), usual.batches);
+  }
+
   /** A case whose trace is long enough for a change of rules to come into force. */
   public static RandomCase lengthy(long seed) {
     return LongStream.iterate(seed, other -> other + (seed < 0 ? -1L << 41 : 1L << 41))

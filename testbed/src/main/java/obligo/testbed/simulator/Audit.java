@@ -59,7 +59,7 @@ final class Audit {
 
   private Optional<Integer> silentNode() {
     return scenario.trouble().faults().stream()
-        .filter(_ -> scenario.mode() == Mode.SILENT)
+        .filter(_ -> scenario.mode().isSilent())
         .map(fault -> ((Fault.Crash) fault.kind()).participant())
         .findFirst();
   }

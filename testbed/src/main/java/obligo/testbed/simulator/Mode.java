@@ -23,7 +23,16 @@ public enum Mode {
   /** As healthy, while operators change the rules. */
   CHANGING_HEALTHY,
   /** As changing, and each change declares an event that journals hold before monitors know it. */
-  DECLARING;
+  DECLARING,
+
+  /** As faulty, under rules that are all served by pools. */
+  POOLED,
+
+  /** As healthy, with pools that open whether or not they pay. */
+  POOLED_HEALTHY,
+
+  /** As silent, with the same pools. */
+  POOLED_SILENT;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
@@ -37,11 +46,20 @@ public enum Mode {
   }
 
   boolean isTimed() {
-    return isHealthy() || this == SILENT;
+    return isHealthy() || isSilent();
+  }
+
+  boolean isSilent() {
+    return this == SILENT || this == POOLED_SILENT;
+  }
+
+  /** Otherwise pools open only if they pay, which is rare among so few events. */
+  boolean forcesPools() {
+    return !isTimed() || this == POOLED_HEALTHY || this == POOLED_SILENT;
   }
 
   boolean isHealthy() {
-    return this == HEALTHY || this == CHANGING_HEALTHY;
+    return this == HEALTHY || this == CHANGING_HEALTHY || this == POOLED_HEALTHY;
   }
 
   boolean changesRules() {

@@ -52,7 +52,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--mode",
       paramLabel = "MODE",
       description =
-          "healthy, silent, faulty, siege, changing, changing_healthy or loaded. Default: a mix of the first five.")
+          "healthy, silent, faulty, siege, changing, changing_healthy, pooled, pooled_healthy, pooled_silent or loaded. Default: a mix of the first five.")
   @Nullable Mode mode;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")

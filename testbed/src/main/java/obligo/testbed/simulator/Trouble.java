@@ -24,13 +24,13 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     int traceOverMs = (int) START_MS + epochs * EPOCH_MS;
     List<Fault> faults =
         switch (mode) {
-          case HEALTHY, CHANGING_HEALTHY -> List.of();
-          case SILENT -> {
+          case HEALTHY, CHANGING_HEALTHY, POOLED_HEALTHY -> List.of();
+          case SILENT, POOLED_SILENT -> {
             long atMs = dice.between(0, traceOverMs);
             var crash = new Fault.Crash(dice.below(nodes));
             yield List.of(new Fault(atMs, traceOverMs + 2 * CLOSE_AFTER_MS - atMs, crash));
           }
-          case FAULTY, LOADED, CHANGING, DECLARING ->
+          case FAULTY, LOADED, CHANGING, DECLARING, POOLED ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();
@@ -62,9 +62,8 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         mode.isTimed()
             ? dice.oneOf(Tuning.ADAPTIVE, Tuning.ADAPTIVE, Tuning.WHOLE_KEYS)
             : dice.oneOf(Tuning.ADAPTIVE, Tuning.WHOLE_KEYS, fewBits, fewBits, fewBits + 4),
-        // A pool that must fall back costs time too.
         // No dice are thrown for this, so that known seeds keep their runs.
-        mode.isTimed() ? Tuning.Pooling.WHEN_CHEAPER : Tuning.Pooling.ALWAYS,
+        mode.forcesPools() ? Tuning.Pooling.ALWAYS : Tuning.Pooling.WHEN_CHEAPER,
         mode.isTimed() ? usualCases : dice.oneOf(fewCases, 10 * fewCases, usualCases),
         dice.oneOf(1, 2, 5, Tuning.DEFAULT.segmentEpochs()),
         dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs()));

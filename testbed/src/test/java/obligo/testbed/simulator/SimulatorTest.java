@@ -57,6 +57,21 @@ class SimulatorTest {
     assertEveryInvariantHolds(Mode.DECLARING, 20);
   }
 
+  @Test
+  void poolsSpeakOnlyForWhatTheyWereFed() {
+    assertEveryInvariantHolds(Mode.POOLED, 60);
+  }
+
+  @Test
+  void poolsAreOnTime() {
+    assertEveryInvariantHolds(Mode.POOLED_HEALTHY, 15);
+  }
+
+  @Test
+  void aSilentMemberOfAPoolDelaysOnlyWhatNeedsIt() {
+    assertEveryInvariantHolds(Mode.POOLED_SILENT, 15);
+  }
+
   /** Random seeds hardly ever have a hub with no nodes and no rules that stalls just then. */
   @Test
   void journalsWaitForAnIdleHubThatHasJustBeenGivenARule() {
