@@ -42,6 +42,10 @@ final class Members {
   private final List<Member> members;
   private long news = Long.MAX_VALUE;
   private long groupMark = -1;
+
+  /** The furthest that any member has come, not counting epochs that it ended ahead of their time. */
+  private long latestPresent;
+
   private double eventsAnEpoch = -1;
 
   Members(Share share, Spans spans) {
@@ -107,6 +111,9 @@ final class Members {
     }
     member.feeding = true;
     line.next = feed.next();
+    if (feed.next() < FOREVER) {
+      latestPresent = Math.max(latestPresent, Math.min(feed.epoch() + 1, feed.next()));
+    }
     long[] hashes = new long[events.size()];
     Arrays.setAll(hashes, i -> share.subject().keyHash(events.get(i)));
     matcher.take(share.laneOf(index), index, feed.epoch(), events, hashes);
@@ -153,7 +160,7 @@ final class Members {
       if (members.get(index).ticket != NO_TICKET
           && members.get(index).wholeFrom < FOREVER
           && roll.line(index).next < FOREVER) {
-        open[count++] = roll.line(index).next;
+        open[count++] = Math.min(roll.line(index).next, latestPresent);
       }
     }
     Arrays.sort(open, 0, count);

@@ -13,7 +13,6 @@ import obligo.model.Field;
 import obligo.model.Layout;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
-import obligo.monitor.letters.Values;
 import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Probe;
@@ -38,11 +37,10 @@ final class Subject {
   /**
    * The events of one type.
    *
-   * @param fields those that some probe tests; no others leave the member
+   * @param rows packs the fields that some probe tests; no others leave the member
    * @param filters each probe's tests against constants
    */
-  private record Kind(
-      EventType type, List<Field> key, List<Field> fields, List<List<FieldTest>> filters) {
+  private record Kind(List<Field> key, Rows rows, List<List<FieldTest>> filters) {
     boolean mayMatch(Event event) {
       for (int i = 0; i < filters.size(); i++) {
         if (Probe.passes(filters.get(i), event, Event.UNDECLARED)) {
@@ -139,22 +137,16 @@ final class Subject {
 
   byte[] write(List<Event> events) {
     BitWriter out = new BitWriter();
-    for (Kind kind : kinds) {
-      List<Event> ofKind = events.stream().filter(event -> event.type() == kind.type.id()).toList();
-      out.writeSmall(ofKind.size());
-      ofKind.forEach(event -> Values.write(event, kind.fields, out));
-    }
+    kinds.forEach(kind -> kind.rows.write(events, out));
     return out.finish();
   }
 
+  /** No bytes are no events. */
   List<Event> read(byte[] bytes) {
     BitReader in = new BitReader(bytes);
     List<Event> events = new ArrayList<>();
-    for (Kind kind : kinds) {
-      for (int left = bytes.length == 0 ? 0 : in.readCount(); left > 0; left--) {
-        events.add(Values.blank(kind.type));
-        Values.read(events.getLast(), kind.fields, in);
-      }
+    for (Kind kind : bytes.length == 0 ? List.<Kind>of() : kinds) {
+      events.addAll(kind.rows.read(in));
     }
     return events;
   }
@@ -179,10 +171,7 @@ final class Subject {
         targets.stream().flatMap(target -> target.otherTests().stream()).map(FieldTest::field);
     List<List<FieldTest>> filters =
         targets.stream().map(Subject::constantTests).distinct().toList();
-    return new Kind(
-        type,
-        key,
-        Stream.concat(key.stream(), tested).distinct().toList(),
+    return new Kind(key, new Rows(type, Stream.concat(key.stream(), tested).distinct().toList()),
         filters.contains(List.of()) ? List.of(List.of()) : filters);
   }
 
