@@ -141,7 +141,8 @@ public final class Obligation extends Agenda.Entry implements Witness {
     wake(epoch);
   }
 
-  void wake(long newsEpoch) {
+  void wake(long epoch) {
+    long newsEpoch = epoch - source.hasteEpochs();
     firstReader.wake(newsEpoch);
     if (moreReaders != null) {
       moreReaders.forEach(reader -> reader.wake(newsEpoch));

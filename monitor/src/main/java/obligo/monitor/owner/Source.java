@@ -28,6 +28,11 @@ public abstract class Source implements Waits.Awaited {
     return false;
   }
 
+  /** By how much sooner than others the verdicts that its answers decide must leave. */
+  protected int hasteEpochs() {
+    return 0;
+  }
+
   /** The members of its group for which it does not speak. */
   public List<Integer> leftOut() {
     return List.of();

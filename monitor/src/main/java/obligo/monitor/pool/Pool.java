@@ -181,7 +181,8 @@ final class Pool {
       weighedAt = Math.max(level, share.subject().start);
       retryAtMs = serving ? Long.MIN_VALUE : retryAtMs;
     } else if (serving && level >= weighedAt + spans.review()) {
-      over |= !pays((double) (level - weighedAt));
+      // A leap over idle epochs says nothing of the rates.
+      over |= level <= weighedAt + 2L * spans.review() && !pays((double) (level - weighedAt));
       weighedAt = level;
       feedingBytes = 0;
       customers.values().forEach(customer -> Arrays.fill(customer.asked, 0));

@@ -53,6 +53,12 @@ final class StandIn extends Source {
     return leftOut;
   }
 
+  /** Its answers come just after the owner's turn, and waiting for the next leaves no margin. */
+  @Override
+  protected int hasteEpochs() {
+    return 1;
+  }
+
   /** Once it is dissolved, obligations may yet be admitted that its last mark did not speak for. */
   @Override
   public long mark() {
