@@ -59,17 +59,17 @@ final class Demand {
     double direct = 0;
     double obligations = 0;
     for (int count : asked.values().toIntArray()) {
-      direct += Costs.asking(count / epochs, subject.keyBytes);
+      direct += Tariff.asking(count / epochs, subject.keyBytes);
       obligations += count / epochs;
     }
     double ofAnOwner = obligations / layout.nodes() / hubs * (subject.isAtGroup() ? 1 : members);
     double owners = layout.nodes() / members;
     double pooled =
-        owners * Costs.asking(ofAnOwner, subject.keyBytes)
+        owners * Tariff.asking(ofAnOwner, subject.keyBytes)
             + subject.bytesToFeed(sample) / hubs
-            + Costs.FEEDING_BYTES;
-    double saving = direct / hubs - Costs.GAIN_TO_OPEN * pooled;
-    if (always || saving > owners * Costs.MARKS_BYTES) {
+            + Tariff.FEEDING_BYTES;
+    double saving = direct / hubs - Tariff.GAIN_TO_OPEN * pooled;
+    if (always || saving > owners * Tariff.MARKS_BYTES) {
       for (int partition = 0; partition < layout.partitions(); partition++) {
         if (subject.isAtGroup() || partition == layout.partitionOf(self)) {
           wanted.accept(

@@ -109,7 +109,7 @@ public final class HubPools {
     boolean pays =
         tuning.pooling() == Pooling.ALWAYS
             || recent.values().stream().mapToLong(Wish::saving).sum()
-                > Costs.GAIN_TO_OPEN * Costs.MARKS_BYTES * layout.nodes();
+                > Tariff.GAIN_TO_OPEN * Tariff.MARKS_BYTES * layout.nodes();
     if (pays && nowMs >= restsUntilMs.getOrDefault(subject, Long.MIN_VALUE)) {
       recent.keySet().forEach(open(subject)::invite);
       wishes.remove(subject);

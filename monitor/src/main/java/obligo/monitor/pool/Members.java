@@ -43,7 +43,9 @@ final class Members {
   private long news = Long.MAX_VALUE;
   private long groupMark = -1;
 
-  /** The furthest that any member has come, not counting epochs that it ended ahead of their time. */
+  /**
+   * The furthest that any member has come, not counting epochs that it ended ahead of their time.
+   */
   private long latestPresent;
 
   private double eventsAnEpoch = -1;

@@ -1,8 +1,9 @@
 package obligo.monitor.pool;
 
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import obligo.model.BadInput;
 import obligo.model.Event;
@@ -30,7 +31,7 @@ public final class NodePools implements StandIns {
   private final Feeds feeds;
   private final Demand demand;
   private final List<Patron> patrons = new ArrayList<>();
-  private final IdentityHashMap<Subject, @Nullable Patron[]> byPartition = new IdentityHashMap<>();
+  private final Map<Subject, @Nullable Patron[]> byPartition = new HashMap<>();
   private boolean anyDissolved;
 
   public NodePools(

@@ -98,7 +98,7 @@ final class Pool {
       }
       case Note.Feed feed when feed.ticket() == asMember -> {
         members.take(member, feed);
-        feedingBytes += feed.events().length + Costs.FEEDING_BYTES;
+        feedingBytes += feed.events().length + Tariff.FEEDING_BYTES;
         stirred = true;
       }
       case Note.End(long ticket) when ticket == asOwner -> dismiss(node);
@@ -194,18 +194,18 @@ final class Pool {
     int keyBytes = share.subject().keyBytes;
     int witnesses = share.subject().isAtGroup() ? members.countIn() : 1;
     double direct = 0;
-    double pooled = feedingBytes / epochs + (double) Costs.MARKS_BYTES * customers.size();
+    double pooled = feedingBytes / epochs + (double) Tariff.MARKS_BYTES * customers.size();
     for (Customer customer : customers.values()) {
       for (int asked : customer.asked) {
-        direct += witnesses * Costs.asking(asked / epochs, keyBytes);
+        direct += witnesses * Tariff.asking(asked / epochs, keyBytes);
       }
-      pooled += Costs.asking(Arrays.stream(customer.asked).sum() / epochs, keyBytes);
+      pooled += Tariff.asking(Arrays.stream(customer.asked).sum() / epochs, keyBytes);
     }
     if (setting.seating.tuning().pooling() == Pooling.ALWAYS) {
       return direct > 0;
     }
     double askingAgain = (double) members.matcher.watches() * witnesses * keyBytes / spans.kept();
-    return direct + askingAgain >= Costs.GAIN_TO_STAY * pooled;
+    return direct + askingAgain >= Tariff.GAIN_TO_STAY * pooled;
   }
 
   private void retry() {

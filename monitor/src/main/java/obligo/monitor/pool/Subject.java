@@ -171,7 +171,9 @@ final class Subject {
         targets.stream().flatMap(target -> target.otherTests().stream()).map(FieldTest::field);
     List<List<FieldTest>> filters =
         targets.stream().map(Subject::constantTests).distinct().toList();
-    return new Kind(key, new Rows(type, Stream.concat(key.stream(), tested).distinct().toList()),
+    return new Kind(
+        key,
+        new Rows(type, Stream.concat(key.stream(), tested).distinct().toList()),
         filters.contains(List.of()) ? List.of(List.of()) : filters);
   }
 

@@ -16,7 +16,7 @@ import obligo.monitor.time.Agenda;
 public final class Matcher {
   /** The events of some members, and the watches that ask about them. */
   private static final class Lane {
-    final Recent recent = new Recent();
+    final FedEvents fed = new FedEvents();
     final WatchTable watches = new WatchTable();
     final Agenda<Watch> expiries = new Agenda<>();
   }
@@ -24,7 +24,7 @@ public final class Matcher {
   private final List<Lane> lanes;
   private final IntPredicate counts;
   private final List<Watch> candidates = new ArrayList<>();
-  private final Recent.Visitor recalled = this::offerIfCounted;
+  private final FedEvents.Visitor recalled = this::offerIfCounted;
   private int watches;
 
   /** Only the events of members that {@code counts} accepts are sighted. */
@@ -39,13 +39,13 @@ public final class Matcher {
 
   /** How many events it remembers. */
   public long events() {
-    return lanes.stream().mapToLong(lane -> lane.recent.size()).sum();
+    return lanes.stream().mapToLong(lane -> lane.fed.size()).sum();
   }
 
   /** Takes one epoch of one member, with the hash of each event's key. */
   public void take(int lane, int member, long epoch, List<Event> events, long[] hashes) {
     Lane into = lanes.get(lane);
-    into.recent.add(member, epoch, events, hashes);
+    into.fed.add(member, epoch, events, hashes);
     for (int i = 0; i < hashes.length && counts.test(member); i++) {
       into.watches.find(hashes[i], candidates);
       for (int j = 0; j < candidates.size(); j++) {
@@ -59,7 +59,7 @@ public final class Matcher {
   public void admit(Watch watch, int lane) {
     Lane into = lanes.get(lane);
     watch.lane = (char) lane;
-    into.recent.find(watch, recalled);
+    into.fed.find(watch, recalled);
     into.watches.add(watch);
     into.expiries.schedule(watch, watch.asked.last());
     watches++;
@@ -87,7 +87,7 @@ public final class Matcher {
   }
 
   public void forgetBefore(long epoch) {
-    lanes.forEach(lane -> lane.recent.forgetBefore(epoch));
+    lanes.forEach(lane -> lane.fed.forgetBefore(epoch));
   }
 
   private void offerIfCounted(Watch watch, int member, long epoch, Event event) {

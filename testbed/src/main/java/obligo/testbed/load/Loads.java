@@ -51,7 +51,8 @@ final class Loads {
             "heap MiB"));
     lines.add(loads.row("all nodes", isNode));
     IntPredicate isRegion = isNode.and(node -> !workload.isSettlementNode(node));
-    if (isRegion.test(0) && IntStream.range(0, run.layout().nodes()).anyMatch(workload::isSettlementNode)) {
+    if (isRegion.test(0)
+        && IntStream.range(0, run.layout().nodes()).anyMatch(workload::isSettlementNode)) {
       lines.add(loads.row("regions", isRegion));
       lines.add(loads.row("settlement", isNode.and(workload::isSettlementNode)));
     }

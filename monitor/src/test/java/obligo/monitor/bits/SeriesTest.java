@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import obligo.model.BadInput;
 import org.junit.jupiter.api.Test;
 
-class WordsTest {
+class SeriesTest {
   private final long seed = ThreadLocalRandom.current().nextLong();
   private final SplittableRandom random = new SplittableRandom(seed);
 
@@ -26,7 +26,7 @@ class WordsTest {
       if (random.nextBoolean()) {
         sortUnsigned(values);
       }
-      assertThat(Words.read(values.length, new BitReader(packed(values))))
+      assertThat(Series.read(values.length, new BitReader(packed(values))))
           .as("seed %d", seed)
           .isEqualTo(values);
     }
@@ -44,7 +44,7 @@ class WordsTest {
       byte[] bytes = new byte[random.nextInt(64)];
       random.nextBytes(bytes);
       try {
-        assertThat(Words.read(3, new BitReader(bytes))).as("seed %d", seed).hasSize(3);
+        assertThat(Series.read(3, new BitReader(bytes))).as("seed %d", seed).hasSize(3);
       } catch (BadInput _) {
         // The one way in which they may be refused.
       }
@@ -63,7 +63,7 @@ class WordsTest {
 
   private static byte[] packed(long[] values) {
     BitWriter out = new BitWriter();
-    Words.write(values.clone(), out);
+    Series.write(values.clone(), out);
     return out.finish();
   }
 }

@@ -1,7 +1,7 @@
 package obligo.monitor.pool;
 
 /** Bytes an epoch, roughly, for deciding whether a pool is worth having. */
-final class Costs {
+final class Tariff {
   /** A pool must gain clearly to open, and lose clearly to close, so that it does not flap. */
   static final double GAIN_TO_OPEN = 1.2;
 
@@ -22,7 +22,7 @@ final class Costs {
   private static final int RELAY_HOPS = 2;
   private static final double MOST_LETTERS_AN_EPOCH = 0.5;
 
-  private Costs() {}
+  private Tariff() {}
 
   /** What one owner's obligations to one settler cost, with their answers, by the better route. */
   static double asking(double obligations, int keyBytes) {

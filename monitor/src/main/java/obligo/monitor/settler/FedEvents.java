@@ -9,7 +9,7 @@ import obligo.model.Event;
 /**
  * The events that members have lately fed, by the hashes of their keys. Epochs come in any order.
  */
-final class Recent {
+final class FedEvents {
   interface Visitor {
     void accept(Watch watch, int member, long epoch, Event event);
   }
