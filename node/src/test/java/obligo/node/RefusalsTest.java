@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest;
@@ -30,6 +31,9 @@ class RefusalsTest {
   private static final Tuning ONE_LIVE_CASE =
       new Tuning(100, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1, 2, 300);
   private static final int BODY_BYTES = 16 << 20;
+
+  /** One more than the largest heap has room for. */
+  private static final int FLOOD_BODIES = 17;
 
   private LocalServers cluster;
   private int nextEpoch;
@@ -80,11 +84,12 @@ class RefusalsTest {
     cluster.startAll();
     List<Socket> flood = new ArrayList<>();
     try {
-      // One more than the largest heap has room for.
-      while (flood.size() < 17) {
-        flood.add(stallInABody());
-      }
-      Await.until("a refuses", this::fillsUp);
+      Await.until(
+          "a refuses",
+          () -> {
+            topUp(flood);
+            return fillsUp();
+          });
     } finally {
       for (Socket socket : flood) {
         socket.close();
@@ -148,6 +153,29 @@ class RefusalsTest {
   /** A body that is as large as any of the flood's finds no room. */
   private boolean fillsUp() {
     return isBusy(cluster.post("a", " ".repeat(BODY_BYTES - 1)), "too many batches are in hand");
+  }
+
+  /** Two bodies that reach for the last room at once may both be refused, and then hold none. */
+  private void topUp(List<Socket> flood) {
+    long refused = refusals();
+    try {
+      while (flood.size() - refused < FLOOD_BODIES) {
+        flood.add(stallInABody());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private long refusals() {
+    String series = "obligo_refused_requests_total{status=\"429\"} ";
+    return cluster
+        .get("a", "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(series))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(series.length())))
+        .sum();
   }
 
   private Socket stallInABody() throws IOException {
