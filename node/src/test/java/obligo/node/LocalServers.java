@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
@@ -128,6 +130,12 @@ final class LocalServers implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
-    running.values().parallelStream().forEach(Server::close);
+    // Each mostly waits, so all close at once, however few the cores.
+    try (var closers = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+      running.values().stream()
+          .map(server -> CompletableFuture.runAsync(server::close, closers))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
   }
 }
