@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: "The monitor of {{ $labels.replica }} failed and was replaced. The process's log says why"
 
+      - alert: ObligoStreamSpoiled
+        expr: obligo_spoiled_streams > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.replica }} got a malformed letter, and reads no more from its sender, whom its log names. Restart either"
+
       # No node is behind another when all ledgers stop together.
       - alert: ObligoNoEpochs
         expr: sum(changes(obligo_saved_epoch[1m])) == 0

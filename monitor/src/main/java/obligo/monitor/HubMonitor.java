@@ -1,6 +1,7 @@
 package obligo.monitor;
 
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import obligo.monitor.letters.Conversation;
@@ -128,6 +129,11 @@ public final class HubMonitor implements Monitor {
     return Math.min(
         Math.min(nextMs, Math.min(poolsAtMs, loopback.dueMs())),
         Math.min(progressAtMs, nowMs + sleepMs));
+  }
+
+  @Override
+  public Map<Integer, String> spoiled() {
+    return post.spoiled();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package obligo.monitor;
 
+import java.util.Map;
+
 /**
  * One participant's monitor, for as long as its replica leads. One thread makes all calls. A
  * monitor that has thrown must be replaced by a new one, which recovers from what is saved.
@@ -21,4 +23,10 @@ public interface Monitor {
   long step(long nowMs);
 
   MonitorStatus status();
+
+  /**
+   * The participants that sent a malformed letter, each with what was wrong. Nothing more is read
+   * from one until its monitor or this one starts again.
+   */
+  Map<Integer, String> spoiled();
 }

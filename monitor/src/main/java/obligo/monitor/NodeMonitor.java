@@ -1,5 +1,6 @@
 package obligo.monitor;
 
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import obligo.formats.ByteReader;
@@ -116,6 +117,11 @@ public final class NodeMonitor implements Monitor {
     }
     return Math.min(
         Math.min(postAtMs, reporter.retryAtMs()), owner == null ? Long.MAX_VALUE : reviewAtMs);
+  }
+
+  @Override
+  public Map<Integer, String> spoiled() {
+    return post.spoiled();
   }
 
   @Override

@@ -118,6 +118,11 @@ public final class LocalCluster implements AutoCloseable {
     processes.requireAlive();
   }
 
+  /** See {@link Processes#runUntilInterrupted}. */
+  public void runUntilInterrupted() {
+    processes.runUntilInterrupted();
+  }
+
   /** Runs until the cluster is stopped, reporting each process that ends. */
   public void watch(boolean restart) throws IOException, InterruptedException {
     processes.watch(restart, this::announce);

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -105,11 +107,16 @@ public final class Processes implements AutoCloseable {
     void run() throws IOException;
   }
 
+  /** From now on, Ctrl-C is a good end. */
+  public void runUntilInterrupted() {
+    watched = true;
+  }
+
   /** Reports each process that ends, and starts it again if asked to, until all are stopped. */
   public void watch(boolean restart, AfterRestart afterRestart)
       throws IOException, InterruptedException {
     Set<Long> reported = new HashSet<>();
-    watched = true;
+    runUntilInterrupted();
     while (look(restart, afterRestart, reported)) {
       Thread.sleep(BETWEEN_LOOKS);
     }
@@ -164,10 +171,17 @@ public final class Processes implements AutoCloseable {
    * An interruption is how watching is meant to end, so then the status is 0 and not the signal's.
    */
   private void stopAtExit() {
-    stop();
     if (watched) {
+      // Whatever else runs here would now complain that the processes have gone.
+      PrintStream said = System.err;
+      System.setOut(new PrintStream(OutputStream.nullOutputStream()));
+      System.setErr(System.out);
+      said.println("\nstopping");
+      stop();
+      said.println("every process has stopped");
       Runtime.getRuntime().halt(0);
     }
+    stop();
   }
 
   /** Killing loses nothing that was saved, so one that is slow to stop, or paused, is killed. */

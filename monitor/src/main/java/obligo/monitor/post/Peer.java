@@ -1,6 +1,7 @@
 package obligo.monitor.post;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import obligo.monitor.time.Pace;
 
@@ -149,6 +150,10 @@ final class Peer {
   void deliver() {
     stream.deliver(correspondent::read);
     planAcknowledgement();
+  }
+
+  Optional<String> spoiledBecause() {
+    return stream.spoiledBecause();
   }
 
   private void planAcknowledgement() {

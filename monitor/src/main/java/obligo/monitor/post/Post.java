@@ -6,8 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import obligo.model.BadInput;
 import obligo.model.Layout;
@@ -94,6 +96,14 @@ public final class Post {
     Peer peer = peer(participant);
     peer.deliver();
     watch(peer);
+  }
+
+  /** The peers whose letters are read no more, each with what was malformed. */
+  public Map<Integer, String> spoiled() {
+    Map<Integer, String> spoiled = new TreeMap<>();
+    peers.forEach(
+        (number, peer) -> peer.spoiledBecause().ifPresent(why -> spoiled.put(number, why)));
+    return spoiled;
   }
 
   /** Learns where a participant runs. It need not be a peer yet. */

@@ -8,8 +8,10 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The letters between one incarnation of each of two participants, cut into numbered pieces. A
@@ -29,7 +31,7 @@ final class Stream {
   private final Map<Long, Piece> unread = new HashMap<>(2);
   private final ByteArrayOutputStream letter = new ByteArrayOutputStream(0);
   private long read;
-  private boolean spoiled;
+  private @Nullable String spoiledBecause;
 
   boolean hasRoom() {
     return unacknowledged.size() < WINDOW_PIECES;
@@ -101,15 +103,19 @@ final class Stream {
 
   /** Offers whole letters in order, until the reader declines one. */
   void deliver(Predicate<byte[]> reader) {
-    if (!spoiled) {
+    if (spoiledBecause == null) {
       try {
         deliverInOrder(reader);
-      } catch (BadInput _) {
+      } catch (BadInput malformed) {
         // Half of it may have been taken, so to read it again could prove what is not so.
         // It is never acknowledged, and its sender shows as behind until it restarts.
-        spoiled = true;
+        spoiledBecause = String.valueOf(malformed.getMessage());
       }
     }
+  }
+
+  Optional<String> spoiledBecause() {
+    return Optional.ofNullable(spoiledBecause);
   }
 
   private void deliverInOrder(Predicate<byte[]> reader) {

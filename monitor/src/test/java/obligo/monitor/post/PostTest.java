@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.Deposed;
@@ -35,6 +37,14 @@ class PostTest {
     inject(NEAR_HUB, 2, 0);
 
     assertThat(network.readBy(0)).containsExactly("0");
+  }
+
+  @Test
+  void aMalformedLetterEndsItsStreamAndIsReported() {
+    IntStream.rangeClosed(0, 10).forEach(number -> inject(1, 1, number));
+
+    assertThat(network.readBy(0)).hasSize(9);
+    assertThat(network.post(0).spoiled()).isEqualTo(Map.of(1, "no letter says 9"));
   }
 
   @Test

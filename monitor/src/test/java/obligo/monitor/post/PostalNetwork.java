@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.monitor.Address;
 import obligo.monitor.time.Pace;
@@ -95,6 +96,9 @@ final class PostalNetwork {
 
     @Override
     public boolean read(byte[] letter) {
+      if (Arrays.equals(letter, new byte[] {'9'})) {
+        throw new BadInput("no letter says 9");
+      }
       return readBy(self).add(new String(letter, UTF_8));
     }
 

@@ -1,11 +1,13 @@
 package obligo.node.host;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.Deposed;
@@ -25,6 +27,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private static final long NO_TERM = -1;
   private static final long INBOX_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20);
+  private static final long INSPECT_MS = 1000;
   private static final long MIN_PAUSE_MS = 100;
   private static final long MAX_PAUSE_MS = 5000;
   private static final long ORIGIN_NANOS = System.nanoTime();
@@ -38,6 +41,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private record Running(Monitor monitor, Inbox inbox) {}
 
   private final String name;
+  private final IntFunction<String> names;
   private final LongAdder failures = new LongAdder();
   private final LongAdder droppedPackets = new LongAdder();
   private @Nullable Thread thread;
@@ -50,10 +54,13 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile @Nullable Running running;
   private volatile long restedMs = nowMs();
   private volatile boolean working;
+  private volatile Map<Integer, String> spoiled = Map.of();
+  private long inspectedMs = -INSPECT_MS;
   private long complainedMs = -MAX_PAUSE_MS;
 
-  MonitorThread(String name) {
-    this.name = name;
+  MonitorThread(int participant, IntFunction<String> names) {
+    this.name = names.apply(participant);
+    this.names = names;
   }
 
   synchronized void start(Factory factory) {
@@ -120,6 +127,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   long failures() {
     return failures.sum();
+  }
+
+  int spoiledStreams() {
+    return spoiled.size();
   }
 
   long droppedPackets() {
@@ -204,6 +215,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     } finally {
       running = null;
       working = false;
+      spoiled = Map.of();
       inbox.close();
     }
   }
@@ -215,7 +227,25 @@ final class MonitorThread implements Leadership, AutoCloseable {
     if (!working) {
       restedMs = startMs;
     }
+    if (startMs - inspectedMs >= INSPECT_MS) {
+      inspectedMs = startMs;
+      noteSpoiled(monitor.spoiled());
+    }
     inbox.runBurst(dueMs - nowMs());
+  }
+
+  private void noteSpoiled(Map<Integer, String> now) {
+    now.forEach(
+        (peer, why) -> {
+          if (!spoiled.containsKey(peer)) {
+            LOG.error(
+                "{} reads nothing more from {} until one of them restarts, since a letter was malformed: {}",
+                name,
+                names.apply(peer),
+                why);
+          }
+        });
+    spoiled = now;
   }
 
   private void receive(Monitor monitor, Address from, byte[] packet) {

@@ -34,7 +34,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     this.cluster = cluster;
     this.address = address;
     this.tuning = tuning;
-    this.monitors = new MonitorThread(cluster.nameOf(address.participant()));
+    this.monitors = new MonitorThread(address.participant(), cluster::nameOf);
   }
 
   abstract ReplicaStatus status();
@@ -64,6 +64,10 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
 
   public long monitorFailures() {
     return monitors.failures();
+  }
+
+  public int spoiledStreams() {
+    return monitors.spoiledStreams();
   }
 
   public long droppedPackets() {

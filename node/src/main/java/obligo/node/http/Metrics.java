@@ -72,6 +72,7 @@ final class Metrics {
     LAG("obligo_lag_epochs", "Saved epochs that the node's monitor has not come to."),
     OPEN("obligo_open_instances", "Instances without a verdict."),
     WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
+    SPOILED("obligo_spoiled_streams", "Peers that are read no more, after a malformed letter."),
     LEDGER_ORIGIN(
         "obligo_ledger_origin_seconds", "When the last epoch ended, less all epochs' length."),
     VERDICT_ORIGIN(
@@ -212,6 +213,7 @@ final class Metrics {
 
     void replica(Replica replica) {
       add(Counted.FAILURES, replica.monitorFailures(), "replica", replica.name());
+      add(Gauged.SPOILED, replica.spoiledStreams(), "replica", replica.name());
       add(Counted.UNDELIVERED, replica.droppedPackets(), "replica", replica.name());
       switch (replica) {
         case JournalReplica journal -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.model.BadInput;
@@ -25,6 +26,7 @@ class MonitorThreadTest {
     final Inbox inbox;
     final AtomicInteger steps = new AtomicInteger();
     final AtomicInteger packets = new AtomicInteger();
+    volatile Map<Integer, String> spoiled = Map.of();
     volatile Runnable onPacket = () -> {};
 
     Probe(long term, Inbox inbox) {
@@ -45,12 +47,17 @@ class MonitorThreadTest {
     }
 
     @Override
+    public Map<Integer, String> spoiled() {
+      return spoiled;
+    }
+
+    @Override
     public MonitorStatus status() {
       throw new UnsupportedOperationException();
     }
   }
 
-  private final MonitorThread thread = new MonitorThread("a");
+  private final MonitorThread thread = new MonitorThread(0, String::valueOf);
   private final List<Probe> made = new CopyOnWriteArrayList<>();
 
   @BeforeEach
@@ -79,6 +86,21 @@ class MonitorThreadTest {
     Await.until("it has stepped once more", () -> probe.steps.get() == 3);
 
     assertThat(probe.packets).hasValue(1);
+  }
+
+  @Test
+  void aSpoiledStreamShowsUntilItsMonitorEnds() {
+    Probe probe = running(0);
+
+    probe.spoiled = Map.of(1, "planted by a test");
+    Await.until(
+        "it shows",
+        () -> {
+          probe.inbox.wake();
+          return thread.spoiledStreams() == 1;
+        });
+    thread.lost();
+    Await.until("it is gone", () -> thread.spoiledStreams() == 0);
   }
 
   @Test

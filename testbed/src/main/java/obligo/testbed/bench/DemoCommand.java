@@ -58,6 +58,7 @@ public final class DemoCommand implements Subcommand {
             LocalCluster.startTemporary(workload.asFolder(), Settings.DEFAULT, Set.of());
         var broken = new Subscriber(cluster.connection().any(), onlyBroken);
         var crew = new Crew()) {
+      cluster.runUntilInterrupted();
       introduce(cluster);
       crew.start("broken", () -> broken.forEach(verdict -> show(verdict, workload)));
       crew.start("payloads", () -> showPayloads(workload, cluster.connection()));
