@@ -45,11 +45,11 @@ public final class MemoryJournal {
     }
   }
 
-  Position position() {
+  public Position position() {
     return frontier.next();
   }
 
-  boolean closed() {
+  public boolean closed() {
     return frontier.closed();
   }
 

@@ -47,11 +47,21 @@ public final class TraceBaseline {
 
   /** The trace must be one that the nodes accept. A batch that is sent again counts once. */
   public static Baseline of(WorkloadFolder folder) {
+    return byEpoch(folder).stream()
+        .flatMap(epochs -> epochs.values().stream())
+        .reduce(Baseline.ZERO, Baseline::plus);
+  }
+
+  /** The same for each node, and each epoch in which it has events. */
+  public static List<Map<Long, Baseline>> byEpoch(WorkloadFolder folder) {
     return folder.topology().nodes().parallelStream()
         .map(folder::traceOf)
-        .filter(Files::exists)
-        .map(file -> new TraceBaseline(folder.ruleSet()).weigh(file))
-        .reduce(Baseline.ZERO, Baseline::plus);
+        .map(
+            file ->
+                Files.exists(file)
+                    ? new TraceBaseline(folder.ruleSet()).weigh(file)
+                    : Map.<Long, Baseline>of())
+        .toList();
   }
 
   /** The first batch with events in a request that was accepted, as a message of its own. */
@@ -75,10 +85,10 @@ public final class TraceBaseline {
   }
 
   /** Reads the file twice in step: once for the declared fields, and once for the rest. */
-  private Baseline weigh(Path file) {
+  private Map<Long, Baseline> weigh(Path file) {
     try (var batches = format().open(Files.newInputStream(file));
         var raw = JSON.createParser(ObjectReadContext.empty(), file)) {
-      Baseline total = Baseline.ZERO;
+      Map<Long, Baseline> epochs = new HashMap<>();
       Position saved = Position.START;
       int node = 0;
       for (var next = batches.next(); next.isPresent(); next = batches.next()) {
@@ -87,13 +97,14 @@ public final class TraceBaseline {
         int repeated = batch.epoch() < saved.epoch() ? Integer.MAX_VALUE : saved.offset();
         addEvents(batch, repeated, raw);
         if (batch.next().epoch() > saved.epoch()) {
-          total = total.plus(collector.send(node, saved.epoch()));
+          epochs.put(saved.epoch(), collector.send(node, saved.epoch()));
           saved = batch.next();
         } else if (batch.next().offset() > repeated) {
           saved = batch.next();
         }
       }
-      return total.plus(collector.send(node, saved.epoch()));
+      epochs.put(saved.epoch(), collector.send(node, saved.epoch()));
+      return epochs;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

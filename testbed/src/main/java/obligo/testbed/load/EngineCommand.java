@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import obligo.cli.Subcommand;
 import obligo.node.deployment.Settings;
-import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.SizingOptions;
 import picocli.CommandLine.Command;
@@ -70,8 +69,8 @@ public final class EngineCommand implements Subcommand {
 
   private void measure(Strain strain, String label) {
     Sizing s = options.sizing();
-    Meridian workload = LoadRun.withWarmup(s);
-    var run = new LoadRun(workload, strain, Settings.DEFAULT, /* parallel= */ false);
+    Load load = new MeridianLoad(s, strain);
+    var run = new LoadRun(load, Settings.DEFAULT, /* parallel= */ false);
     run.run(_ -> {});
     double events = run.baseline().events();
     long clusterNanos = run.clusterNanos();
@@ -80,8 +79,8 @@ public final class EngineCommand implements Subcommand {
     String verdicts = "verdicts not checked";
     if (strain.keepsVerdicts()) {
       run.finish();
-      wrong += run.scorecard().wrong();
-      verdicts = run.scorecard().wrong() + " wrong";
+      wrong += load.marks().wrong();
+      verdicts = load.marks().wrong() + " wrong";
     }
     System.out.printf(
         Locale.ROOT,
@@ -90,7 +89,7 @@ public final class EngineCommand implements Subcommand {
         events * 1e9 / clusterNanos,
         clusterNanos / events,
         monitorNanos / events,
-        (double) run.scorecard().instances() / s.rate() / workload.sizing().seconds(),
+        (double) load.marks().instances() / s.rate() / load.epochs() * Sizing.EPOCHS_PER_SECOND,
         verdicts);
   }
 }

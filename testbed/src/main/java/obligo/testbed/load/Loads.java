@@ -10,7 +10,6 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import obligo.model.Layout;
-import obligo.testbed.workload.Meridian;
 
 /** A table of what each kind of participant bears, taken while a run is still under load. */
 final class Loads {
@@ -33,10 +32,12 @@ final class Loads {
     this.layout = run.layout();
     this.seconds = seconds;
     int[] idlest = byEvents(participant -> !layout.isHub(participant));
-    scales = new Scales(run.monitor(idlest[0]), run.monitor(idlest[1]));
+    scales =
+        new Scales(
+            run.monitor(idlest[0]), run.monitor(idlest.length > 1 ? idlest[1] : layout.hub(0)));
   }
 
-  static List<String> table(LoadRun run, Meridian workload, double seconds) {
+  static List<String> table(LoadRun run, Load load, double seconds) {
     Loads loads = new Loads(run, seconds);
     IntPredicate isNode = participant -> !run.layout().isHub(participant);
     List<String> lines = new ArrayList<>();
@@ -50,11 +51,8 @@ final class Loads {
             "CPU ms/s",
             "heap MiB"));
     lines.add(loads.row("all nodes", isNode));
-    IntPredicate isRegion = isNode.and(node -> !workload.isSettlementNode(node));
-    if (isRegion.test(0)
-        && IntStream.range(0, run.layout().nodes()).anyMatch(workload::isSettlementNode)) {
-      lines.add(loads.row("regions", isRegion));
-      lines.add(loads.row("settlement", isNode.and(workload::isSettlementNode)));
+    if (load.kinds().size() > 1) {
+      load.kinds().forEach((name, nodes) -> lines.add(loads.row(name, nodes::contains)));
     }
     lines.add(loads.row("hubs", isNode.negate()));
     lines.add(loads.footer());

@@ -1,16 +1,17 @@
 package obligo.testbed.load;
 
+import java.io.IOException;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
+import obligo.language.WorkloadFolder;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
 import obligo.node.link.Costs;
 import obligo.testbed.load.Meter.Flow;
 import obligo.testbed.load.Meter.Tally;
-import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 
 /** Runs a workload in virtual time, and says where its bytes and its work go. */
@@ -18,38 +19,49 @@ public final class TrafficStudy {
   /** A command goes to two followers, and each replies. */
   private static final int FOLLOWERS = 2;
 
-  private final Meridian workload;
+  private final Load load;
   private final LoadRun run;
-  private final int seconds;
+  private final double seconds;
   private final PrintStream out;
 
-  /** The seconds of the sizing come after a warm-up. */
-  public TrafficStudy(Sizing steady, Strain strain, Settings settings, PrintStream out) {
-    this.workload = LoadRun.withWarmup(steady);
-    this.run = new LoadRun(workload, strain, settings, /* parallel= */ true);
-    this.seconds = steady.seconds();
+  private TrafficStudy(Load load, Settings settings, PrintStream out) {
+    this.load = load;
+    this.run = new LoadRun(load, settings, /* parallel= */ true);
+    this.seconds = (double) (load.epochs() - LoadRun.WARMUP_EPOCHS) / Sizing.EPOCHS_PER_SECOND;
     this.out = out;
+  }
+
+  /** The seconds of the sizing come after a warm-up. */
+  public static TrafficStudy of(Sizing steady, Strain strain, Settings settings, PrintStream out) {
+    return new TrafficStudy(new MeridianLoad(steady, strain), settings, out);
+  }
+
+  /** The first epochs of the trace are the warm-up. */
+  public static TrafficStudy of(
+      WorkloadFolder folder, long seed, Settings settings, PrintStream out) throws IOException {
+    return new TrafficStudy(new FolderLoad(folder, seed), settings, out);
   }
 
   /** Returns how many verdicts were amiss. */
   public long run(PrintStream progress) {
-    int epochs = workload.sizing().epochs();
+    int epochs = load.epochs();
     run.run(epoch -> progress.printf("\repoch %d of %d", epoch + 1, epochs));
     progress.println();
-    List<String> loads = Loads.table(run, workload, seconds);
+    List<String> loads = Loads.table(run, load, seconds);
     run.finish();
+    Load.Marks marks = load.marks();
     print(
-        "%d nodes and %d hubs; %,d events in %d s after warm-up, %.1f central bytes each",
+        "%d nodes and %d hubs; %,d events in %.0f s after warm-up, %.1f central bytes each",
         run.layout().nodes(),
         run.layout().partitions(),
         run.baseline().events(),
         seconds,
         (double) run.baseline().centralBytes() / run.baseline().events());
     printFlows();
-    print("shares:   %s, with the log's copies estimated", report().shares());
-    print("%s", run.scorecard().summary());
+    print("shares:   %s, with the log's copies estimated", report(marks).shares());
+    print("%s", marks.summary());
     loads.forEach(out::println);
-    return run.scorecard().wrong();
+    return marks.wrong();
   }
 
   private void printFlows() {
@@ -58,7 +70,7 @@ public final class TrafficStudy {
     for (Flow flow : Flow.values()) {
       Tally tally = run.meter().of(flow);
       print(
-          "%-14s %,10d %14.3f %12.3f %8.2f%%",
+          "%-14s %,10.0f %14.3f %12.3f %8.2f%%",
           flow.name().toLowerCase(Locale.ROOT).replace('_', ' '),
           tally.packets / seconds,
           tally.payloadBytes / events,
@@ -67,7 +79,7 @@ public final class TrafficStudy {
     }
   }
 
-  private Report report() {
+  private Report report(Load.Marks marks) {
     Tally proposals = run.meter().of(Flow.PROPOSALS);
     long copyBytes =
         FOLLOWERS * (proposals.bytes() + proposals.packets * Costs.BY_CONNECTION_BYTES);
@@ -76,7 +88,7 @@ public final class TrafficStudy {
             .map(run.meter()::of)
             .map(tally -> new Traffic(tally.packets, tally.bytes(), 0))
             .reduce(new Traffic(2 * FOLLOWERS * proposals.packets, 0, copyBytes), Traffic::plus);
-    return new Report(JournalMode.LOCAL, run.scorecard().instances(), run.baseline(), traffic);
+    return new Report(JournalMode.LOCAL, marks.instances(), run.baseline(), traffic);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of its own.

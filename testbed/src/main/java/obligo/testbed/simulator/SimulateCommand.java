@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.cli.Subcommand;
+import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Settings;
@@ -24,19 +25,20 @@ import picocli.CommandLine.Spec;
     name = "simulate",
     description = {
       "Run the monitors in virtual time, under seeded faults, and audit every verdict.",
-      "With --workload or a size, run that workload with no faults, and count its traffic."
+      "With --workload, a size or --folder, run that workload with no faults, and count its traffic."
     },
     footer = {
       "",
       "Examples:",
       "  ./obligo simulate --seeds 10000",
       "  ./obligo simulate --seed 4711 --shrink",
+      "  ./obligo simulate --folder my-workload",
       "  ./obligo simulate --workload meridian --nodes 400 --rate 2000000 --rules 5000 --seconds 10"
     })
 public final class SimulateCommand implements Subcommand {
   private static final int MOST_FAILURES_SHOWN = 10;
   private static final List<String> WORKLOAD_OPTIONS =
-      List.of("--workload", "--nodes", "--rate", "--rules", "--seconds");
+      List.of("--folder", "--workload", "--nodes", "--rate", "--rules", "--seconds");
 
   @Spec CommandSpec spec = CommandSpec.create();
 
@@ -54,6 +56,12 @@ public final class SimulateCommand implements Subcommand {
       description =
           "healthy, silent, faulty, siege, changing, changing_healthy, pooled, pooled_healthy, pooled_silent or loaded. Default: a mix of the first five.")
   @Nullable Mode mode;
+
+  @Option(
+      names = "--folder",
+      paramLabel = "FOLDER",
+      description = "Take the workload from a folder, and check a sample of its verdicts.")
+  @Nullable Path folder;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
   boolean healthy;
@@ -113,7 +121,7 @@ public final class SimulateCommand implements Subcommand {
     return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))));
   }
 
-  private int study() {
+  private int study() throws IOException {
     Tuning usual = Tuning.DEFAULT;
     var tuning =
         new Tuning(
@@ -126,9 +134,12 @@ public final class SimulateCommand implements Subcommand {
             usual.segmentEpochs(),
             usual.checkpointEpochs());
     var settings = Settings.DEFAULT.withTuning(tuning).withDatagrams(!noDatagrams);
-    return new TrafficStudy(sizes.sizing(), strain, settings, System.out).run(System.err) == 0
-        ? 0
-        : 1;
+    TrafficStudy study =
+        folder == null
+            ? TrafficStudy.of(sizes.sizing(), strain, settings, System.out)
+            : TrafficStudy.of(
+                WorkloadFolder.load(folder), sizes.sizing().seed(), settings, System.out);
+    return study.run(System.err) == 0 ? 0 : 1;
   }
 
   private int runCampaign(long seed, Optional<Mode> chosen) {
