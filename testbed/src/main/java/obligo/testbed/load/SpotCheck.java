@@ -1,10 +1,10 @@
 package obligo.testbed.load;
 
-import java.time.Duration;
-import java.util.Collections;
 import static java.util.Comparator.comparingLong;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
