@@ -27,6 +27,11 @@ record Extremes(double edgeChance, List<String> texts, List<Integer> bursts, int
           List.of("\ud800", "\ud801", "\udc00", "?", "\ufffd", "\ud800\udc00"),
           List.of("", "\0", "\0\0", " ", "a", "a\0"),
           List.of("\u00e9", "e\u0301", "\u00c9", "i", "\u01e9", "\u00c3\u00a9"),
+          List.of("7", "07", "007", "008", "-07", "x07", "x7", "000", "999", "\u0667"),
+          List.of("9".repeat(18), "9".repeat(19), "0".repeat(19), "1" + "0".repeat(18), "0"),
+          Stream.of(255, 256, 257)
+              .flatMap(stem -> Stream.of("p".repeat(stem) + "1", "p".repeat(stem) + "2"))
+              .toList(),
           List.of("Aa", "BB", "AaBB", "BBAa", "\u6141"),
           List.of("\"", "\\", "\\\"", "\n", "#", "\u2028", "\u007f", "\u0080", "\uffff"));
 
@@ -60,6 +65,11 @@ record Extremes(double edgeChance, List<String> texts, List<Integer> bursts, int
             .limit(longTexts ? 0 : dice.below(4))
             .toList(),
         dice.between(1, 6));
+  }
+
+  /** Now and then more than a word has bits. */
+  static int nodes(Dice dice) {
+    return dice.chance(0.06) ? dice.oneOf(17, 33, 66) : dice.between(3, 9);
   }
 
   private static List<String> longTexts(Dice dice) {

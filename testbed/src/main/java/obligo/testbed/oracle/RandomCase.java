@@ -39,7 +39,9 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
 
   public static RandomCase of(long seed) {
     Dice dice = new Dice(seed);
-    List<String> nodes = IntStream.range(0, dice.between(3, 9)).mapToObj(i -> "n" + i).toList();
+    boolean extreme = seed < 0;
+    int size = extreme ? Extremes.nodes(dice) : dice.between(3, 9);
+    List<String> nodes = IntStream.range(0, size).mapToObj(i -> "n" + i).toList();
     var topology =
         new Topology(
             nodes,
@@ -47,7 +49,7 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
                 "front", nodes.subList(0, nodes.size() - 2),
                 "back", nodes.subList(nodes.size() - 3, nodes.size())));
     RuleSet declared = Rules.compile(DECLARATIONS, topology);
-    Extremes extremes = seed < 0 ? Extremes.some(dice) : Extremes.NONE;
+    Extremes extremes = extreme ? Extremes.some(dice) : Extremes.NONE;
     var values = new RandomValues(dice, nodes, extremes);
     List<String> rules = new ArrayList<>(rules(dice, new RandomRules(dice, values, declared)));
     for (String body : extremes.rules(dice)) {

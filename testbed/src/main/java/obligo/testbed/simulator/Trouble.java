@@ -20,7 +20,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
 
   static Trouble of(long seed, Mode mode, int nodes, int epochs) {
     Dice dice = new Dice(~seed);
-    Setup setup = setup(dice, nodes, mode);
+    Setup setup = setup(dice, nodes, seed < 0 ? 8 : 3, mode);
     int traceOverMs = (int) START_MS + epochs * EPOCH_MS;
     List<Fault> faults =
         switch (mode) {
@@ -39,10 +39,11 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     return new Trouble(seed, setup, mode.isTimed() ? Weather.CALM : weather(dice), faults);
   }
 
-  private static Setup setup(Dice dice, int nodes, Mode mode) {
-    int partitions = dice.between(1, 3);
+  private static Setup setup(Dice dice, int nodes, int mostPartitions, Mode mode) {
+    int partitions = dice.between(1, mostPartitions);
     List<Integer> sites =
-        new ArrayList<>(Stream.generate(() -> dice.below(4)).limit(nodes).toList());
+        new ArrayList<>(
+            Stream.generate(() -> dice.below(Math.max(4, partitions))).limit(nodes).toList());
     var layout = new Layout(sites.stream().map(site -> site % partitions).toList(), partitions);
     IntStream.range(0, partitions).forEach(sites::add);
     Tuning tuning = tuning(dice, mode);
