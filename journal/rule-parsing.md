@@ -22,7 +22,8 @@ machine. The language reserves no words, and its declarations may come in any or
 | C1 only, serial collector, `-Xmx24m` | 355 ms | 150 ms |
 | defaults, after 8 small folders | 182 ms | 142 and 114 ms |
 
-The first row shows that it all fits in 24 MiB of heap, so nothing is interned but the places.
+The first row shows that it all fits in 24 MiB of heap, so at first nothing was interned but the places. At 50,000 rules equal
+formulas and descriptions were worth sharing too ([growth.md](growth.md)).
 
 Jazzer ran 396,347 inputs in 61 s without a finding. It checks that any text compiles or gets a diagnostic, and that formatting
 keeps a text's meaning and is stable. To run it: `JAZZER_FUZZ=1 mvn -pl language -am test -Dtest=RulesFuzzTest

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import obligo.language.BadRules;
 import obligo.language.Diagnostic;
+import obligo.language.Formula;
 import obligo.language.Rule;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -38,6 +39,8 @@ public final class Compilation {
   private final List<StateDeclarationContext> postponedStates = new ArrayList<>();
   private final List<Postponed> postponedRules = new ArrayList<>();
   private final List<Diagnostic> diagnostics = new ArrayList<>();
+  private final Map<Formula, Formula> formulas = new HashMap<>();
+  private final Map<String, String> descriptions = new HashMap<>();
   private long expansion;
 
   public Compilation(Declarations declared) {
@@ -124,10 +127,20 @@ public final class Compilation {
     }
     List<Rule> rules = new ArrayList<>();
     for (Parameters parameters : choices) {
-      rules.add(new RuleChecker(declared, parameters).rule(rule));
+      rules.add(sharingParts(new RuleChecker(declared, parameters).rule(rule)));
     }
     expansion += added;
     family.rules().addAll(rules);
+  }
+
+  /** Every process holds every rule, and most differ from some other only in their trigger. */
+  private Rule sharingParts(Rule rule) {
+    return new Rule(
+        rule.name(),
+        descriptions.computeIfAbsent(rule.description(), same -> same),
+        rule.labels(),
+        rule.trigger(),
+        formulas.computeIfAbsent(rule.formula(), same -> same));
   }
 
   private void requireDistinctNames() {
