@@ -1,46 +1,47 @@
 package obligo.verdicts;
 
-import obligo.formats.ByteWriter;
+import java.util.Arrays;
 import obligo.model.BadInput;
 
 /**
- * A binary arithmetic coder, for one record. It works in both directions: each method writes the
- * value that it is given, or ignores it and reads one, and either way returns the value. So one
- * piece of code describes a part of a record for both the writer and the reader.
+ * An arithmetic coder, for one record. It works in both directions: each method writes the value
+ * that it is given, or ignores it and reads one, and either way returns the value. So one piece of
+ * code describes a part of a record for both the writer and the reader.
  */
 final class Coder {
   /** The contexts that the odds of a {@link #number} need. */
   static final int NUMBER_CONTEXTS = 128;
 
-  private static final long MASK = 0xFFFF_FFFFL;
-  private static final int EVEN = 1 << (Odds.CHANCE_BITS - 1);
+  /** The bytes that are being worked on. Those before them change only by a carry. */
+  private static final int WINDOW_BYTES = 7;
 
-  /** A reader looks this far beyond the last byte, where it sees zeros. */
-  private static final int LOOKAHEAD = 3;
+  private static final int WINDOW_BITS = WINDOW_BYTES * Byte.SIZE;
+  private static final long LEAST_RANGE = 1L << (WINDOW_BITS - Short.SIZE);
 
   private final boolean reading;
-  private final byte[] in;
-  private final ByteWriter out = new ByteWriter();
+  private byte[] bytes;
+
+  /** How many bytes lie before the window. A reader sees zeros beyond the last. */
   private int position;
 
-  // The record, as a fraction, lies from low to high. Leading bytes that they share are done with.
-  private long low;
-  private long high = MASK;
-  private long seen;
+  // The record, as a fraction, lies in a range. A reader knows how far above the range's start it
+  // lies. A writer takes it for zero, so that the same sums give the start, negated.
+  private long range = 1L << WINDOW_BITS;
+  private long offset;
 
-  private Coder(boolean reading, byte[] in) {
+  private Coder(boolean reading, byte[] bytes) {
     this.reading = reading;
-    this.in = in;
+    this.bytes = bytes;
   }
 
   static Coder writer() {
-    return new Coder(false, new byte[0]);
+    return new Coder(false, new byte[64]);
   }
 
   static Coder reader(byte[] record) {
     var coder = new Coder(true, record);
-    for (int i = 0; i <= LOOKAHEAD; i++) {
-      coder.readByte();
+    for (int i = 0; i < WINDOW_BYTES; i++) {
+      coder.offset = coder.offset << Byte.SIZE | coder.byteAt(i);
     }
     return coder;
   }
@@ -62,9 +63,27 @@ final class Coder {
   /** The low bits of a value that nothing predicts. */
   long raw(int bits, long value) {
     long coded = 0;
-    for (int shift = bits - 1; shift >= 0; shift--) {
-      coded = coded << 1 | code(EVEN, (int) (value >>> shift) & 1);
+    for (int left = bits; left > 0; ) {
+      int step = Math.min(left, Short.SIZE);
+      left -= step;
+      long unit = range >>> step;
+      long most = (1L << step) - 1;
+      long part = reading ? atMost(most, offset / unit) : (value >>> left) & most;
+      narrow(unit * part, unit);
+      coded = coded << step | part;
     }
+    return coded;
+  }
+
+  /** One of the spread's symbols, in a single step. */
+  int symbol(Spread spread, int symbol) {
+    long unit = range >>> Spread.WHOLE_BITS;
+    int coded = symbol;
+    if (reading) {
+      coded = spread.symbolAt((int) atMost(spread.start(spread.symbols()) - 1, offset / unit));
+    }
+    narrow(unit * spread.start(coded), unit * (spread.start(coded + 1) - spread.start(coded)));
+    spread.learn(coded);
     return coded;
   }
 
@@ -109,49 +128,83 @@ final class Coder {
     return atMost(max, number(odds, kind, value));
   }
 
-  /** Ends a record that is being written. */
+  /** Ends a record that is being written, with the shortest fraction that lies in the range. */
   byte[] finish() {
-    out.writeByte((int) (low >>> 24) + 1);
-    return out.toByteArray();
+    int length = bytesThatSuffice() - 1;
+    if (length < 0 || roundedUp(length) + offset >= range) {
+      length++;
+    }
+    emit(roundedUp(length), length);
+    return Arrays.copyOf(bytes, position);
   }
 
   void expectEnd() {
-    if (position != in.length + LOOKAHEAD) {
-      throw new BadInput("it has bytes left over");
+    int spare = position + bytesThatSuffice() - bytes.length;
+    if (spare < 0 || spare > 1) {
+      throw new BadInput(spare < 0 ? "it has bytes left over" : "it ends too soon");
     }
   }
 
+  /** Wherever the range lies, some fraction in it takes no more of the window than this. */
+  private int bytesThatSuffice() {
+    return Math.ceilDiv(WINDOW_BITS - (63 - Long.numberOfLeadingZeros(range)), Byte.SIZE);
+  }
+
+  private long roundedUp(int length) {
+    long unit = 1L << (WINDOW_BITS - length * Byte.SIZE);
+    return (unit - 1 - offset) & -unit;
+  }
+
   private int code(int chance, int given) {
-    long middle = low + (((high - low) * chance) >>> Odds.CHANCE_BITS);
-    int bit = reading ? (int) ((seen - middle - 1) >>> 63) : given;
+    long lower = (range >>> Odds.CHANCE_BITS) * chance;
+    int bit = reading ? (int) ((offset - lower) >>> 63) : given;
     // A one takes the lower part. Masks choose it, because a branch here could not be predicted.
-    long one = -bit;
-    high ^= (high ^ middle) & one;
-    low ^= (low ^ (middle + 1)) & ~one;
-    if ((low ^ high) >>> 24 == 0) {
+    long zero = bit - 1;
+    narrow(lower & zero, lower + ((range - 2 * lower) & zero));
+    return bit;
+  }
+
+  private void narrow(long start, long length) {
+    offset -= start;
+    range = length;
+    if (length < LEAST_RANGE) {
       shift();
     }
-    return bit;
   }
 
   private void shift() {
     do {
-      if (reading) {
-        readByte();
+      if (!reading) {
+        emit(-offset, Short.BYTES);
+        offset = -((-offset & (LEAST_RANGE - 1)) << Short.SIZE);
+      } else if (position > bytes.length) {
+        throw new BadInput("it ends too soon");
       } else {
-        out.writeByte((int) (low >>> 24));
+        int next = position + WINDOW_BYTES;
+        offset = offset << Short.SIZE | byteAt(next) << Byte.SIZE | byteAt(next + 1);
+        position += Short.BYTES;
       }
-      low = low << 8 & MASK;
-      high = (high << 8 | 0xFF) & MASK;
-    } while ((low ^ high) >>> 24 == 0);
+      range <<= Short.SIZE;
+    } while (range < LEAST_RANGE);
   }
 
-  private void readByte() {
-    if (position >= in.length + LOOKAHEAD) {
-      throw new BadInput("it ends too soon");
+  /** Writes the first bytes of a window, and carries over what lies above it. */
+  private void emit(long window, int length) {
+    boolean carry = window >>> WINDOW_BITS != 0;
+    for (int i = position - 1; carry; i--) {
+      bytes[i]++;
+      carry = bytes[i] == 0;
     }
-    seen = (seen << 8 | (position < in.length ? in[position] & 0xFF : 0)) & MASK;
-    position++;
+    if (position + length > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+    }
+    for (int i = 1; i <= length; i++) {
+      bytes[position++] = (byte) (window >>> (WINDOW_BITS - i * Byte.SIZE));
+    }
+  }
+
+  private long byteAt(int place) {
+    return place < bytes.length ? bytes[place] & 0xFF : 0;
   }
 
   private static int width(int symbols) {

@@ -14,14 +14,19 @@ final class EntryCodec {
   static final int MAX_ENTRIES = 1 << 24;
   private static final int SIZE = 0;
   private static final int SKIPPED = 1;
+  private static final int CELL = 2;
+
+  /** Longer runs of events that trigger nothing are coded as numbers. */
+  private static final int USUAL_SKIPS = 16;
 
   private final Triggers triggers;
-  private final Odds numbers = new Odds(2 * Coder.NUMBER_CONTEXTS);
+  private final Odds numbers = new Odds(3 * Coder.NUMBER_CONTEXTS);
+  private final Spread skips = new Spread(USUAL_SKIPS);
   private final Odds sameType;
   private final Odds types;
 
   /** For each type and axis. */
-  private final Odds[][] cellOdds;
+  private final Spread[][] spreads;
 
   private final int[][] cellCounts;
   private int lastType;
@@ -31,13 +36,13 @@ final class EntryCodec {
     sameType = new Odds(triggers.types());
     types = new Odds(Coder.symbolContexts(triggers.types()));
     cellCounts = new int[triggers.types()][];
-    cellOdds = new Odds[triggers.types()][];
-    for (int type = 0; type < cellOdds.length; type++) {
+    spreads = new Spread[triggers.types()][];
+    for (int type = 0; type < spreads.length; type++) {
       cellCounts[type] = Arrays.stream(triggers.axes(type)).mapToInt(Axis::cells).toArray();
-      cellOdds[type] =
+      spreads[type] =
           Arrays.stream(cellCounts[type])
-              .mapToObj(cells -> new Odds(Coder.symbolContexts(cells)))
-              .toArray(Odds[]::new);
+              .mapToObj(cells -> new Spread(Math.min(cells, Spread.MOST_SYMBOLS)))
+              .toArray(Spread[]::new);
     }
   }
 
@@ -50,10 +55,10 @@ final class EntryCodec {
     IntIterator cells = declaration.cells().iterator();
     coder.number(numbers, SIZE, MAX_ENTRIES, page.size() - 1);
     for (int entry = 0; entry < page.size(); entry++) {
-      coder.number(
-          numbers, SKIPPED, page.index(entry) - (entry == 0 ? 0 : page.index(entry - 1) + 1));
+      int before = entry == 0 ? -1 : page.index(entry - 1);
+      skipped(coder, before, page.index(entry) - before - 1);
       int type = type(coder, cells.nextInt());
-      for (int axis = 0; axis < cellOdds[type].length; axis++) {
+      for (int axis = 0; axis < spreads[type].length; axis++) {
         cell(coder, type, axis, cells.nextInt());
       }
     }
@@ -67,9 +72,9 @@ final class EntryCodec {
     int[] cells = new int[triggers.mostAxes()];
     int index = -1;
     for (long left = coder.number(numbers, SIZE, MAX_ENTRIES, 0); left >= 0; left--) {
-      index += 1 + (int) coder.number(numbers, SKIPPED, Integer.MAX_VALUE - 2L - index, 0);
+      index += 1 + skipped(coder, index, 0);
       int type = type(coder, 0);
-      for (int axis = 0; axis < cellOdds[type].length; axis++) {
+      for (int axis = 0; axis < spreads[type].length; axis++) {
         cells[axis] = cell(coder, type, axis, 0);
       }
       int[] rules = triggers.rulesIn(type, cells);
@@ -84,27 +89,45 @@ final class EntryCodec {
   void save(ByteWriter out) {
     out.writeVarint(lastType);
     numbers.save(out);
+    skips.save(out);
     sameType.save(out);
     types.save(out);
-    Arrays.stream(cellOdds).flatMap(Arrays::stream).forEach(odds -> odds.save(out));
+    Arrays.stream(spreads).flatMap(Arrays::stream).forEach(each -> each.save(out));
   }
 
   void load(ByteReader in) {
     lastType = (int) in.readAtMost(triggers.types());
     numbers.load(in);
+    skips.load(in);
     sameType.load(in);
     types.load(in);
-    Arrays.stream(cellOdds).flatMap(Arrays::stream).forEach(odds -> odds.load(in));
+    Arrays.stream(spreads).flatMap(Arrays::stream).forEach(each -> each.load(in));
   }
 
   private int type(Coder coder, int type) {
     if (!coder.flag(sameType, lastType, type == lastType)) {
-      lastType = coder.symbol(types, 0, cellOdds.length, type);
+      lastType = coder.symbol(types, 0, spreads.length, type);
     }
     return lastType;
   }
 
   private int cell(Coder coder, int type, int axis, int cell) {
-    return coder.symbol(cellOdds[type][axis], 0, cellCounts[type][axis], cell);
+    return upTo(coder, spreads[type][axis], CELL, cellCounts[type][axis] - 1, cell);
+  }
+
+  private int skipped(Coder coder, int lastIndex, int skipped) {
+    return upTo(coder, skips, SKIPPED, Integer.MAX_VALUE - 2L - lastIndex, skipped);
+  }
+
+  /** The spread's last symbol stands for all values from there on, which a number tells apart. */
+  private int upTo(Coder coder, Spread spread, int kind, long max, int value) {
+    int last = spread.symbols() - 1;
+    int symbol = coder.symbol(spread, Math.min(value, last));
+    if (symbol > max) {
+      throw new BadInput("it has more events than an epoch can");
+    }
+    return symbol < last || max == last
+        ? symbol
+        : last + (int) coder.number(numbers, kind, max - last, value - last);
   }
 }

@@ -18,6 +18,7 @@ import obligo.model.Layout;
 final class Triggers {
   static final int[] NO_RULES = {};
   private static final int FEW = 24;
+  private static final int MAX_LOOKUPS = 1 << 14;
   private static final int MAX_SHARED = 1 << 20;
 
   private final Rulebook.Version version;
@@ -30,6 +31,8 @@ final class Triggers {
   private final int[] cells;
   private final int[] floors;
   private final IntArrayList found = new IntArrayList();
+  private Lookups lookups;
+  private long room;
 
   /**
    * Recent lists of rules by their hash, so that entries share them. A newer one takes the place.
@@ -46,6 +49,7 @@ final class Triggers {
     sieves = catalog.indexes().stream().map(each -> each.sievesAt(owner)).toArray(Sieve[][]::new);
     cells = new int[Arrays.stream(axes).mapToInt(each -> each.length).max().orElse(0)];
     floors = new int[cells.length];
+    lookups = new Lookups(1, cells.length);
     Map<String, Rule> before = new HashMap<>();
     if (layout.isHub(owner) && version.start() > 0) {
       for (Rule rule : rulebook.inForceAt(version.start() - 1).ruleSet().rules()) {
@@ -104,11 +108,25 @@ final class Triggers {
     for (int axis = 0; axis < axes[type].length; axis++) {
       cells[axis] = axes[type][axis].cellOf(event);
     }
-    return rulesIn(type, cells);
+    return sift(type, cells);
   }
 
-  /** The rules that an event in these cells triggers, in ascending order. */
+  /** The same for an event in these cells. A record gives their floors, which repeat far more. */
   int[] rulesIn(int type, int[] at) {
+    if (room > lookups.places() && lookups.places() < MAX_LOOKUPS) {
+      lookups = new Lookups(2 * lookups.places(), cells.length);
+    }
+    int used = axes[type].length;
+    int place = lookups.placeOf(type, at, used);
+    int[] rules = lookups.get(place, type, at, used);
+    if (rules == null) {
+      rules = sift(type, at);
+      lookups.put(place, type, at, used, rules);
+    }
+    return rules;
+  }
+
+  private int[] sift(int type, int[] at) {
     Arrays.fill(floors, 0);
     found.clear();
     for (Sieve sieve : sieves[type]) {
@@ -122,8 +140,9 @@ final class Triggers {
     return floors[axis];
   }
 
-  /** Makes room to share rules among this many entries, at under a byte for each. */
+  /** Makes room to share rules among this many open entries. */
   void expect(long entries) {
+    room = entries / 2;
     if (entries / 32 > shared.length && shared.length < MAX_SHARED) {
       shared = new int[4 * shared.length][];
       tags = new byte[shared.length];

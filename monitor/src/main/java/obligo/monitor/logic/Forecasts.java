@@ -3,7 +3,6 @@ package obligo.monitor.logic;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import obligo.monitor.logic.Term.Truth;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +11,12 @@ import org.jspecify.annotations.Nullable;
  * after the instance began, so a few thousand serve millions of instances, of any number of rules.
  *
  * <pre>
- * row      = at from to sighting*8 forecast            eight words, the size of a cache line
+ * row      = at from to sighting*6 forecast            seven words
  * sighting = epoch:22 probe:4 amount:6                 the probe by its place in the operands
  * </pre>
  */
 final class Forecasts {
-  private static final int ROW = 8;
-  private static final int KEY = ROW - 1;
-  private static final int WINDOW = 3;
-  private static final int MOST_SIGHTINGS = 2 * (KEY - WINDOW);
+  private static final int ROW = 7;
   private static final int EPOCH_BITS = 22;
   private static final int PROBE_BITS = 4;
   private static final int AMOUNT_BITS = 6;
@@ -32,10 +28,13 @@ final class Forecasts {
   private @Nullable String[] shapes = new String[FIRST_ROWS];
   private int size;
 
-  /** What is being looked up. */
-  private final long[] key = new long[KEY];
-
-  private int sightings;
+  // What is being looked up. Fields and no array, since the loops would cost more than the work.
+  private long at;
+  private long from;
+  private long to;
+  private long lastTwo;
+  private long middleTwo;
+  private long firstTwo;
 
   /** Null for the unusual: groups, gaps, many sightings, and windows that epoch 0 cuts short. */
   @Nullable Forecast of(Term.Claim claim, Operands operands, Knowledge knowledge, long anchor) {
@@ -78,19 +77,18 @@ final class Forecasts {
 
   private void describe(Term.Claim claim) {
     if (claim instanceof Term.Until until) {
-      key[0] = 2 * until.at();
-      key[1] = until.from();
-      key[2] = until.to();
+      at = 2 * until.at();
+      from = until.from();
+      to = until.to();
     } else {
       Term.Since since = (Term.Since) claim;
-      key[0] = 2 * since.at() + 1;
-      key[1] = since.from();
-      key[2] = since.to();
+      at = 2 * since.at() + 1;
+      from = since.from();
+      to = since.to();
     }
-    for (int word = WINDOW; word < KEY; word++) {
-      key[word] = 0;
-    }
-    sightings = 0;
+    lastTwo = 0;
+    middleTwo = 0;
+    firstTwo = 0;
   }
 
   /** Adds the probe's sightings to the key. False if they do not fit. */
@@ -99,13 +97,13 @@ final class Forecasts {
       if (all.probe(i) == probe) {
         long epoch = all.epoch(i) - anchor + (1 << (EPOCH_BITS - 1));
         long amount = all.amount(i) + 1L; // So that no sighting looks like none.
-        if (sightings == MOST_SIGHTINGS
+        if (firstTwo >>> Integer.SIZE != 0
             || (epoch >>> EPOCH_BITS | place >>> PROBE_BITS | amount >>> AMOUNT_BITS) != 0) {
           return false;
         }
-        long packed = (epoch << PROBE_BITS | place) << AMOUNT_BITS | amount;
-        key[WINDOW + sightings / 2] |= packed << (sightings % 2 * Integer.SIZE);
-        sightings++;
+        firstTwo = firstTwo << Integer.SIZE | middleTwo >>> Integer.SIZE;
+        middleTwo = middleTwo << Integer.SIZE | lastTwo >>> Integer.SIZE;
+        lastTwo = lastTwo << Integer.SIZE | (epoch << PROBE_BITS | place) << AMOUNT_BITS | amount;
       }
     }
     return true;
@@ -114,10 +112,8 @@ final class Forecasts {
   /** The row that has the key, or else the empty one where it belongs. */
   @SuppressWarnings({"ReferenceEquality", "StringEquality"}) // Shapes are interned.
   private int find(String shape) {
-    long hash = shape.hashCode();
-    for (int word = 0; word < KEY; word++) {
-      hash = (hash + key[word]) * 0x9e3779b97f4a7c15L;
-    }
+    long hash = HashCommon.mix(shape.hashCode() + (at << 48) + (from << 40) + (to << 32));
+    hash = HashCommon.mix(hash + lastTwo) + 31 * middleTwo + firstTwo;
     int row = (int) HashCommon.mix(hash) & (shapes.length - 1);
     while (shapes[row] != null && (shapes[row] != shape || !hasKey(row))) {
       row = (row + 1) & (shapes.length - 1);
@@ -126,15 +122,17 @@ final class Forecasts {
   }
 
   private boolean hasKey(int row) {
-    long difference = 0;
-    for (int word = 0; word < KEY; word++) {
-      difference |= rows[row * ROW + word] ^ key[word];
-    }
-    return difference == 0;
+    int first = row * ROW;
+    return rows[first] == at
+        && rows[first + 1] == from
+        && rows[first + 2] == to
+        && rows[first + 3] == firstTwo
+        && rows[first + 4] == middleTwo
+        && rows[first + 5] == lastTwo;
   }
 
   private Forecast forecastIn(int row) {
-    long word = rows[row * ROW + KEY];
+    long word = rows[row * ROW + ROW - 1];
     return new Forecast(TRUTHS[(int) word & 3], word >> 2);
   }
 
@@ -142,13 +140,14 @@ final class Forecasts {
   private Forecast put(String shape, Forecast forecast) {
     if (++size > shapes.length / 2) {
       shapes = new String[Math.min(4 * shapes.length, MOST_ROWS)];
-      rows = Arrays.copyOf(rows, shapes.length * ROW);
+      rows = new long[shapes.length * ROW];
       size = 1;
     }
     int row = find(shape);
     shapes[row] = shape;
-    System.arraycopy(key, 0, rows, row * ROW, KEY);
-    rows[row * ROW + KEY] = forecast.due() << 2 | forecast.truth().ordinal();
+    long outcome = forecast.due() << 2 | forecast.truth().ordinal();
+    long[] words = {at, from, to, firstTwo, middleTwo, lastTwo, outcome};
+    System.arraycopy(words, 0, rows, row * ROW, ROW);
     return forecast;
   }
 }

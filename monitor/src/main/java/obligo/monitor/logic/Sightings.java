@@ -42,13 +42,15 @@ public final class Sightings {
 
   /** How many events were sighted for this probe in these epochs. */
   long seen(int probe, long first, long last) {
-    long seen = 0;
-    for (int i = 0; i < size; i++) {
-      if (probe(i) == probe && epoch(i) >= first && epoch(i) <= last) {
-        seen += amount(i);
-      }
+    long seen = size == 0 ? 0 : seenIn(0, probe, first, last);
+    for (int i = 1; i < size; i++) {
+      seen += seenIn(i, probe, first, last);
     }
     return seen;
+  }
+
+  private int seenIn(int i, int probe, long first, long last) {
+    return probe(i) == probe && epoch(i) >= first && epoch(i) <= last ? amount(i) : 0;
   }
 
   public void addEvents(long epoch, int probe, int count) {

@@ -1,7 +1,7 @@
 package obligo.monitor.plan;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,14 +19,18 @@ public final class Questions {
   private final Plans plans;
   private final Plan plan;
   private final @Nullable Gathered[] recent = new Gathered[SLOTS];
-  private final IntArrayList wanted = new IntArrayList();
-  private final boolean[] isWanted;
+  private int[] wanted = new int[16];
+  private int count;
+
+  /** A bit for each probe. */
+  private final long[] isWanted;
+
   private int hash;
 
   public Questions(Plans plans, Plan plan) {
     this.plans = plans;
     this.plan = plan;
-    this.isWanted = new boolean[plan.probes().size()];
+    this.isWanted = new long[plan.probes().size() / Long.SIZE + 1];
   }
 
   public Plan plan() {
@@ -34,12 +38,15 @@ public final class Questions {
   }
 
   public void add(int rule) {
-    for (int probe : plan.probesRead()[rule]) {
-      if (!isWanted[probe]) {
-        isWanted[probe] = true;
-        wanted.add(probe);
-        hash += HashCommon.murmurHash3(probe + 1);
-      }
+    int[] probes = plan.probesRead()[rule];
+    wanted = IntArrays.grow(wanted, count + probes.length);
+    for (int probe : probes) {
+      // No branch, since whether another rule has wanted it cannot be predicted.
+      int isNew = (int) (~isWanted[probe >>> 6] >>> probe) & 1;
+      isWanted[probe >>> 6] |= 1L << probe;
+      wanted[count] = probe;
+      count += isNew;
+      hash += isNew * HashCommon.murmurHash3(probe + 1);
     }
   }
 
@@ -52,35 +59,39 @@ public final class Questions {
       recent[slot] = gathered;
     }
     for (int probe : gathered.probes) {
-      isWanted[probe] = false;
+      isWanted[probe >>> 6] = 0;
     }
-    wanted.clear();
+    count = 0;
     hash = 0;
     return gathered.questions;
   }
 
   private boolean isAllThatIsWanted(int[] probes) {
     for (int probe : probes) {
-      if (!isWanted[probe]) {
+      if (!isWanted(probe)) {
         return false;
       }
     }
-    return probes.length == wanted.size();
+    return probes.length == count;
+  }
+
+  private boolean isWanted(int probe) {
+    return (isWanted[probe >>> 6] >>> probe & 1) != 0;
   }
 
   @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   private Gathered gather() {
-    int[] probes = wanted.toIntArray();
+    int[] probes = Arrays.copyOf(wanted, count);
     Arrays.sort(probes);
     List<Question> questions = new ArrayList<>();
     List<Probe> alike = new ArrayList<>(probes.length);
     for (int first = 0; first < probes.length; first++) {
-      if (!isWanted[probes[first]]) {
+      if (!isWanted(probes[first])) {
         continue;
       }
       for (int i = first; i < probes.length; i++) {
         if (plan.strands()[probes[i]] == plan.strands()[probes[first]]) {
-          isWanted[probes[i]] = false;
+          isWanted[probes[i] >>> 6] &= ~(1L << probes[i]);
           alike.add(plan.probes().get(probes[i]));
         }
       }

@@ -1,12 +1,10 @@
 package obligo.testbed.load;
 
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import obligo.cli.Subcommand;
+import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.SizingOptions;
@@ -27,7 +25,10 @@ import picocli.CommandLine.Option;
       "  taskset -c 0 ./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 10"
     })
 public final class EngineCommand implements Subcommand {
-  private static final double QUIET_COMPILER_SHARE = 0.1;
+  /** What every load has. */
+  private static final int LEAST_WARMUP_SECONDS = LoadRun.WARMUP_EPOCHS / Sizing.EPOCHS_PER_SECOND;
+
+  private static final int MOST_WARMUP_SECONDS = 3_600;
 
   @Mixin SizingOptions options = new SizingOptions();
 
@@ -39,39 +40,33 @@ public final class EngineCommand implements Subcommand {
   List<Strain> strains = List.of(Strain.values());
 
   @Option(
-      names = "--warm-ups",
+      names = "--warmup-seconds",
       paramLabel = "N",
-      description = "The most runs to make first, while the JVM is still compiling. Default: 8.")
-  int mostWarmUps = 8;
+      description = {
+        "Seconds of events that come first in each run, and are not timed. On one core the JVM",
+        "needs about 6 million events to finish compiling. Default: 60."
+      })
+  int warmupSeconds = 60;
 
   private long wrong;
 
   @Override
   public Integer call() {
-    warmUp();
-    strains.forEach(strain -> measure(strain, strain.description));
+    if (warmupSeconds < LEAST_WARMUP_SECONDS || warmupSeconds > MOST_WARMUP_SECONDS) {
+      throw new BadInput("--warmup-seconds must be from %d to %d".formatted(LEAST_WARMUP_SECONDS, MOST_WARMUP_SECONDS));
+    }
+    strains.forEach(this::measure);
     return wrong == 0 ? 0 : 1;
   }
 
-  /** On one core the compiler takes turns with the engine, and needs several runs to finish. */
-  private void warmUp() {
-    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    for (int run = 0; run < mostWarmUps; run++) {
-      long compiledMs = compiler.getTotalCompilationTime();
-      long startNanos = System.nanoTime();
-      measure(Strain.NONE, "(to warm the JVM up)");
-      long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-      if (compiler.getTotalCompilationTime() - compiledMs < tookMs * QUIET_COMPILER_SHARE) {
-        return;
-      }
-    }
-  }
-
-  private void measure(Strain strain, String label) {
+  private void measure(Strain strain) {
     Sizing s = options.sizing();
-    Load load = new MeridianLoad(s, strain);
+    int seconds = s.seconds() + warmupSeconds - LEAST_WARMUP_SECONDS;
+    var longer = new Sizing(s.variant(), s.nodes(), s.rate(), s.rules(), seconds, s.seed());
+    Load load = new MeridianLoad(longer, strain);
     var run = new LoadRun(load, Settings.DEFAULT, /* parallel= */ false);
-    run.run(_ -> {});
+    run.warmUp(warmupSeconds * Sizing.EPOCHS_PER_SECOND, _ -> {});
+    run.measureFrom(warmupSeconds * Sizing.EPOCHS_PER_SECOND, _ -> {});
     double events = run.baseline().events();
     long clusterNanos = run.clusterNanos();
     long monitorNanos =
@@ -85,7 +80,7 @@ public final class EngineCommand implements Subcommand {
     System.out.printf(
         Locale.ROOT,
         "%-28s %,10.0f events/s, %5.0f ns an event (%.0f in monitors), %.2f instances each, %s%n",
-        label,
+        strain.description,
         events * 1e9 / clusterNanos,
         clusterNanos / events,
         monitorNanos / events,

@@ -65,18 +65,28 @@ final class LoadRun {
 
   /** Runs every epoch, and tells of each when it is over. */
   void run(IntConsumer afterEpoch) {
+    warmUp(WARMUP_EPOCHS, afterEpoch);
+    measureFrom(WARMUP_EPOCHS, afterEpoch);
+  }
+
+  void warmUp(int epochs, IntConsumer afterEpoch) {
     cluster.sharePlans();
     cluster.start();
     cluster.runFor(START_MS + EPOCH_MS);
-    for (int epoch = 0; epoch < load.epochs(); epoch++) {
-      if (epoch == WARMUP_EPOCHS) {
-        meter.count(true);
-        baseline = Baseline.ZERO;
-        clusterNanos = 0;
-        Arrays.setAll(monitorNanos, this::busyNanos);
-        Arrays.setAll(registerNanos, this::registerBusyNanos);
-        Arrays.fill(events, 0);
-      }
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      runEpoch(epoch);
+      afterEpoch.accept(epoch);
+    }
+  }
+
+  void measureFrom(int firstEpoch, IntConsumer afterEpoch) {
+    meter.count(true);
+    baseline = Baseline.ZERO;
+    clusterNanos = 0;
+    Arrays.setAll(monitorNanos, this::busyNanos);
+    Arrays.setAll(registerNanos, this::registerBusyNanos);
+    Arrays.fill(events, 0);
+    for (int epoch = firstEpoch; epoch < load.epochs(); epoch++) {
       runEpoch(epoch);
       afterEpoch.accept(epoch);
     }

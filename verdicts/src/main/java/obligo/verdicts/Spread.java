@@ -1,0 +1,94 @@
+package obligo.verdicts;
+
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/**
+ * How often each of some symbols comes, so that one is coded in a single step, where {@link Odds}
+ * would take a step for each of its bits. Each has a share of {@link #WHOLE}. The shares follow the
+ * counts only now and then, and ever more seldom. Integers only, so all replicas learn alike.
+ */
+final class Spread {
+  static final int WHOLE_BITS = 24;
+  static final int WHOLE = 1 << WHOLE_BITS;
+  static final int MOST_SYMBOLS = 1 << 16;
+
+  /** A count is in quarters, and gives up three of them, once, to what has not been seen. */
+  private static final int QUARTERS = 4;
+
+  private static final int DISCOUNT = 3;
+  private static final int LEAST_MEMORY = 1 << 12;
+
+  private final int[] counts;
+
+  /** Where each symbol's share begins, and then where the last ends. */
+  private final int[] starts;
+
+  private int untilReview;
+
+  Spread(int symbols) {
+    counts = new int[symbols];
+    starts = new int[symbols + 1];
+    review();
+  }
+
+  int symbols() {
+    return counts.length;
+  }
+
+  int start(int symbol) {
+    return starts[symbol];
+  }
+
+  /** The symbol whose share has this point, found without a branch to mispredict. */
+  int symbolAt(int point) {
+    int low = 0;
+    for (int left = counts.length; left > 1; left -= left >> 1) {
+      low += (left >> 1) & ~((point - starts[low + (left >> 1)]) >> 31);
+    }
+    return low;
+  }
+
+  void learn(int symbol) {
+    counts[symbol]++;
+    if (--untilReview <= 0) {
+      review();
+    }
+  }
+
+  void save(ByteWriter out) {
+    out.writeVarint(untilReview);
+    for (int symbol = 0; symbol < counts.length; symbol++) {
+      out.writeVarint(counts[symbol]);
+      out.writeVarint(starts[symbol + 1] - starts[symbol] - 1);
+    }
+  }
+
+  void load(ByteReader in) {
+    untilReview = in.readInt();
+    for (int symbol = 0; symbol < counts.length; symbol++) {
+      counts[symbol] = in.readBelow(WHOLE);
+      starts[symbol + 1] = starts[symbol] + 1 + in.readBelow(WHOLE - starts[symbol]);
+    }
+  }
+
+  private void review() {
+    int symbols = counts.length;
+    long total = 0;
+    long seen = 0;
+    for (int count : counts) {
+      total += count;
+      seen += Math.min(count, 1);
+    }
+    long weight = QUARTERS * total + 1;
+    long perQuarter = ((long) (WHOLE - symbols) << Integer.SIZE) / weight;
+    long even = 1 + (((DISCOUNT * seen + 1) * perQuarter) >>> Integer.SIZE) / symbols;
+    boolean forget = total > LEAST_MEMORY + 32L * symbols;
+    for (int symbol = 0; symbol < symbols; symbol++) {
+      long own = Math.max(0, (long) QUARTERS * counts[symbol] - DISCOUNT);
+      starts[symbol + 1] = starts[symbol] + (int) (even + ((own * perQuarter) >>> Integer.SIZE));
+      counts[symbol] -= forget ? (counts[symbol] + 1) / 2 : 0;
+    }
+    untilReview = (int) Math.min(1 + total / 16, 64 + symbols);
+  }
+}
