@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -126,7 +127,7 @@ public final class VirtualCluster {
     }
     VirtualMonitor replica =
         new VirtualMonitor(
-            seat, term, time, conditions.clockOf(seat), ready::add, this::newMonitor);
+            seat, term, time, stopwatch(), conditions.clockOf(seat), ready::add, this::newMonitor);
     seats[seat.participant()][seat.seat()] = replica;
     time.after(0, replica::wake);
   }
@@ -201,6 +202,11 @@ public final class VirtualCluster {
     return layout.isHub(participant)
         ? "hub " + layout.partitionOf(participant)
         : plan.ruleSet().topology().nodes().get(participant);
+  }
+
+  /** Monitors that run side by side may wait for a core. A thread's own time is dearer to read. */
+  private LongSupplier stopwatch() {
+    return plan.parallel() ? ThreadTime::nanos : System::nanoTime;
   }
 
   private void finishTurn(VirtualMonitor replica) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import obligo.monitor.Address;
 import obligo.monitor.Monitor;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class VirtualMonitor {
   private final Address address;
   private final long term;
   private final VirtualTime time;
+  private final LongSupplier stopwatch;
   private final Conditions.Clock clock;
   private final Consumer<VirtualMonitor> whenReady;
   private final Queue<Runnable> inbox = new ArrayDeque<>();
@@ -45,12 +47,14 @@ public final class VirtualMonitor {
       Address address,
       long term,
       VirtualTime time,
+      LongSupplier stopwatch,
       Conditions.Clock clock,
       Consumer<VirtualMonitor> whenReady,
       Function<VirtualMonitor, Monitor> newMonitor) {
     this.address = address;
     this.term = term;
     this.time = time;
+    this.stopwatch = stopwatch;
     this.clock = clock;
     this.whenReady = whenReady;
     this.monitor = newMonitor.apply(this);
@@ -116,7 +120,7 @@ public final class VirtualMonitor {
     if (!awake()) {
       return;
     }
-    long startNanos = ThreadTime.nanos();
+    long startNanos = stopwatch.getAsLong();
     try {
       while (!inbox.isEmpty()) {
         inbox.remove().run();
@@ -127,7 +131,7 @@ public final class VirtualMonitor {
     } catch (RuntimeException e) {
       thrown = e;
     }
-    busyNanos += ThreadTime.nanos() - startNanos;
+    busyNanos += stopwatch.getAsLong() - startNanos;
   }
 
   /** Lets the turn's effects happen, sets the alarm, and returns what the monitor threw. */

@@ -95,11 +95,14 @@ final class DecisionCodec {
   /** The coding of one page. */
   private final class Pass {
     private final Coder coder;
-    private final Decisions decisions;
     private final Page page;
     private final BitSet touched;
     private final int[] habits;
     private final int[] outlooks;
+    private final int[][] rulesOf;
+    private final int[] firstInstance;
+    private final long[] stillOpen;
+    private final long[] decided;
     private final int age;
 
     /** Scratch: the slots of each kind. */
@@ -107,12 +110,16 @@ final class DecisionCodec {
 
     Pass(Coder coder, Decisions decisions, int[] habits, int age) {
       this.coder = coder;
-      this.decisions = decisions;
       this.habits = habits;
       this.age = age;
       page = decisions.page;
       touched = decisions.touched;
-      outlooks = page.outlooks();
+      Entries all = page.entries();
+      outlooks = all.outlooks();
+      rulesOf = all.rules();
+      firstInstance = all.firstInstance();
+      stillOpen = all.open();
+      decided = decisions.decided;
     }
 
     /** The touched entries, each as the number skipped since the last. */
@@ -161,16 +168,16 @@ final class DecisionCodec {
 
     /** Which open instances of a touched entry are decided. */
     private void slots(int entry) {
-      int[] rules = page.rules(entry);
-      int first = page.firstInstance(entry);
+      int[] rules = rulesOf[entry];
+      int first = firstInstance[entry];
       int end = first + rules.length;
       int least = Integer.MAX_VALUE;
       int all = 0;
       for (int from = first; from < end; from += 64) {
         long open = wereOpen(from, end);
-        long given = Bits.read(decisions.decided, from, end);
+        long given = Bits.read(decided, from, end);
         long coded = open == 0 ? 0 : slots(outlooks[entry], rules, from - first, open, given);
-        Bits.set(decisions.decided, from, coded);
+        Bits.set(decided, from, coded);
         for (long left = open & ~coded; left != 0; left &= left - 1) {
           int habit = habits[rules[from - first + Long.numberOfTrailingZeros(left)]];
           least = Math.min(least, habit);
@@ -260,9 +267,9 @@ final class DecisionCodec {
     }
 
     private int survey(int entry) {
-      int[] rules = page.rules(entry);
-      int first = page.firstInstance(entry);
-      int end = page.firstInstance(entry + 1);
+      int[] rules = rulesOf[entry];
+      int first = firstInstance[entry];
+      int end = firstInstance[entry + 1];
       int least = Integer.MAX_VALUE;
       int all = 0;
       for (int from = first; from < end; from += 64) {
@@ -282,7 +289,7 @@ final class DecisionCodec {
 
     /** What was open before this record: the writer has already closed what it decides. */
     private long wereOpen(int from, int end) {
-      return Bits.read(page.open(), from, end) | Bits.read(decisions.decided, from, end);
+      return Bits.read(stillOpen, from, end) | Bits.read(decided, from, end);
     }
 
     private int phase(int outlook) {

@@ -121,11 +121,7 @@ public final class Page {
     return entries().open();
   }
 
-  /** What the {@link DecisionCodec} remembers of each entry. It can always be worked out anew. */
-  int[] outlooks() {
-    return entries().outlooks();
-  }
-
+  /** What the {@link DecisionCodec} remembers of each entry can always be worked out anew. */
   void forgetOutlooks() {
     if (entries != null) {
       Arrays.fill(entries.outlooks(), 0);
@@ -154,7 +150,7 @@ public final class Page {
     }
   }
 
-  private Entries entries() {
+  Entries entries() {
     return entries != null ? entries : unfold();
   }
 

@@ -11,6 +11,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import obligo.model.Event;
 import obligo.model.Field;
+import obligo.model.Prefetch;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.logic.EpochSet;
@@ -172,7 +173,12 @@ public final class Answerer {
   }
 
   public void write(BitWriter out) {
-    unsent.sort(IN_RUNS);
+    long sum = 0;
+    for (Sighting sighting : unsent) {
+      sum += sighting.watch.serial + sighting.event.words().length;
+    }
+    Prefetch.keep(sum);
+    Sorting.sort(unsent, this::roughOrder, IN_RUNS);
     BitWriter keys = new BitWriter();
     boolean fingerprints = false;
     List<Answers.Run> runs = new ArrayList<>();
@@ -212,6 +218,12 @@ public final class Answerer {
     unsent.clear();
     forgotten = false;
     owedFor = Long.MAX_VALUE;
+  }
+
+  private long roughOrder(Sighting sighting) {
+    return Math.clamp(sighting.epoch - marked, -128, 127) * (1L << 56)
+        + Math.min(sighting.slot, 255) * (1L << 48)
+        + Math.min(serials - sighting.serial, 1L << 27) * (1L << 20);
   }
 
   private EpochSet takeNewGaps() {

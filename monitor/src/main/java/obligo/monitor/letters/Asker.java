@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import obligo.model.Event;
+import obligo.model.Prefetch;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.logic.EpochSet;
@@ -203,6 +204,7 @@ public final class Asker extends Source {
 
   public void read(BitReader in) {
     Answers answers = session.answerCodec.read(heard -> session.serialsIn(heard, in), in);
+    prefetch(answers);
     // Until the sightings are taken, the old mark must stand for whatever has to be asked again.
     List<Slip> doubted = answers.forgotten() ? session.sent.live() : doubted(answers, in);
     List<Obligation> again = new ArrayList<>();
@@ -253,6 +255,24 @@ public final class Asker extends Source {
       return List.of();
     }
     return fingerprints.stream().filter(slip -> slip.obligation != null).distinct().toList();
+  }
+
+  private void prefetch(Answers answers) {
+    long sum = 0;
+    for (Answers.Run run : answers.runs()) {
+      @Nullable Slip[] slips = new Slip[run.ages().length];
+      for (int i = 0; i < slips.length; i++) {
+        slips[i] = session.sent.get(answers.serials() - 1 - run.ages()[i]);
+      }
+      for (Slip slip : slips) {
+        sum += slip == null ? 0 : slip.trigger().type();
+      }
+      for (Slip slip : slips) {
+        Obligation obligation = slip == null ? null : slip.obligation;
+        sum += obligation == null ? 0 : obligation.prefetch() + obligation.trigger().words().length;
+      }
+    }
+    Prefetch.keep(sum);
   }
 
   private interface SightingVisitor {

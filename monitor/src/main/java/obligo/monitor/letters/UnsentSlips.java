@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import obligo.model.Prefetch;
 import obligo.monitor.Tuning;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.owner.Obligation;
@@ -34,6 +35,9 @@ final class UnsentSlips {
   private static final int KEYS_TRIED = 6;
   private static final int LONGEST_FINGERPRINT = 56;
   private static final long LONGEST_EXPOSURE_EPOCHS = 1 << 16;
+
+  private static final Comparator<Slip> BY_HASH =
+      (left, right) -> Long.compareUnsigned(left.keyHash(), right.keyHash());
 
   private record Kind(Question question, long anchor, long resume, boolean needsWholeKey) {}
 
@@ -69,6 +73,11 @@ final class UnsentSlips {
    */
   List<Asks.Group> take(int rateBits, long exposed, boolean broad) {
     purge();
+    long sum = 0;
+    for (Slip slip : slips) {
+      sum += epochOf(slip) + slip.trigger().texts().length;
+    }
+    Prefetch.keep(sum);
     slips.sort(Comparator.comparingLong(UnsentSlips::epochOf));
     int count = 0;
     long span = slips.isEmpty() ? 0 : spanFrom(slips.getFirst());
@@ -97,7 +106,7 @@ final class UnsentSlips {
       int bits = fingerprintBits(kind, alike, count, exposed, rateBits);
       Watch.Asked asked = new Watch.Asked(kind.question, kind.anchor, kind.resume, bits);
       if (bits != Watch.WHOLE) {
-        alike.sort((left, right) -> Long.compareUnsigned(left.keyHash(), right.keyHash()));
+        Sorting.sort(alike, slip -> slip.keyHash() ^ Long.MIN_VALUE, BY_HASH);
       }
       alike.forEach(slip -> slip.asked = asked);
       groups.add(new Asks.Group(asked, alike));

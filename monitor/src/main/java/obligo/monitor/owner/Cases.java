@@ -15,6 +15,7 @@ import obligo.language.Literal;
 import obligo.language.Place;
 import obligo.model.Event;
 import obligo.model.Field;
+import obligo.model.Prefetch;
 import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plans;
@@ -129,6 +130,9 @@ final class Cases {
     justAsked.clear();
     int count = woken.size();
     for (int i = 0; i < count; i++) {
+      if (i % Prefetch.BUNCH == 0) {
+        prefetch(i, Math.min(count, i + Prefetch.BUNCH));
+      }
       Case each = woken.get(i);
       if (!each.isClosed() && !judge.progress(each, each.takeNews())) {
         close(each);
@@ -170,6 +174,19 @@ final class Cases {
         }
       }
     }
+  }
+
+  private void prefetch(int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      Case each = woken.get(i);
+      sum += each.isClosed() ? 0 : each.obligations.length + each.slots();
+    }
+    for (int i = from; i < to; i++) {
+      Obligation[][] strands = woken.get(i).obligations;
+      sum += strands.length == 0 ? 0 : strands[0][0].sightings().size();
+    }
+    Prefetch.keep(sum);
   }
 
   private void replaceDissolved(Case open) {

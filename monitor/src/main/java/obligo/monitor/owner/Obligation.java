@@ -103,6 +103,13 @@ public final class Obligation extends Agenda.Entry implements Witness {
     return sightings;
   }
 
+  @Override
+  public long prefetch() {
+    return sightings.size()
+        + (ticket != null && ticket.admitted() ? 1 : 0)
+        + (firstReader instanceof Case reader ? reader.entry : 0);
+  }
+
   /** The first epoch that has not been answered. */
   public long resume() {
     return plus(answeredThrough, 1);

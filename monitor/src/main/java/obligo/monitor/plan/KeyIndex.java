@@ -8,4 +8,9 @@ import obligo.model.Field;
  *
  * @param id small, and the same in all versions of one monitor; it never travels
  */
-public record KeyIndex(int id, int eventType, List<Field> fields) {}
+public record KeyIndex(int id, int eventType, List<Field> fields) {
+  /** Stands for it in a small set, which may so seem to hold others too. */
+  public int bit() {
+    return 1 << id;
+  }
+}

@@ -20,6 +20,8 @@ public final class Question {
   private final boolean everyMark;
   private final boolean ofState;
   private final boolean keysRepeat;
+  private final boolean mayEndEarly;
+  private final int indexes;
   private final int hash;
   private @Nullable Question travelling;
 
@@ -35,6 +37,8 @@ public final class Question {
     long from = Long.MAX_VALUE;
     long to = Long.MIN_VALUE;
     boolean marks = false;
+    boolean earliest = true;
+    int used = 0;
     int sum = version;
     for (Probe probe : probes) {
       for (Field field : probe.parameters()) {
@@ -45,12 +49,16 @@ public final class Question {
       from = Math.min(from, probe.need().first());
       to = Math.max(to, probe.need().last());
       marks |= probe.need().everyMark();
+      earliest &= probe.need().order() == Need.Order.EARLIEST;
+      used |= probe.target() instanceof Probe.Events events ? events.index().bit() : 0;
       sum = 1009 * sum + probe.id();
     }
     this.parameters = List.copyOf(told);
     this.first = from;
     this.last = to;
     this.everyMark = marks;
+    this.mayEndEarly = earliest;
+    this.indexes = used;
     this.hash = sum;
   }
 
@@ -79,6 +87,16 @@ public final class Question {
   /** See {@link Strand#keysRepeat}. */
   public boolean keysRepeat() {
     return keysRepeat;
+  }
+
+  /** Whether its probes want only the earliest sightings, so that they can have had enough. */
+  public boolean mayEndEarly() {
+    return mayEndEarly;
+  }
+
+  /** The {@linkplain KeyIndex#bit bits} of the indexes that its probes use. */
+  public int indexes() {
+    return indexes;
   }
 
   /** A question about a state has just that one probe. */

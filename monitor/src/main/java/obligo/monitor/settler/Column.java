@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import obligo.model.Event;
+import obligo.model.Prefetch;
 import obligo.monitor.plan.KeyIndex;
 import obligo.monitor.plan.Keys;
 
@@ -133,14 +134,26 @@ final class Column {
   /** The rows from {@code start} up to {@code end}. */
   record Stretch(Chains chains, int start, int end) {
     /**
-     * Leaves in {@code hopeful} the watches that are worth a search. Each takes one look at memory
-     * that no cache holds, and in a loop as short as this the processor waits for many at once.
+     * Leaves in {@code hopeful} the watches that are worth a search, and {@linkplain Prefetch
+     * fetches} the rows at which their searches begin.
      */
     void sift(List<Watch> alike, List<Watch> hopeful) {
       hopeful.clear();
-      boolean oneBucket = spareBits(alike.getFirst()) == 0;
-      for (int i = 0; i < alike.size() && start < end; i++) {
-        if (!oneBucket || chains.newest[chains.bucket(alike.get(i).keyHash)] > start) {
+      if (start >= end || spareBits(alike.getFirst()) > 0) {
+        hopeful.addAll(start >= end ? List.of() : alike);
+        return;
+      }
+      int[] newest = new int[alike.size()];
+      for (int i = 0; i < newest.length; i++) {
+        newest[i] = chains.newest[chains.bucket(alike.get(i).keyHash)] - 1;
+      }
+      long sum = 0;
+      for (int row : newest) {
+        sum += chains.links[Math.max(row, start)];
+      }
+      Prefetch.keep(sum);
+      for (int i = 0; i < newest.length; i++) {
+        if (newest[i] >= start) {
           hopeful.add(alike.get(i));
         }
       }

@@ -15,6 +15,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
+import obligo.model.Prefetch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Probe;
@@ -221,7 +222,12 @@ final class History {
   }
 
   private void sort(Batch epoch, @Nullable Column[] columns) {
-    for (Event event : epoch.events()) {
+    List<Event> events = epoch.events();
+    for (int i = 0; i < events.size(); i++) {
+      if (i % Prefetch.BUNCH == 0) {
+        Prefetch.events(events, i);
+      }
+      Event event = events.get(i);
       int type = event.type();
       if (keeps(type)) {
         Column column = columns[type];

@@ -9,6 +9,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.Prefetch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.plan.KeyIndex;
@@ -16,6 +17,7 @@ import obligo.monitor.plan.KeyOfState;
 import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.Question;
 import obligo.monitor.settler.WatchTable.Lookup;
 import obligo.monitor.time.Agenda;
 
@@ -25,9 +27,6 @@ import obligo.monitor.time.Agenda;
  * proof.
  */
 public final class Settler implements Settling {
-  /** How many events are matched together. */
-  private static final int BUNCH = 128;
-
   private final SavedEpochs journal;
   private final Plans plans;
   private final int segmentEpochs;
@@ -123,6 +122,7 @@ public final class Settler implements Settling {
       new Recall(history).recall(watches, journal.first(), next - 1);
       work += history.takeEventsReadBack();
     }
+    Question noted = null;
     for (Watch watch : watches) {
       boolean over = watch.asked.last() <= through() || watch.satisfied();
       if (watch.asked.question().ofState()) {
@@ -131,7 +131,10 @@ public final class Settler implements Settling {
         watch.finished();
         continue;
       } else {
-        noteIndexes(watch);
+        if (!watch.asked.question().equals(noted)) {
+          noted = watch.asked.question();
+          noteIndexes(noted);
+        }
         eventWatches.add(watch);
       }
       expiries.schedule(watch, watch.asked.last());
@@ -189,9 +192,12 @@ public final class Settler implements Settling {
 
   private void take(Batch epoch) {
     histories.forEach(history -> history.append(epoch));
-    for (int from = 0; from < epoch.events().size() && !eventWatches.isEmpty(); from += BUNCH) {
+    for (int from = 0;
+        from < epoch.events().size() && !eventWatches.isEmpty();
+        from += Prefetch.BUNCH) {
+      Prefetch.events(epoch.events(), from);
       match(
-          epoch.events().subList(from, Math.min(from + BUNCH, epoch.events().size())),
+          epoch.events().subList(from, Math.min(from + Prefetch.BUNCH, epoch.events().size())),
           epoch.epoch());
     }
     if (epoch.end() == Batch.End.SEAL) {
@@ -253,8 +259,8 @@ public final class Settler implements Settling {
     }
   }
 
-  private void noteIndexes(Watch watch) {
-    List<Probe> probes = watch.asked.question().probes();
+  private void noteIndexes(Question question) {
+    List<Probe> probes = question.probes();
     for (int slot = 0; slot < probes.size(); slot++) {
       KeyIndex index = ((Probe.Events) probes.get(slot).target()).index();
       while (watchedIndexes.size() <= index.eventType()) {

@@ -3,7 +3,6 @@ package obligo.monitor.settler;
 import static obligo.model.Epochs.plus;
 
 import java.util.Arrays;
-import java.util.List;
 import obligo.model.Event;
 import obligo.monitor.plan.Need;
 import obligo.monitor.plan.Need.Order;
@@ -34,6 +33,8 @@ public abstract class Watch extends Agenda.Entry {
     }
   }
 
+  private static final int NONE = -1;
+
   final Asked asked;
   long keyHash;
 
@@ -46,13 +47,16 @@ public abstract class Watch extends Agenda.Entry {
   /** For each probe, the matches so far; then for each, those in the epoch {@code takenIn}. */
   private int @Nullable [] taken;
 
+  /** Most watches get one match, and need no array. This is the counter that it belongs to. */
+  private int firstTaken = NONE;
+
   private long takenIn = -1;
 
   /** Where a {@link Matcher} keeps it. */
   char lane;
 
-  @Nullable Watch nextInBucket;
-  @Nullable Watch previousInBucket;
+  /** Where a {@link WatchTable} keeps it. */
+  int place;
 
   protected Watch(Asked asked, long keyHash, Event trigger) {
     this.asked = asked;
@@ -117,15 +121,21 @@ public abstract class Watch extends Agenda.Entry {
   final boolean take(int slot, long epoch, boolean recalled) {
     int slots = asked.question.probes().size();
     Need need = asked.question.probes().get(slot).need();
+    boolean inAll = need.order() == Order.EARLIEST || (recalled && need.order() == Order.LATEST);
+    int counter = inAll ? slot : slots + slot;
+    if (firstTaken == NONE) {
+      firstTaken = counter;
+      takenIn = epoch;
+      return true;
+    }
     if (taken == null) {
       taken = new int[2 * slots];
+      taken[firstTaken] = 1;
     }
     if (epoch != takenIn) {
       Arrays.fill(taken, slots, 2 * slots, 0);
       takenIn = epoch;
     }
-    boolean inAll = need.order() == Order.EARLIEST || (recalled && need.order() == Order.LATEST);
-    int counter = inAll ? slot : slots + slot;
     if (taken[counter] >= need.enough()) {
       return false;
     }
@@ -143,17 +153,16 @@ public abstract class Watch extends Agenda.Entry {
 
   /** Whether searching the history further could add nothing for the probe in this slot. */
   final boolean hasEnough(int slot) {
-    return taken != null && taken[slot] >= asked.question.probes().get(slot).need().enough();
+    int matches = taken != null ? taken[slot] : firstTaken == slot ? 1 : 0;
+    return matches > 0 && matches >= asked.question.probes().get(slot).need().enough();
   }
 
   /** Whether no event to come could add anything. */
   final boolean satisfied() {
-    List<Probe> probes = asked.question.probes();
-    for (int slot = 0; slot < probes.size(); slot++) {
-      if (!hasEnough(slot) || probes.get(slot).need().order() != Order.EARLIEST) {
-        return false;
-      }
+    boolean satisfied = asked.question.mayEndEarly();
+    for (int slot = 0; satisfied && slot < asked.question.probes().size(); slot++) {
+      satisfied = hasEnough(slot);
     }
-    return true;
+    return satisfied;
   }
 }

@@ -1,123 +1,170 @@
 package obligo.monitor.settler;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import obligo.model.Event;
+import obligo.model.Prefetch;
 import obligo.monitor.plan.KeyIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches by the leading bits of their key's hash, so that one lookup finds whole keys and
  * fingerprints of every length.
+ *
+ * <p>The chains are numbers and not references. So a lookup that finds nothing touches no watch,
+ * and the collector has no old table to search for young objects, a card for each.
  */
 final class WatchTable {
   /** An event, and the hash of its key in one index. */
   record Lookup(Event event, KeyIndex index, long hash) {}
 
-  private @Nullable Watch[] buckets = new Watch[16];
+  // A place has a row: the leading half of its watch's hash, which of those bits are known, the
+  // indexes that it uses, and its neighbours in the chain. Place 0 is empty, and ends a chain.
+  private static final int HASH = 0;
+  private static final int KNOWN = 1;
+  private static final int INDEXES = 2;
+  private static final int NEXT = 3;
+  private static final int PREVIOUS = 4;
+  private static final int ROW = 5;
+
+  private @Nullable Watch[] watches = new Watch[2];
+  private int[] rows = new int[ROW * watches.length];
+  private final IntArrayList vacated = new IntArrayList();
+  private int size;
 
   /**
-   * Those with fewer bits than a bucket's number has. There are none unless the owner was told to.
+   * The first place in each bucket. An extra one at the end is for those with fewer bits than a
+   * bucket's number has, of which there are none unless the owner was told to.
    */
-  private @Nullable Watch tooShort;
-
-  private int size;
+  private int[] heads = new int[16 + 1];
 
   boolean isEmpty() {
     return size == 0;
   }
 
   void add(Watch watch) {
-    if (++size > buckets.length / 2) {
-      grow();
+    if (++size > heads.length / 2) {
+      rehash();
     }
-    link(watch);
+    int place = vacated.isEmpty() ? size : vacated.popInt();
+    if (place == watches.length) {
+      watches = Arrays.copyOf(watches, place + place / 2);
+      rows = Arrays.copyOf(rows, ROW * watches.length);
+    }
+    watch.place = place;
+    watches[place] = watch;
+    int unknown = Math.max(0, Integer.SIZE - watch.asked.fingerprintBits());
+    rows[ROW * place + HASH] = leadingHalf(watch.keyHash);
+    rows[ROW * place + KNOWN] = -1 << unknown;
+    rows[ROW * place + INDEXES] = watch.asked.question().indexes();
+    link(place);
   }
 
   void remove(Watch watch) {
-    if (watch.previousInBucket == null) {
-      setHead(watch, watch.nextInBucket);
+    int place = watch.place;
+    int next = rows[ROW * place + NEXT];
+    int previous = rows[ROW * place + PREVIOUS];
+    if (previous == 0) {
+      heads[bucketOf(place)] = next;
     } else {
-      watch.previousInBucket.nextInBucket = watch.nextInBucket;
+      rows[ROW * previous + NEXT] = next;
     }
-    if (watch.nextInBucket != null) {
-      watch.nextInBucket.previousInBucket = watch.previousInBucket;
-    }
-    watch.nextInBucket = null;
-    watch.previousInBucket = null;
+    rows[ROW * next + PREVIOUS] = previous;
+    watches[place] = null;
+    vacated.add(place);
     size--;
   }
 
   /**
-   * Drops the lookups that would find nothing. Watches are seldom in a cache, and in a loop as
-   * short as this the processor waits for many at once.
+   * Drops the lookups that would find nothing, and {@linkplain Prefetch fetches} for the others.
    */
   void dropFruitless(List<Lookup> lookups) {
-    if (tooShort == null) {
-      lookups.removeIf(lookup -> !holds(buckets[bucket(lookup.hash)], lookup.hash));
+    if (heads[heads.length - 1] != 0) {
+      return;
     }
-  }
-
-  private static boolean holds(@Nullable Watch head, long hash) {
-    Watch watch = head;
-    while (watch != null && !watch.mayHaveKey(hash)) {
-      watch = watch.nextInBucket;
+    int[] places = new int[lookups.size()];
+    for (int i = 0; i < places.length; i++) {
+      places[i] = heads[bucket(leadingHalf(lookups.get(i).hash))];
     }
-    return watch != null;
+    long sum = 0;
+    for (int place : places) {
+      sum += rows[ROW * place + NEXT];
+    }
+    int kept = 0;
+    for (int i = 0; i < places.length; i++) {
+      Lookup lookup = lookups.get(i);
+      places[kept] = seek(places[i], lookup.hash, lookup.index.bit());
+      lookups.set(kept, lookup);
+      kept += Math.min(places[kept], 1);
+    }
+    lookups.subList(kept, lookups.size()).clear();
+    for (int i = 0; i < kept; i++) {
+      Watch watch = watchAt(places[i]);
+      sum += watch.keyHash + watch.trigger.words().length;
+    }
+    Prefetch.keep(sum);
   }
 
   /** Adds to {@code found} the watches whose key may have this hash. */
   void find(long hash, List<Watch> found) {
-    collect(buckets[bucket(hash)], hash, found);
-    collect(tooShort, hash, found);
+    collect(heads[bucket(leadingHalf(hash))], hash, found);
+    collect(heads[heads.length - 1], hash, found);
   }
 
-  private static void collect(@Nullable Watch head, long hash, List<Watch> found) {
-    for (Watch watch = head; watch != null; watch = watch.nextInBucket) {
-      if (watch.mayHaveKey(hash)) {
-        found.add(watch);
+  private void collect(int head, long hash, List<Watch> found) {
+    for (int place = seek(head, hash, -1);
+        place != 0;
+        place = seek(rows[ROW * place + NEXT], hash, -1)) {
+      if (watchAt(place).mayHaveKey(hash)) {
+        found.add(watchAt(place));
       }
     }
   }
 
-  private void link(Watch watch) {
-    Watch head = isTooShort(watch) ? tooShort : buckets[bucket(watch.keyHash)];
-    watch.previousInBucket = null;
-    watch.nextInBucket = head;
-    if (head != null) {
-      head.previousInBucket = watch;
+  /** The first place, along the chain from this one, that may have the hash and use an index. */
+  private int seek(int from, long hash, int indexes) {
+    int place = from;
+    while (place != 0
+        && (((rows[ROW * place + HASH] ^ leadingHalf(hash)) & rows[ROW * place + KNOWN]) != 0
+            || (rows[ROW * place + INDEXES] & indexes) == 0)) {
+      place = rows[ROW * place + NEXT];
     }
-    setHead(watch, watch);
+    return place;
   }
 
-  private void setHead(Watch member, @Nullable Watch head) {
-    if (isTooShort(member)) {
-      tooShort = head;
-    } else {
-      buckets[bucket(member.keyHash)] = head;
-    }
+  private void link(int place) {
+    int bucket = bucketOf(place);
+    rows[ROW * place + NEXT] = heads[bucket];
+    rows[ROW * place + PREVIOUS] = 0;
+    rows[ROW * heads[bucket] + PREVIOUS] = place;
+    heads[bucket] = place;
   }
 
-  private void grow() {
-    List<Watch> all = new ArrayList<>(size);
-    for (Watch head : buckets) {
-      for (Watch watch = head; watch != null; watch = watch.nextInBucket) {
-        all.add(watch);
+  private void rehash() {
+    heads = new int[2 * heads.length - 1];
+    for (int place = 1; place < watches.length; place++) {
+      if (watches[place] != null) {
+        link(place);
       }
     }
-    buckets = new Watch[2 * buckets.length];
-    all.forEach(this::link);
   }
 
-  private boolean isTooShort(Watch watch) {
-    return watch.asked.fingerprintBits() < bucketBits();
+  private Watch watchAt(int place) {
+    return Objects.requireNonNull(watches[place]);
   }
 
-  private int bucket(long hash) {
-    return (int) (hash >>> (Long.SIZE - bucketBits()));
+  private int bucketOf(int place) {
+    boolean tooShort = bucket(~rows[ROW * place + KNOWN]) != 0;
+    return tooShort ? heads.length - 1 : bucket(rows[ROW * place + HASH]);
   }
 
-  private int bucketBits() {
-    return Integer.numberOfTrailingZeros(buckets.length);
+  private int bucket(int hash) {
+    return hash >>> (Integer.numberOfLeadingZeros(heads.length) + 1);
+  }
+
+  private static int leadingHalf(long hash) {
+    return (int) (hash >>> Integer.SIZE);
   }
 }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import obligo.model.Prefetch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,11 @@ public final class Agenda<T extends Agenda.Entry> {
     /** Its epoch; later than {@code FOREVER} if it is on no agenda. */
     public final long due() {
       return row == null ? Long.MAX_VALUE : row.epoch;
+    }
+
+    /** Reads what will be needed when it falls due: see {@link Prefetch}. */
+    public long prefetch() {
+      return place;
     }
   }
 
@@ -126,12 +132,25 @@ public final class Agenda<T extends Agenda.Entry> {
       return;
     }
     for (Row row : new ArrayList<>(rows.headMap(epoch + 1).values())) {
-      for (Entry entry : row.entries) {
-        if (entry != null) {
-          visitor.accept((T) entry);
+      @Nullable Entry[] entries = row.entries;
+      for (int i = 0; i < entries.length; i++) {
+        if (i % Prefetch.BUNCH == 0) {
+          prefetch(entries, i);
+        }
+        if (entries[i] != null) {
+          visitor.accept((T) entries[i]);
         }
       }
     }
+  }
+
+  private static void prefetch(@Nullable Entry[] entries, int from) {
+    long sum = 0;
+    for (int i = from; i < Math.min(from + Prefetch.BUNCH, entries.length); i++) {
+      Entry entry = entries[i];
+      sum += entry == null ? 0 : entry.prefetch();
+    }
+    Prefetch.keep(sum);
   }
 
   private Row rowOf(long epoch) {
