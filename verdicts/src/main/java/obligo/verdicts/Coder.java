@@ -159,7 +159,7 @@ final class Coder {
     long lower = (range >>> Odds.CHANCE_BITS) * chance;
     int bit = reading ? (int) ((offset - lower) >>> 63) : given;
     // A one takes the lower part. Masks choose it, because a branch here could not be predicted.
-    long zero = bit - 1;
+    long zero = bit - 1L;
     narrow(lower & zero, lower + ((range - 2 * lower) & zero));
     return bit;
   }

@@ -105,7 +105,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
 
   @Override
   public long prefetch() {
-    return sightings.size()
+    return (long) sightings.size()
         + (ticket != null && ticket.admitted() ? 1 : 0)
         + (firstReader instanceof Case reader ? reader.entry : 0);
   }

@@ -131,7 +131,7 @@ public final class Settler implements Settling {
         watch.finished();
         continue;
       } else {
-        if (!watch.asked.question().equals(noted)) {
+        if (noted == null || !watch.asked.question().equals(noted)) {
           noted = watch.asked.question();
           noteIndexes(noted);
         }
