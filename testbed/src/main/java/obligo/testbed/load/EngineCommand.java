@@ -53,7 +53,9 @@ public final class EngineCommand implements Subcommand {
   @Override
   public Integer call() {
     if (warmupSeconds < LEAST_WARMUP_SECONDS || warmupSeconds > MOST_WARMUP_SECONDS) {
-      throw new BadInput("--warmup-seconds must be from %d to %d".formatted(LEAST_WARMUP_SECONDS, MOST_WARMUP_SECONDS));
+      throw new BadInput(
+          "--warmup-seconds must be from %d to %d"
+              .formatted(LEAST_WARMUP_SECONDS, MOST_WARMUP_SECONDS));
     }
     strains.forEach(this::measure);
     return wrong == 0 ? 0 : 1;
