@@ -157,8 +157,10 @@ public final class NodeMonitor implements Monitor {
     long declaredBefore = reporter.docket().next();
     long work = owner.progress();
     boolean isLeft = repeat(() -> takeEpoch(owner), work);
+    // Old cases may be beyond the pools' reach, and so cost many times what new ones do.
+    boolean oldMustWait = isLeft && pools.areInUse();
     isLeft |= repeat(conversations::admitOldestHeld, 0);
-    isLeft |= repeat(() -> mayOpenMore() ? owner.reopenSome() : 0, 0);
+    isLeft |= repeat(() -> !oldMustWait && mayOpenMore() ? owner.reopenSome() : 0, 0);
     if (settler.through() != settledBefore || pace.nowMs() >= reviewAtMs) {
       reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
       conversations.review();

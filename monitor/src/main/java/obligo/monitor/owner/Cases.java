@@ -114,12 +114,12 @@ final class Cases {
   }
 
   /** Asks anew whatever was left with stand-ins that are gone. */
-  void replaceDissolved() {
+  void replaceDissolved(Shelf shelf) {
     if (standIns.takeDissolved()) {
       visitBefore(
           FOREVER,
           each -> {
-            replaceDissolved(each);
+            replaceDissolved(each, shelf);
             return true;
           });
     }
@@ -189,10 +189,18 @@ final class Cases {
     Prefetch.keep(sum);
   }
 
-  private void replaceDissolved(Case open) {
+  /** To ask whole groups about all that is open, at once, could stop this monitor for seconds. */
+  private void replaceDissolved(Case open, Shelf shelf) {
     for (int i = 0; i < open.obligations.length; i++) {
       Obligation orphan = open.obligations[i][0];
       if (orphan.source().isDissolved() && !orphan.isReleased()) {
+        if (orphan.source().isGroup()
+            && !open.checkpointed
+            && standIn(orphan.question(), open, open.firstRead()) == null) {
+          shelf.put(open, orphan);
+          close(open);
+          return;
+        }
         for (Obligation each : open.obligations[i]) {
           if (!each.isReleased()) {
             each.release();

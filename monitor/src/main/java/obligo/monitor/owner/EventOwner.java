@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the instances that one node's events trigger. Each open entry of its docket is a case in
- * memory, or on the shelf, or still to be recovered after a restart.
+ * memory, or on the shelf, or still to be recovered: after a restart, or because it was put off in
+ * order to catch up.
  */
 public final class EventOwner {
   /**
@@ -40,6 +41,7 @@ public final class EventOwner {
   private static final long SAVED_FOR_A_LIVE_CASE = 10;
 
   private final LocalSource local;
+  private final StandIns standIns;
   private final SavedEpochs journal;
   private final Plans plans;
   private final Docket docket;
@@ -62,6 +64,7 @@ public final class EventOwner {
       Docket docket,
       Limits limits) {
     this.local = local;
+    this.standIns = standIns;
     this.journal = journal;
     this.plans = plans;
     this.docket = docket;
@@ -97,6 +100,11 @@ public final class EventOwner {
     if (page == null) {
       return 1;
     }
+    if (standIns.havePassed(page.epoch()) && !standIns.havePassed(journal.next() - 1)) {
+      // Without stand-ins it takes far longer, and meanwhile they would pass the next epoch too.
+      unrecovered.put(page.epoch(), page);
+      return 1L + page.size();
+    }
     Case.Sheet sheet = cases.sheetOf(page);
     for (int entry = 0; entry < page.size(); entry++) {
       cases.open(sheet, entry, epoch.events().get(page.index(entry)));
@@ -130,7 +138,7 @@ public final class EventOwner {
         wakeAll(epoch);
       }
     }
-    cases.replaceDissolved();
+    cases.replaceDissolved(shelf);
     long work = local.settle() + cases.progressWoken();
     if (cases.size() > limits.liveCases && epoch > lastShelving + limits.overdueEpochs / 8) {
       lastShelving = epoch;

@@ -58,6 +58,16 @@ public final class NodePools implements StandIns {
   }
 
   @Override
+  public boolean areInUse() {
+    return !patrons.isEmpty();
+  }
+
+  @Override
+  public boolean havePassed(long epoch) {
+    return patrons.stream().anyMatch(patron -> patron.hasPassed(epoch, spans));
+  }
+
+  @Override
   public boolean takeDissolved() {
     boolean any = anyDissolved;
     anyDissolved = false;

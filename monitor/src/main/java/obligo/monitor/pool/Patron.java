@@ -37,8 +37,12 @@ final class Patron implements Conversation.Topic {
   /** One that can answer for this trigger from the epoch {@code first} on, if there is one. */
   @Nullable StandIn standIn(Event trigger, long first, Spans spans) {
     StandIn standIn = standIns[share.laneOf(trigger)];
-    long oldest = roll.level() - share.subject().lookBack - spans.asked();
-    return standIn != null && first >= Math.max(standIn.from(), oldest) ? standIn : null;
+    boolean passed = hasPassed(first + share.subject().lookBack, spans);
+    return standIn != null && first >= standIn.from() && !passed ? standIn : null;
+  }
+
+  boolean hasPassed(long triggerEpoch, Spans spans) {
+    return triggerEpoch < roll.level() - spans.asked();
   }
 
   @Override

@@ -9,7 +9,7 @@ import obligo.model.Field;
 import obligo.model.FieldType;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
-import obligo.monitor.bits.Series;
+import obligo.monitor.bits.WordColumn;
 import obligo.monitor.letters.Values;
 
 /**
@@ -17,7 +17,7 @@ import obligo.monitor.letters.Values;
  * there are many, they are sorted by the first field and go column by column.
  *
  * <pre>
- * rows = count, (values* | series*, texts*)
+ * rows = count, (values* | column*, texts*)
  * </pre>
  */
 final class Rows {
@@ -54,7 +54,7 @@ final class Rows {
       int first = slots.getFirst();
       events.sort(Comparator.comparingLong(event -> event.words()[first] ^ Long.MIN_VALUE));
       for (int slot : slots) {
-        Series.write(events.stream().mapToLong(event -> event.words()[slot]).toArray(), out);
+        WordColumn.write(events.stream().mapToLong(event -> event.words()[slot]).toArray(), out);
       }
     }
     events.forEach(event -> Values.write(event, inColumns ? texts : fields, out));
@@ -66,7 +66,7 @@ final class Rows {
     boolean inColumns = inColumns(count);
     List<long[]> columns = new ArrayList<>();
     while (inColumns && columns.size() < slots.size()) {
-      columns.add(Series.read(count, in));
+      columns.add(WordColumn.read(count, in));
     }
     for (int row = 0; row < count; row++) {
       Event event = type.blank();

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import obligo.model.BadInput;
 import org.junit.jupiter.api.Test;
 
-class SeriesTest {
+class WordColumnTest {
   private final long seed = ThreadLocalRandom.current().nextLong();
   private final SplittableRandom random = new SplittableRandom(seed);
 
@@ -26,7 +26,7 @@ class SeriesTest {
       if (random.nextBoolean()) {
         sortUnsigned(values);
       }
-      assertThat(Series.read(values.length, new BitReader(packed(values))))
+      assertThat(WordColumn.read(values.length, new BitReader(packed(values))))
           .as("seed %d", seed)
           .isEqualTo(values);
     }
@@ -44,7 +44,7 @@ class SeriesTest {
       byte[] bytes = new byte[random.nextInt(64)];
       random.nextBytes(bytes);
       try {
-        assertThat(Series.read(3, new BitReader(bytes))).as("seed %d", seed).hasSize(3);
+        assertThat(WordColumn.read(3, new BitReader(bytes))).as("seed %d", seed).hasSize(3);
       } catch (BadInput _) {
         // The one way in which they may be refused.
       }
@@ -63,7 +63,7 @@ class SeriesTest {
 
   private static byte[] packed(long[] values) {
     BitWriter out = new BitWriter();
-    Series.write(values.clone(), out);
+    WordColumn.write(values.clone(), out);
     return out.finish();
   }
 }

@@ -6,10 +6,10 @@ package obligo.monitor.bits;
  * before, if they ascend, or the shorter of a fixed and a variable length.
  *
  * <pre>
- * series = width, head, holes, (place, bit)*, coding, [usual bits], value*
+ * column = width, head, holes, (place, bit)*, coding, [usual bits], value*
  * </pre>
  */
-public final class Series {
+public final class WordColumn {
   private static final int PLACE_BITS = 6;
 
   /** The longest number that {@link BitWriter#writeNear} is sure to take. */
@@ -21,7 +21,7 @@ public final class Series {
     ASCENDING
   }
 
-  private Series() {}
+  private WordColumn() {}
 
   /** Takes at least one value, and changes the array. */
   public static void write(long[] values, BitWriter out) {
