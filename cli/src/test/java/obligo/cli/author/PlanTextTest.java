@@ -34,7 +34,7 @@ class PlanTextTest {
               judged   at the node of each ask, in all
               reads    20 to 24 epochs ahead
               asks     q.peer about reply, in an obligation that 5 rules share
-              travels  the key q.id (as a fingerprint where that is shorter); back come sightings
+              travels  the key q.id (as a fingerprint where that is shorter); back come sightings. A node that very many each ask a little sends its hub the whole keys instead
 
             5 rules of 1 kind; all can stay cheap
             """);

@@ -63,7 +63,7 @@ public record Outline(
                   each ->
                       new Ask(
                           what(each, alone.wording),
-                          travels(each, alone.wording),
+                          travels(each, alone.wording) + ifPooled(each, pools),
                           sharers.getOrDefault(each.strand(), 1)))
               .toList();
       outlines.add(
@@ -109,6 +109,14 @@ public record Outline(
     return whom
         + " about "
         + question.probes().stream().map(Probe::name).distinct().sorted().collect(joining(", "));
+  }
+
+  /** At a group, it is a {@link Warning} that says so. */
+  private static String ifPooled(Question question, Subjects pools) {
+    return question.strand().place() instanceof Place.Addressed
+            && pools.canBePooled(question.version(), question.strand())
+        ? ". A node that very many each ask a little sends its hub the whole keys instead"
+        : "";
   }
 
   private static String travels(Question question, Wording wording) {
