@@ -3,8 +3,6 @@ package obligo.monitor.letters;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongComparators;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +42,7 @@ public final class Asker extends Source {
     final AskCodec askCodec = new AskCodec();
     final AnswerCodec answerCodec = new AnswerCodec();
     final SentSlips sent = new SentSlips();
-    final LongArrayList withdrawn = new LongArrayList();
+    final Withdrawals withdrawn = new Withdrawals();
 
     /** For each letter that is not known to be heard, how many serial numbers it brought us to. */
     final LongArrayFIFOQueue unheard = new LongArrayFIFOQueue();
@@ -159,8 +157,7 @@ public final class Asker extends Source {
   }
 
   public boolean hasLetter() {
-    return !isDissolved()
-        && (unsent.size() > 0 || !session.withdrawn.isEmpty() || wish(false) != null);
+    return !isDissolved() && (unsent.size() > 0 || mustWithdraw() || wish(false) != null);
   }
 
   /** The settler is a new monitor, so all that is open must be asked again. */
@@ -194,9 +191,8 @@ public final class Asker extends Source {
     if (wish != null || session.sent.isEmpty()) {
       quietSince = line.pace().epoch();
     }
-    session.withdrawn.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
-    session.askCodec.write(new Asks(groups, session.withdrawn.toLongArray(), wish), out);
-    session.withdrawn.clear();
+    long[] withdrawn = mustWithdraw() ? session.withdrawn.take(session.written()) : new long[0];
+    session.askCodec.write(new Asks(groups, withdrawn, wish), out);
     session.sent.add(slips);
     session.unheard.enqueue(session.sent.serials());
     return slips.stream().map(Slip::trigger).toList();
@@ -217,6 +213,7 @@ public final class Asker extends Source {
     session.heard = answers.heard();
 
     forEachSighting(answers, Slip::sight);
+    countUnwanted(answers);
     gaps = gaps.union(answers.gaps());
     ended = Math.max(ended, answers.ended());
     session.mark = answers.closed() ? FOREVER : answers.ended();
@@ -255,6 +252,17 @@ public final class Asker extends Source {
       return List.of();
     }
     return fingerprints.stream().filter(slip -> slip.obligation != null).distinct().toList();
+  }
+
+  private void countUnwanted(Answers answers) {
+    for (Answers.Run run : session.withdrawn.isEmpty() ? List.<Answers.Run>of() : answers.runs()) {
+      for (long age : run.ages()) {
+        Slip slip = session.sent.get(answers.serials() - 1 - age);
+        if (slip == null || slip.obligation == null) {
+          session.withdrawn.noteUnwantedSighting();
+        }
+      }
+    }
   }
 
   private void prefetch(Answers answers) {
@@ -309,10 +317,14 @@ public final class Asker extends Source {
 
   private void forget(Slip slip) {
     if (Asks.isWithdrawable(Objects.requireNonNull(slip.asked)) && !slip.isSpent()) {
-      session.withdrawn.add(slip.serial);
-      slip.withdrawnIn = session.written();
+      session.withdrawn.add(slip, line.pace().epoch());
     }
     session.sent.retire(slip);
+  }
+
+  private boolean mustWithdraw() {
+    return session.withdrawn.areRipe(line.pace().epoch())
+        || (session.sent.isEmpty() && !session.withdrawn.isEmpty());
   }
 
   private void hurry(long newsEpoch) {

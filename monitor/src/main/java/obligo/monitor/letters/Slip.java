@@ -1,11 +1,10 @@
 package obligo.monitor.letters;
 
-import java.util.List;
 import java.util.Objects;
 import obligo.model.Event;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.owner.Obligation;
-import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.Question;
 import obligo.monitor.settler.Watch;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +26,7 @@ final class Slip implements Obligation.Ticket, Asks.Item {
   @Nullable Obligation obligation;
 
   Watch.@Nullable Asked asked;
+  boolean abridged;
   long serial;
   boolean exposed;
   long askedIn = NEVER;
@@ -60,10 +60,13 @@ final class Slip implements Obligation.Ticket, Asks.Item {
     if (obligation == null) {
       return;
     }
-    Probe sighted = Objects.requireNonNull(asked).question().probes().get(run.slot());
-    List<Probe> probes = obligation.question().probes();
-    for (int slot = 0; slot < probes.size(); slot++) {
-      if (probes.get(slot).isSightedBy(sighted, cell)) {
+    if (!abridged) {
+      obligation.sight(run.epoch(), run.slot(), run.amount());
+      return;
+    }
+    Question whole = obligation.question();
+    for (int slot = 0; slot < whole.probes().size(); slot++) {
+      if (whole.abridgement().counts(slot, run.slot(), cell)) {
         obligation.sight(run.epoch(), slot, run.amount());
       }
     }

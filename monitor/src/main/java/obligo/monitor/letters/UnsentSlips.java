@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import obligo.model.Field;
 import obligo.model.Prefetch;
 import obligo.monitor.Tuning;
 import obligo.monitor.bits.BitWriter;
@@ -69,9 +70,9 @@ final class UnsentSlips {
    * The groups of the next letter, oldest epochs first.
    *
    * @param exposed see {@link SentSlips#exposed}
-   * @param broad whether broad probes may travel in place of those that they stand for
+   * @param abridged whether each question travels as its abridgement
    */
-  List<Asks.Group> take(int rateBits, long exposed, boolean broad) {
+  List<Asks.Group> take(int rateBits, long exposed, boolean abridged) {
     purge();
     long sum = 0;
     for (Slip slip : slips) {
@@ -90,9 +91,10 @@ final class UnsentSlips {
     Map<Kind, List<Slip>> kinds = new LinkedHashMap<>();
     for (Slip slip : slips.subList(0, count)) {
       Obligation obligation = Objects.requireNonNull(slip.obligation);
+      slip.abridged = abridged;
       Kind kind =
           new Kind(
-              broad ? obligation.question().travelling() : obligation.question(),
+              abridged ? obligation.question().abridgement().travelling() : obligation.question(),
               obligation.anchor(),
               resumeOf(obligation),
               slip.needsWholeKey);
@@ -103,6 +105,7 @@ final class UnsentSlips {
     for (var entry : kinds.entrySet()) {
       Kind kind = entry.getKey();
       List<Slip> alike = entry.getValue();
+      sortByValues(alike, kind.question);
       int bits = fingerprintBits(kind, alike, count, exposed, rateBits);
       Watch.Asked asked = new Watch.Asked(kind.question, kind.anchor, kind.resume, bits);
       if (bits != Watch.WHOLE) {
@@ -138,6 +141,15 @@ final class UnsentSlips {
     return rateBits != Answers.UNKNOWN_RATE && worthADigest && bits <= LONGEST_FINGERPRINT
         ? bits
         : Watch.WHOLE;
+  }
+
+  /** Serial ids seldom come quite in order, and any values are nearer each other once sorted. */
+  private static void sortByValues(List<Slip> alike, Question question) {
+    List<Field> key = question.strand().key();
+    List<Field> fields = key.isEmpty() ? question.parameters() : key;
+    if (alike.size() > 1 && question.keysRepeat()) {
+      alike.sort((left, right) -> Values.compare(left.trigger(), right.trigger(), fields));
+    }
   }
 
   /** By trial on the last few. The first of several only sets the scene for the others. */

@@ -70,6 +70,20 @@ public final class Values {
     return text.toString();
   }
 
+  /** An order in which neighbours are alike. Uuids count by their first half. */
+  static int compare(Event left, Event right, List<Field> fields) {
+    int order = 0;
+    for (int i = 0; i < fields.size() && order == 0; i++) {
+      int slot = fields.get(i).slot();
+      order =
+          switch (fields.get(i).type()) {
+            case INT, NODE, BOOL, UUID -> Long.compare(left.words()[slot], right.words()[slot]);
+            case TEXT -> left.texts()[slot].compareTo(right.texts()[slot]);
+          };
+    }
+    return order;
+  }
+
   /** How many characters all of an event's texts have. */
   static long textLength(Event event) {
     long length = 0;

@@ -247,7 +247,8 @@ final class Cases {
 
   private Obligation ask(Source source, Question question, Case asking, long resume) {
     Alike alike = null;
-    boolean worthSharing = source.node() != self || question.strand().key().isEmpty();
+    boolean worthSharing =
+        source.node() != self || question.strand().key().isEmpty() || question.takesManySightings();
     if (worthSharing && question.keysRepeat()) {
       List<Literal> values = new ArrayList<>();
       question.strand().key().forEach(field -> values.add(Keys.valueOf(asking.trigger, field)));

@@ -13,6 +13,8 @@ public record Need(long first, long last, Order order, int enough, boolean every
   /** Windows up to this long are cheap to watch, even for longer than some rule needs. */
   private static final int SHORT_EPOCHS = 128;
 
+  private static final int MANY_SIGHTINGS = 32;
+
   /** Which sightings count towards {@link #enough}. */
   public enum Order {
     EARLIEST,
@@ -42,6 +44,17 @@ public record Need(long first, long last, Order order, int enough, boolean every
         alike ? order : Order.EACH_EPOCH,
         Math.max(enough, other.enough),
         everyMark || other.everyMark);
+  }
+
+  /** Whether a key that repeats would be sighted many times before there are enough. */
+  boolean isLarge() {
+    return enough >= MANY_SIGHTINGS
+        || (order == Order.EACH_EPOCH && last - first >= MANY_SIGHTINGS);
+  }
+
+  /** Whether the sightings for this need are all that the other needs too. */
+  boolean covers(Need other) {
+    return equals(merge(other));
   }
 
   private long nearEnd() {

@@ -43,15 +43,19 @@ public record Probe(
     return new Probe(id, name, strand, target, need, parameters, cells, standIn);
   }
 
-  /** The probe that another node is asked. */
+  /** Itself, or the broad probe that stands for it. */
   Probe travelling() {
     return proxy == null ? this : proxy.broad;
   }
 
-  /** Whether a sighting of some probe, in this cell, is one of this probe. */
-  public boolean isSightedBy(Probe sighted, long cell) {
-    return id == sighted.id
-        || (proxy != null && proxy.broad.id == sighted.id && proxy.accepts.test(cell));
+  /** Whether a sighting of what it travels as, in this cell, is one of its own. */
+  boolean accepts(long cell) {
+    return proxy == null || proxy.accepts.test(cell);
+  }
+
+  /** Whether its sightings can serve as the other's. */
+  boolean covers(Probe other) {
+    return cells.equals(other.cells) && need.covers(other.need) && target.equals(other.target);
   }
 
   /** What a probe looks at. */

@@ -1,9 +1,7 @@
 package obligo.monitor.plan;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 import obligo.model.Field;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +16,13 @@ public final class Question {
   private final long first;
   private final long last;
   private final boolean everyMark;
+  private final boolean manySightings;
   private final boolean ofState;
   private final boolean keysRepeat;
   private final boolean mayEndEarly;
   private final int indexes;
   private final int hash;
-  private @Nullable Question travelling;
+  private @Nullable Abridgement abridgement;
 
   /** Takes probes of one strand in the version {@code version}, in ascending order. */
   public Question(int version, List<Probe> probes) {
@@ -37,6 +36,7 @@ public final class Question {
     long from = Long.MAX_VALUE;
     long to = Long.MIN_VALUE;
     boolean marks = false;
+    boolean many = false;
     boolean earliest = true;
     int used = 0;
     int sum = version;
@@ -51,12 +51,14 @@ public final class Question {
       marks |= probe.need().everyMark();
       earliest &= probe.need().order() == Need.Order.EARLIEST;
       used |= probe.target() instanceof Probe.Events events ? events.index().bit() : 0;
+      many |= probe.need().isLarge();
       sum = 1009 * sum + probe.id();
     }
     this.parameters = List.copyOf(told);
     this.first = from;
     this.last = to;
     this.everyMark = marks;
+    this.manySightings = many;
     this.mayEndEarly = earliest;
     this.indexes = used;
     this.hash = sum;
@@ -74,14 +76,12 @@ public final class Question {
     return probes;
   }
 
-  /** The question as it is put to another node: see {@link Broadening}. */
-  public Question travelling() {
-    if (travelling == null) {
-      TreeSet<Probe> asked = new TreeSet<>(Comparator.comparingInt(Probe::id));
-      probes.forEach(probe -> asked.add(probe.travelling()));
-      travelling = new Question(version, List.copyOf(asked));
+  /** The question as it is usually put to another node. */
+  public Abridgement abridgement() {
+    if (abridgement == null) {
+      abridgement = new Abridgement(this);
     }
-    return travelling;
+    return abridgement;
   }
 
   /** See {@link Strand#keysRepeat}. */
@@ -116,6 +116,11 @@ public final class Question {
 
   public long last() {
     return last;
+  }
+
+  /** See {@link Need#isLarge}. */
+  public boolean takesManySightings() {
+    return manySightings;
   }
 
   /** See {@link Need#everyMark}. */
