@@ -39,7 +39,7 @@ class SimulatorTest {
 
   @Test
   void extremeInputsCostNoVerdict() {
-    assertEveryInvariantHolds(Mode.FAULTY, -firstSeed - 20, 20);
+    assertEveryInvariantHolds(Mode.FAULTY, -firstSeed - 40, 40);
   }
 
   @Test

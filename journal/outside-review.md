@@ -1,0 +1,69 @@
+# The code, read by someone who did not write it
+
+## The problem
+
+Some 51,000 lines had been written by several people at once. A reader who had no part in them
+followed one hold from ingest to its verdict, read most of storage, the client and the formats, and
+ran a search for repeated and unused code. Pools, links, the HTTP handlers and the console were not read.
+
+## What was found, and done
+
+| found | done |
+| --- | --- |
+| `Source`, `Account`, `Catalog`, `History`, `Tally`, `Route`, `Message` and `Outbox` each meant two or three things. `Gaps` were not gaps. Users saw "version" where the code said "edition" | renamed (`de34cf4`). Names that repeat only between the testbed and what it tests, or inside two modules' private parts, remain |
+| The virtual cluster lived among the commands, and the simulator reached into them for it | a module of its own, `backtest` (`1c2e133`) |
+| `storage`, `cli`, `language` and `verdicts` were flat lists of 28 to 45 classes | packages that tell the way of the data. The price is visibility: 88 declarations in `storage` became public, so the layering test now keeps other modules out of its insides |
+| Five copies of "write, then rename". Two never synced, so a power loss could leave the deployment file empty | `DurableFiles` |
+| Three orderings of positions, five ways to make a blank event, two to fill one, two SHA-256 helpers | one of each |
+| No class is over 400 lines, and no method was found unused | nothing |
+
+The way of a hold is the eight steps of `docs/internals.md`. It turns back once, by design: an answer
+wakes its case through the obligation, a callback from `letters` into `owner`.
+
+**Left as it is.**
+
+- *Three writers of numbers.* `ByteWriter` is aligned to bytes and is all that a client needs; `BitWriter` packs
+  letters; `Coder` is arithmetic. They share no logic. Protobuf's varints would replace a few lines of the first, and
+  add a dependency to every ledger.
+- *The oracle's own `Reach`, `Knowledge` and values.* It is worth something only while it shares nothing with the monitor.
+- *Reflection into Ratis.* Its `close` joins the thread that evicts its cache while holding a lock that the thread may
+  wait for, and cannot be interrupted from. No setting turns the thread off, short of never evicting, and no public
+  method reaches it. Finding it by its name would avoid reflection, but would fail silently when Ratis renames it;
+  the reflection fails loudly, in every storage test.
+
+## Inputs at the edges
+
+The simulator drew texts from six harmless ones, no key came more than a few times an epoch, and no look-back was
+over 200 epochs. Negative seeds now add extremes; the others keep their runs, so known seeds still repeat.
+
+To see whether that buys anything, we planted three bugs and ran 200 seeds of each sign:
+
+| planted | usual seeds that fail | extreme seeds that fail |
+| --- | --- | --- |
+| all lone surrogates in a key are written alike | 0 | 11 |
+| a serial text loses its leading zeros | 0 | 5 |
+| a watch stops counting at 128 | 0 | 5 |
+
+On the real code, 5,200 extreme seeds gave no wrong or missing verdict. In one, verdicts came 2 ms late behind keys
+of a million characters (seed -328 at `af7b915`), which we left. Three such workloads, and one written by hand with keys
+of that length, gave the same verdicts and evidence on real processes as in `backtest`.
+
+## The time of `./verify`
+
+All on two cores of a machine that others kept busy, so CPU time says more than the clock.
+
+| | before | after |
+| --- | --- | --- |
+| compiling, with static analysis | 144 s, 257 s of CPU | 70 s, 92 s of CPU |
+| 60 runs with changes of rules | 25 s, 48 s of CPU | 16 s, 27 s of CPU |
+
+- Each module started two compilers in JVMs of their own. They now run in Maven's: that alone gave 80 s, and 143 s of CPU.
+- The optimising compiler costs these short runs more than it returns. Without it the whole took 528 s and 566 s of CPU;
+  with it in the tests' JVMs, 601 s and 758 s. A few tests of pure computing take twice as long, and are outweighed.
+- The node's tests shared nothing, for the sake of one fuzzer. They now share a JVM, and the fuzzer has its own.
+- What is left is mostly waiting for elections and for real processes to start. Running those tests side by side would
+  save minutes, but on two cores they would starve each other's heartbeats, so we did not try it.
+
+One test was flaky. It stalls 17 large bodies where there is room for 16, and expects the next to be refused. In 5
+floods of 39, two bodies reached for the last room together, both were refused, and there was room again. The server was
+right. The test now replaces a refused body, and never has more than 17 unrefused.
