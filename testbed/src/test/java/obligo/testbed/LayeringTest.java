@@ -30,10 +30,7 @@ class LayeringTest {
           "testbed");
   private static final String[] CORE = {"obligo.monitor..", "obligo.verdicts.."};
 
-  /**
-   * Streams and executors that are passed in, and streams that wrap an array, touch nothing by
-   * themselves.
-   */
+  /** Streams that are passed in, and streams that wrap an array, touch nothing by themselves. */
   private static final String IMPURE_CLASSES =
       String.join(
           "|",
@@ -41,7 +38,7 @@ class LayeringTest {
           "java\\.(net|nio\\.file|nio\\.channels|time)\\..*",
           "java\\.lang\\.(Thread|Process|Runtime$).*",
           "java\\.util\\.(Timer|Date|logging\\.).*",
-          "java\\.util\\.concurrent\\.(?!Concurrent\\w*Map|Executor$).*",
+          "java\\.util\\.concurrent\\.(?!Concurrent\\w*Map).*",
           "java\\.security\\.SecureRandom",
           "org\\.slf4j\\..*");
 

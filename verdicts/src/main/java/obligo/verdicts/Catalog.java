@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import obligo.language.RuleSet;
 import obligo.language.Trigger;
+import org.jspecify.annotations.Nullable;
 
 /** What is worked out once for a rule set, and then shared by all dockets of a process. */
 final class Catalog {
@@ -16,12 +17,11 @@ final class Catalog {
   /** Searched by identity, because to hash a rule set is to read all of it. */
   private static final List<Known> KNOWN = new ArrayList<>();
 
-  private final long fingerprint;
   private final List<TriggerIndex> indexes;
   private final int[] habits;
+  private @Nullable Long fingerprint;
 
   private Catalog(RuleSet ruleSet) {
-    fingerprint = Fingerprint.of(ruleSet);
     List<SortedMap<Integer, Trigger.OnEvent>> byType =
         Stream.<SortedMap<Integer, Trigger.OnEvent>>generate(TreeMap::new)
             .limit(ruleSet.schema().types().size())
@@ -46,8 +46,13 @@ final class Catalog {
     return KNOWN.getLast().catalog;
   }
 
-  long fingerprint() {
-    return fingerprint;
+  /** Only a first version's is ever asked for. */
+  static synchronized long fingerprintOf(RuleSet ruleSet) {
+    Catalog catalog = of(ruleSet);
+    if (catalog.fingerprint == null) {
+      catalog.fingerprint = Fingerprint.of(ruleSet);
+    }
+    return catalog.fingerprint;
   }
 
   /** The {@linkplain Habit#packed packed} habit of each rule. */

@@ -26,7 +26,7 @@ final class Fingerprint {
   /** What a monitor and its partition must agree on. Later versions come from the log. */
   static long of(Layout layout, Rulebook rulebook) {
     var print = new Fingerprint();
-    print.hash.putLong(Catalog.of(rulebook.versions().getFirst().ruleSet()).fingerprint());
+    print.hash.putLong(Catalog.fingerprintOf(rulebook.versions().getFirst().ruleSet()));
     layout.partitionOfNode().forEach(print.hash::putInt);
     return print.hash.putInt(layout.partitions()).getAsLong();
   }

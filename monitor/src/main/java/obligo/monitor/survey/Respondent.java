@@ -35,10 +35,15 @@ public final class Respondent {
     for (StandingOrder order : orders) {
       int version = order.request().version();
       if (version < plans.latestVersion()
-          || (version == plans.latestVersion() && plans.areReady())) {
+          || (version == plans.latestVersion() && (plans.areReady() || isAboutToStart(version)))) {
         diarists.computeIfAbsent(order, this::begin).catchUp();
       }
     }
+  }
+
+  /** Then it is better to compile it here than to wait for the spare thread. */
+  private boolean isAboutToStart(int version) {
+    return plans.rulebook().version(version).start() <= settler.next() + 1;
   }
 
   private Diarist begin(StandingOrder order) {

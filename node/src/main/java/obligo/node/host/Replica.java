@@ -96,7 +96,16 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         rulebook,
         cluster.plannings(),
         tuning,
-        Spare.THREAD::execute);
+        task -> Spare.compileSoon(rulesCompiled(), task));
+  }
+
+  /** How many the last version that is compiled has. The next will seldom differ by much. */
+  private int rulesCompiled() {
+    return rulebook().versions().reversed().stream()
+        .filter(version -> version.compilation().isReady())
+        .mapToInt(version -> version.ruleSet().rules().size())
+        .findFirst()
+        .orElse(0);
   }
 
   ProcessReport.Replica report(Optional<Lead> lead) {
