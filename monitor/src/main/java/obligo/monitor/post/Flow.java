@@ -13,16 +13,26 @@ final class Flow {
   private static final double MEMORY_SECONDS = 4;
   private static final int STEP_MS = 100;
 
-  /** A link with a far hub saves less: our own may well deliver the parcel itself. */
-  private static final double HUB_FACTOR = 4;
+  /** A node's link with a far hub may save no hop: its own hub may deliver the parcel itself. */
+  private static final double WARY_FACTOR = 4;
 
-  private final double unitBytes;
+  private static final int CALLED_MS = 2_000;
+
+  private final int overheadBytes;
+  private final boolean wary;
+  private long calledUntilMs = Long.MIN_VALUE;
   private double recentBytes;
   private long asOfMs;
   private boolean heavy;
 
-  Flow(int overheadBytes, boolean withHub) {
-    unitBytes = overheadBytes * (withHub ? HUB_FACTOR : 1);
+  Flow(int overheadBytes, boolean wary) {
+    this.overheadBytes = overheadBytes;
+    this.wary = wary;
+  }
+
+  /** The other end has sent us a packet, so the link is being paid for anyway. */
+  void noteCall(long nowMs) {
+    calledUntilMs = nowMs + CALLED_MS;
   }
 
   boolean isHeavy() {
@@ -35,6 +45,7 @@ final class Flow {
       asOfMs = nowMs;
     }
     recentBytes += bytes;
+    double unitBytes = overheadBytes * (wary && nowMs >= calledUntilMs ? WARY_FACTOR : 1);
     heavy = recentBytes / MEMORY_SECONDS > unitBytes * (heavy ? THIN : HEAVY);
   }
 }

@@ -102,6 +102,7 @@ final class Hops {
   /** Takes a packet's receipts, and relays its parcels for others. */
   void take(int sender, Packet packet) {
     Hop back = to(sender);
+    routes.noteCall(sender, pace.nowMs());
     if (packet.turn() == Turn.KEPT) {
       turn.noteKept();
     } else if (packet.turn() != Turn.UNTOLD) {

@@ -59,6 +59,12 @@ final class Routes {
     silentUntilMs.remove(hub);
   }
 
+  void noteCall(int sender, long nowMs) {
+    if (!layout.isHub(self) && layout.isHub(sender)) {
+      flowWith(sender).noteCall(nowMs);
+    }
+  }
+
   /** Counts a parcel that is going to this participant, or has come from it. */
   void count(int other, int bytes, long nowMs) {
     if (layout.hubOf(other) == self) {
@@ -73,7 +79,7 @@ final class Routes {
 
   private Flow flowWith(int other) {
     return flows.computeIfAbsent(
-        other, _ -> new Flow(overheadBytes, layout.isHub(self) || layout.isHub(other)));
+        other, _ -> new Flow(overheadBytes, !layout.isHub(self) && layout.isHub(other)));
   }
 
   /**
