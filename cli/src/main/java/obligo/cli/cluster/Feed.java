@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import obligo.client.Ledger;
 import obligo.client.Operator;
 import obligo.formats.Vocabulary;
@@ -52,8 +53,9 @@ public final class Feed {
    * Returns once these nodes have saved all their batches.
    *
    * @param watchdog runs now and then, and throws to give up
+   * @param onStart is given the clock that paces the feed
    */
-  public void run(List<Integer> nodes, Runnable watchdog)
+  public void run(List<Integer> nodes, Runnable watchdog, Consumer<Clock> onStart)
       throws IOException, InterruptedException, ExecutionException {
     Vocabulary vocabulary = new Operator(connection.any()).vocabulary();
     if (!vocabulary.topology().nodes().equals(folder.topology().nodes())) {
@@ -68,6 +70,7 @@ public final class Feed {
               .min()
               .orElse(0);
       var clock = new Clock(System.nanoTime(), firstEpoch);
+      onStart.accept(clock);
       runAll(
           traces.stream().<Callable<Trace>>map(trace -> () -> send(trace, clock)).toList(),
           watchdog);
@@ -130,10 +133,15 @@ public final class Feed {
   }
 
   /** The clock starts at the first epoch of the trace, which need not be epoch 0. */
-  private record Clock(long startNanos, long firstEpoch) {
-    void awaitEndOf(long epoch) throws InterruptedException {
+  public record Clock(long startNanos, long firstEpoch) {
+    public void awaitEndOf(long epoch) throws InterruptedException {
       Duration due = EPOCH.multipliedBy(epoch - firstEpoch + 1);
       Thread.sleep(due.minusNanos(System.nanoTime() - startNanos));
+    }
+
+    /** The last epoch that has ended. */
+    public long epoch() {
+      return firstEpoch + (System.nanoTime() - startNanos) / EPOCH.toNanos() - 1;
     }
   }
 }

@@ -45,7 +45,8 @@ public final class FeedCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     WorkloadFolder workload = WorkloadFolder.load(folder);
     List<Integer> nodes = nodes(workload);
-    new Feed(Connection.to(new DataFolder(data)), workload, pace, close).run(nodes, () -> {});
+    new Feed(Connection.to(new DataFolder(data)), workload, pace, close)
+        .run(nodes, () -> {}, _ -> {});
     return 0;
   }
 

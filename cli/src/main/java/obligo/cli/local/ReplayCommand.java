@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import obligo.cli.ClusterOptions;
@@ -17,6 +19,7 @@ import obligo.cli.report.Traffic;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
+import obligo.node.baseline.Baseline;
 import obligo.node.baseline.TraceBaseline;
 import obligo.node.deployment.Settings;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +43,8 @@ public final class ReplayCommand implements Subcommand {
   @Option(
       names = "--report",
       paramLabel = "FILE",
-      description = "Write the traffic of the whole run here, start-up included.")
+      description =
+          "Write the traffic of the whole run here, start-up and close included. With --pace, also that of its steady part.")
   @Nullable Path reportFile;
 
   @Mixin ClusterOptions options = new ClusterOptions();
@@ -53,12 +57,22 @@ public final class ReplayCommand implements Subcommand {
     }
     Settings settings = options.settings(Settings.DEFAULT);
     var lines = new LineCounter(System.out);
+    var steady = new SteadyPart();
     Traffic traffic;
     try (var cluster =
         LocalCluster.startTemporary(workload, settings, options.busyNodes(workload.topology()))) {
       Connection connection = cluster.connection();
       List<Integer> nodes = IntStream.range(0, workload.topology().nodes().size()).boxed().toList();
-      new Feed(connection, workload, pace, true).run(nodes, cluster::requireAlive);
+      new Feed(connection, workload, pace, true)
+          .run(
+              nodes,
+              cluster::requireAlive,
+              clock -> {
+                if (pace && reportFile != null) {
+                  steady.start(clock, connection::traffic);
+                }
+              });
+      steady.stop();
       connection.awaitSettled(cluster::requireAlive);
       traffic = connection.traffic();
       try (var subscriber = new Subscriber(connection.any(), VerdictQuery.ALL)) {
@@ -66,9 +80,13 @@ public final class ReplayCommand implements Subcommand {
       }
     }
     if (reportFile != null) {
-      var report = new Report(settings.journal(), lines.count, TraceBaseline.of(workload), traffic);
-      report.save(reportFile);
-      System.err.println(report.shares());
+      List<Map<Long, Baseline>> baselines = TraceBaseline.byEpoch(workload);
+      var whole =
+          new Report(settings.journal(), lines.count, TraceBaseline.sum(baselines), traffic);
+      Optional<Report> part = steady.report(settings.journal(), baselines);
+      whole.save(reportFile, part);
+      System.err.println("whole run:   " + whole.shares());
+      part.ifPresent(report -> System.err.println("steady part: " + report.shares()));
     }
     return 0;
   }

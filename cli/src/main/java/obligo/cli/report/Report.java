@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Optional;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.node.baseline.Baseline;
@@ -48,16 +49,29 @@ public record Report(JournalMode journal, long instances, Baseline baseline, Tra
         journalName());
   }
 
-  public void save(Path file) throws IOException {
-    Files.writeString(
-        file, Json.write(out -> writeMembers(out.writeStartObject()).writeEndObject()) + "\n");
+  /** Writes it with the traffic of its steady part, if that was measured. */
+  public void save(Path file, Optional<Report> steady) throws IOException {
+    String text =
+        Json.write(
+            out -> {
+              writeMembers(out.writeStartObject());
+              steady.ifPresent(
+                  part ->
+                      part.writeTraffic(out.writeObjectPropertyStart("steady")).writeEndObject());
+              out.writeEndObject();
+            });
+    Files.writeString(file, text + "\n");
   }
 
   /** Writes into an open object. A share with nothing to divide by is null. */
   public JsonGenerator writeMembers(JsonGenerator out) {
-    out.writeStringProperty("journal", journalName())
-        .writeNumberProperty("events", baseline.events())
-        .writeNumberProperty("instances", instances)
+    return writeTraffic(
+        out.writeStringProperty("journal", journalName())
+            .writeNumberProperty("instances", instances));
+  }
+
+  private JsonGenerator writeTraffic(JsonGenerator out) {
+    out.writeNumberProperty("events", baseline.events())
         .writeNumberProperty("messages", traffic.messages())
         .writeNumberProperty("monitoring_bytes", traffic.monitoringBytes())
         .writeNumberProperty("copy_bytes", traffic.copyBytes())

@@ -47,7 +47,11 @@ public final class TraceBaseline {
 
   /** The trace must be one that the nodes accept. A batch that is sent again counts once. */
   public static Baseline of(WorkloadFolder folder) {
-    return byEpoch(folder).stream()
+    return sum(byEpoch(folder));
+  }
+
+  public static Baseline sum(List<Map<Long, Baseline>> byEpoch) {
+    return byEpoch.stream()
         .flatMap(epochs -> epochs.values().stream())
         .reduce(Baseline.ZERO, Baseline::plus);
   }
