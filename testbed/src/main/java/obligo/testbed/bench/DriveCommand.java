@@ -53,7 +53,7 @@ final class DriveCommand implements Callable<Integer> {
     Connection connection = Connection.to(new DataFolder(data));
     Instant begin = Instant.ofEpochSecond(start);
     Schedule own = new Schedule(begin);
-    try (Probe probe = probe(connection.deployment(), own)) {
+    try (Sounder sounder = sounder(connection.deployment(), own)) {
       try (var assignment =
               Assignment.open(workload, connection, machines.stream().distinct().toList());
           var driver =
@@ -61,18 +61,18 @@ final class DriveCommand implements Callable<Integer> {
                   workload,
                   assignment,
                   assignment.run(plan, begin, named),
-                  probe == null ? own : probe.agree())) {
+                  sounder == null ? own : sounder.agree())) {
         Part part = drive(driver);
-        return save(probe == null ? part : part.with(List.of(probe.reading(plan))));
+        return save(sounder == null ? part : part.with(List.of(sounder.reading(plan))));
       }
     }
   }
 
   /** Only a driver that runs on one of its machines can speak for it. */
-  private @Nullable Probe probe(Deployment deployment, Schedule own) throws IOException {
+  private @Nullable Sounder sounder(Deployment deployment, Schedule own) throws IOException {
     for (String machine : machines) {
       if (deployment.processesOn(machine).stream().anyMatch(it -> KernelGauge.isHere(it.host()))) {
-        return new Probe(deployment, machine, own);
+        return new Sounder(deployment, machine, own);
       }
     }
     return null;

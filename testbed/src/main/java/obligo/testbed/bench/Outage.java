@@ -1,8 +1,8 @@
 package obligo.testbed.bench;
 
 /**
- * A silence on the way from one machine to another, as the {@link Probe} saw it. Where both are the
- * same machine, it was the driver itself that did not run.
+ * A silence on the way from one machine to another, as the {@link Sounder} saw it. Where both are
+ * the same machine, it was the driver itself that did not run.
  *
  * @param atMs when it began, since the start of epoch 0
  * @param lost how many of its datagrams never came; the others were held up

@@ -22,10 +22,10 @@ record Part(
     List<Usage> processes,
     KernelGauge.Comparison kernel,
     double driverCpuS,
-    List<Probe.Reading> probes,
+    List<Sounder.Reading> soundings,
     List<String> failures) {
 
-  Part with(List<Probe.Reading> readings) {
+  Part with(List<Sounder.Reading> readings) {
     return new Part(
         run,
         machines,

@@ -60,9 +60,9 @@ final class Results {
     return late().stream().mapToLong(Late::count).sum();
   }
 
-  Conditions conditions() {
-    return Conditions.of(
-        run().plan(), parts.stream().flatMap(part -> part.probes().stream()).toList(), late());
+  Weather weather() {
+    return Weather.of(
+        run().plan(), parts.stream().flatMap(part -> part.soundings().stream()).toList(), late());
   }
 
   List<String> failures() {
@@ -165,7 +165,7 @@ final class Results {
             maxRssMib(),
             medianRssMib(),
             describe(kernel()),
-            conditions().describe());
+            weather().describe());
     return Stream.concat(findings.examples().stream(), failures().stream())
         .reduce(figures, (text, line) -> text + line + "\n");
   }

@@ -57,7 +57,7 @@ final class ResultsJson {
     report.set("verdicts", Documents.JSON.valueToTree(results.findings()));
     report.set("failures", Documents.JSON.valueToTree(results.failures()));
     report.set("kernel_check", Documents.JSON.valueToTree(results.kernel()));
-    report.set("conditions", Documents.JSON.valueToTree(results.conditions()));
+    report.set("weather", Documents.JSON.valueToTree(results.weather()));
     report.set("whole_run", shares(results.whole()));
     report.set("settings", Documents.JSON.valueToTree(results.run().settings()));
     report.set("split", Documents.JSON.valueToTree(results.run().named()));

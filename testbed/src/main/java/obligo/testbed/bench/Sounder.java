@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>kind (1 byte) | the sender's place among the machines (4) | a number (8) | a time (8)</pre>
  */
-final class Probe implements AutoCloseable {
+final class Sounder implements AutoCloseable {
   /** What a driver found out about its machine. The offset is absent if it could not be had. */
   record Reading(String machine, @Nullable Double clockOffsetMs, List<Outage> outages) {}
 
@@ -56,14 +56,14 @@ final class Probe implements AutoCloseable {
   private int answers;
 
   /** Listens on the UDP port with the number of the machine's first HTTP port, which is unused. */
-  Probe(Deployment deployment, String machine, Schedule own) throws IOException {
+  Sounder(Deployment deployment, String machine, Schedule own) throws IOException {
     this.machines = Assignment.allMachines(deployment);
     this.addresses =
         machines.stream().map(it -> address(deployment.processesOn(it).getFirst())).toList();
     this.place = machines.indexOf(machine);
     this.own = own;
     this.socket = new DatagramSocket(addresses.get(place));
-    crew.start("probe", this::listen);
+    crew.start("sounder", this::listen);
   }
 
   /** Asks the first machine the time, until just before the start at most, and returns its. */

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import obligo.testbed.workload.Sizing;
 
 /**
- * What the probes say of a run's machines. It stands beside the delays, and takes nothing out of
+ * What the sounders say of a run's machines. It stands beside the delays, and takes nothing out of
  * them.
  *
  * @param clocksMeasured the machines whose clocks were corrected to the first machine's
@@ -22,7 +22,7 @@ import obligo.testbed.workload.Sizing;
  *     have, and so about the share of late verdicts that would meet one by chance
  * @param longest the longest outages of the steady part
  */
-record Conditions(
+record Weather(
     int clocksMeasured,
     double largestClockOffsetMs,
     int outages,
@@ -32,16 +32,16 @@ record Conditions(
   private static final long EPOCH_MS = Sizing.EPOCH_MICROS / 1000;
   private static final int MOST_LISTED = 200;
 
-  static Conditions of(Plan plan, List<Probe.Reading> readings, List<Late> late) {
+  static Weather of(Plan plan, List<Sounder.Reading> readings, List<Late> late) {
     List<Double> offsets =
-        readings.stream().map(Probe.Reading::clockOffsetMs).filter(Objects::nonNull).toList();
+        readings.stream().map(Sounder.Reading::clockOffsetMs).filter(Objects::nonNull).toList();
     List<Outage> outages =
         readings.stream()
-            .flatMap(Conditions::ofNetwork)
+            .flatMap(Weather::ofNetwork)
             .filter(it -> it.overlaps(plan.warmupEpochs() * EPOCH_MS, Long.MAX_VALUE))
             .sorted(comparingLong(Outage::lengthMs).reversed())
             .toList();
-    return new Conditions(
+    return new Weather(
         offsets.size(),
         offsets.stream().mapToDouble(Math::abs).max().orElse(0),
         outages.size(),
@@ -58,7 +58,7 @@ record Conditions(
 
   String describe() {
     if (clocksMeasured == 0) {
-      return "not probed";
+      return "not sounded";
     }
     return String.format(
         Locale.ROOT,
@@ -73,7 +73,7 @@ record Conditions(
   }
 
   /** A driver that did not run heard nothing either, which says nothing of the network. */
-  private static Stream<Outage> ofNetwork(Probe.Reading reading) {
+  private static Stream<Outage> ofNetwork(Sounder.Reading reading) {
     List<Outage> stalls = reading.outages().stream().filter(Outage::isStall).toList();
     return reading.outages().stream()
         .filter(

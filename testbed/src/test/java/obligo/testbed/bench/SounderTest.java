@@ -14,7 +14,7 @@ import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.Variant;
 import org.junit.jupiter.api.Test;
 
-class ProbeTest {
+class SounderTest {
   private static final Plan PLAN = new Plan(new Sizing(Variant.MERIDIAN, 4, 100, 1, 14, 1), 40);
 
   @Test
@@ -25,8 +25,8 @@ class ProbeTest {
     Deployment deployment = Placement.plan("", homes, machines, Settings.DEFAULT, PortPlan.free());
     Schedule right = new Schedule(Instant.now().plusSeconds(600));
 
-    try (var _ = new Probe(deployment, "m", right);
-        var behind = new Probe(deployment, "n", right.delayedBy(7_000_000_000L))) {
+    try (var _ = new Sounder(deployment, "m", right);
+        var behind = new Sounder(deployment, "n", right.delayedBy(7_000_000_000L))) {
       Schedule agreed = behind.agree();
 
       assertThat(behind.reading(PLAN).clockOffsetMs()).isBetween(-7100.0, -6900.0);
@@ -38,20 +38,20 @@ class ProbeTest {
   void aSilenceWhileTheDriverDidNotRunIsNotHeldAgainstTheNetwork() {
     var outages = List.of(new Outage("n", "m", 6_050, 300, 0), new Outage("m", "m", 6_060, 280, 0));
 
-    var conditions = Conditions.of(PLAN, List.of(new Probe.Reading("m", 0.0, outages)), List.of());
+    var weather = Weather.of(PLAN, List.of(new Sounder.Reading("m", 0.0, outages)), List.of());
 
-    assertThat(conditions.outages()).isZero();
+    assertThat(weather.outages()).isZero();
   }
 
   @Test
   void onlyVerdictsUnderWayDuringAnOutageAreSaidToMeetIt() {
-    var reading = new Probe.Reading("m", 0.0, List.of(new Outage("n", "m", 6_050, 300, 15)));
+    var reading = new Sounder.Reading("m", 0.0, List.of(new Outage("n", "m", 6_050, 300, 15)));
     List<Late> late =
         List.of(new Late("a", 3, 700, 55, 0, 50, 0), new Late("a", 40, 700, 70, 0, 65, 0));
 
-    Conditions conditions = Conditions.of(PLAN, List.of(reading), late);
+    Weather weather = Weather.of(PLAN, List.of(reading), late);
 
-    assertThat(conditions.lateInOutages()).isEqualTo(3);
-    assertThat(conditions.epochsInOutages()).isEqualTo(0.08);
+    assertThat(weather.lateInOutages()).isEqualTo(3);
+    assertThat(weather.epochsInOutages()).isEqualTo(0.08);
   }
 }
