@@ -13,7 +13,7 @@ import obligo.monitor.Tuning.Pooling;
 /** What a node is asked, and whether it would be cheaper to feed a pool instead. */
 final class Demand {
   interface Wanted {
-    void accept(int hub, Subject subject, long savingAnEpoch);
+    void accept(int hub, Subject subject, Note.Want want);
   }
 
   private static final int WINDOW_EPOCHS = 4;
@@ -53,7 +53,7 @@ final class Demand {
   /** Supposes that the other members are like this one. The hub will know better. */
   private void weigh(
       Subject subject, Int2IntOpenHashMap asked, double epochs, List<Event> sample, Wanted wanted) {
-    int hubs = subject.isAtGroup() ? layout.partitions() : 1;
+    int hubs = subject.hubsOfAMember(layout);
     double members =
         subject.isAtGroup() ? subject.group.size() : (double) layout.nodes() / layout.partitions();
     double direct = 0;
@@ -64,18 +64,22 @@ final class Demand {
     }
     double ofAnOwner = obligations / layout.nodes() / hubs * (subject.isAtGroup() ? 1 : members);
     double owners = layout.nodes() / members;
+    double feeding = subject.bytesToFeed(sample) / hubs + Tariff.FEEDING_BYTES;
     double pooled =
-        owners * Tariff.asking(ofAnOwner, subject.keyBytes)
-            + subject.bytesToFeed(sample) / hubs
-            + Tariff.FEEDING_BYTES;
-    double saving = direct / hubs - Tariff.GAIN_TO_OPEN * pooled;
-    if (always || saving > owners * Tariff.MARKS_BYTES) {
+        feeding + owners * (Tariff.asking(ofAnOwner, subject.keyBytes) + Tariff.MARKS_BYTES);
+    if (always || direct / hubs > Tariff.GAIN_TO_OPEN * pooled) {
+      Note.Want want =
+          new Note.Want(
+              subject.name, scaled(obligations / hubs), scaled(direct / hubs), scaled(feeding));
       for (int partition = 0; partition < layout.partitions(); partition++) {
         if (subject.isAtGroup() || partition == layout.partitionOf(self)) {
-          wanted.accept(
-              layout.hub(partition), subject, Math.clamp((long) saving, 0, Integer.MAX_VALUE));
+          wanted.accept(layout.hub(partition), subject, want);
         }
       }
     }
+  }
+
+  private static int scaled(double anEpoch) {
+    return (int) (anEpoch * Note.Want.EPOCHS);
   }
 }

@@ -1,5 +1,6 @@
 package obligo.monitor.pool;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,7 +27,12 @@ public final class HubPools {
   /** For how many epochs a member's wish counts. */
   private static final int WISH_EPOCHS = 10;
 
-  private record Wish(long saving, long untilMs) {}
+  private static final int LONGEST_REST_EPOCHS = 600;
+
+  /** How long a subject has no pool, after one has closed. */
+  private record Rest(int epochs, long untilMs) {}
+
+  private record Wish(Note.Want want, long untilMs) {}
 
   private final Pool.Setting setting;
   private final Tuning tuning;
@@ -35,7 +41,7 @@ public final class HubPools {
   private final long[] tickets;
   private final Map<Subject, Pool> pools = new LinkedHashMap<>();
   private final Map<Subject, Map<Integer, Wish>> wishes = new HashMap<>();
-  private final Map<Subject, Long> restsUntilMs = new HashMap<>();
+  private final Map<Subject, Rest> rests = new HashMap<>();
   private int versionSeen;
 
   public HubPools(Seating seating, Plans plans, Conversations conversations, Pace pace) {
@@ -56,10 +62,10 @@ public final class HubPools {
       throw new BadInput("A hub sent a note that only nodes do");
     }
     Note note = Note.decode(bytes);
-    if (note instanceof Note.Want(Subject.Name name, long saving)) {
-      Subject subject = subjects.named(name);
+    if (note instanceof Note.Want want) {
+      Subject subject = subjects.named(want.subject());
       if (subject != null) {
-        want(node, subject, saving);
+        want(node, subject, want);
       }
     } else {
       pools.values().forEach(pool -> pool.read(node, note));
@@ -87,7 +93,7 @@ public final class HubPools {
       long dueMs = entry.getValue().step();
       if (entry.getValue().isOver()) {
         entry.getValue().close();
-        restsUntilMs.put(entry.getKey(), inEpochs(Spans.of(tuning).lag()));
+        rest(entry.getKey());
         open.remove();
       } else {
         nextMs = Math.min(nextMs, dueMs);
@@ -96,7 +102,7 @@ public final class HubPools {
     return nextMs;
   }
 
-  private void want(int node, Subject subject, long saving) {
+  private void want(int node, Subject subject, Note.Want want) {
     long nowMs = setting.pace().nowMs();
     Pool pool = pools.get(subject);
     if (pool != null) {
@@ -104,16 +110,38 @@ public final class HubPools {
       return;
     }
     Map<Integer, Wish> recent = wishes.computeIfAbsent(subject, _ -> new LinkedHashMap<>());
-    recent.put(node, new Wish(saving, inEpochs(WISH_EPOCHS)));
+    recent.put(node, new Wish(want, inEpochs(WISH_EPOCHS)));
     recent.values().removeIf(wish -> wish.untilMs < nowMs);
-    boolean pays =
-        tuning.pooling() == Pooling.ALWAYS
-            || recent.values().stream().mapToLong(Wish::saving).sum()
-                > Tariff.GAIN_TO_OPEN * Tariff.MARKS_BYTES * layout.nodes();
-    if (pays && nowMs >= restsUntilMs.getOrDefault(subject, Long.MIN_VALUE)) {
+    Rest rest = rests.get(subject);
+    if ((rest == null || nowMs >= rest.untilMs) && wouldPay(subject, recent.values())) {
       recent.keySet().forEach(open(subject)::invite);
       wishes.remove(subject);
     }
+  }
+
+  /** For these members alone. */
+  private boolean wouldPay(Subject subject, Collection<Wish> all) {
+    double obligations = 0;
+    double direct = 0;
+    double pooled = (double) Tariff.MARKS_BYTES * layout.nodes();
+    for (Wish wish : all) {
+      double asked = (double) wish.want.obligations() / Note.Want.EPOCHS;
+      obligations += subject.isAtGroup() ? asked / all.size() : asked;
+      direct += (double) wish.want.askingBytes() / Note.Want.EPOCHS;
+      pooled += (double) wish.want.feedingBytes() / Note.Want.EPOCHS;
+    }
+    pooled += layout.nodes() * Tariff.asking(obligations / layout.nodes(), subject.keyBytes);
+    return tuning.pooling() == Pooling.ALWAYS || direct > Tariff.GAIN_TO_OPEN * pooled;
+  }
+
+  /** The first is short, as load may come just after an idle start. Then they grow. */
+  private void rest(Subject subject) {
+    Rest last = rests.get(subject);
+    int epochs =
+        last == null || tuning.pooling() == Pooling.ALWAYS
+            ? WISH_EPOCHS
+            : Math.min(LONGEST_REST_EPOCHS, 4 * last.epochs);
+    rests.put(subject, new Rest(epochs, inEpochs(epochs)));
   }
 
   private Pool open(Subject subject) {

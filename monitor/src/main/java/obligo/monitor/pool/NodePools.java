@@ -114,10 +114,10 @@ public final class NodePools implements StandIns {
   public void review() {
     feeds.step();
     demand.review(
-        (hub, subject, saving) -> {
+        (hub, subject, want) -> {
           Conversation conversation = conversations.with(hub);
           if (!feeds.has(hub, subject) && conversation.unsentNotes() == 0) {
-            conversation.tell(new Note.Want(subject.name, saving).encode());
+            conversation.tell(want.encode());
           }
         });
     leave(this::isForsaken);

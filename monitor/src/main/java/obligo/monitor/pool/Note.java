@@ -17,8 +17,15 @@ import obligo.monitor.bits.BitWriter;
  * </pre>
  */
 sealed interface Note {
-  /** From a member: feeding this hub would save so many bytes an epoch. */
-  record Want(Subject.Name subject, long saving) implements Note {}
+  /**
+   * From a member that would rather feed. The figures are this hub's share, in a hundred epochs.
+   *
+   * @param askingBytes what the obligations cost now
+   */
+  record Want(Subject.Name subject, int obligations, int askingBytes, int feedingBytes)
+      implements Note {
+    static final int EPOCHS = 100;
+  }
 
   /**
    * To a member: feed this subject.
@@ -69,10 +76,12 @@ sealed interface Note {
         out.writeLong(from);
         out.write(withPast);
       }
-      case Want(Subject.Name subject, long saving) -> {
+      case Want(Subject.Name subject, int obligations, int askingBytes, int feedingBytes) -> {
         begin(5, 0, out);
         subject.write(out);
-        out.writeSmall(saving);
+        out.writeSmall(obligations);
+        out.writeSmall(askingBytes);
+        out.writeSmall(feedingBytes);
       }
     }
     return out.finish();
@@ -94,7 +103,7 @@ sealed interface Note {
       case 2 -> new End(ticket);
       case 3 -> new Offer(ticket, Subject.Name.read(in));
       case 4 -> new Subscribe(ticket, Subject.Name.read(in), readEpoch(in), in.readBit());
-      default -> new Want(Subject.Name.read(in), in.readAtMost(Integer.MAX_VALUE));
+      default -> new Want(Subject.Name.read(in), readInt(in), readInt(in), readInt(in));
     };
   }
 
@@ -110,6 +119,10 @@ sealed interface Note {
 
   private static byte[] readBody(byte[] bytes, BitReader in) {
     return Arrays.copyOfRange(bytes, in.position(), bytes.length);
+  }
+
+  private static int readInt(BitReader in) {
+    return in.readAtMost(Integer.MAX_VALUE);
   }
 
   private static long readEpoch(BitReader in) {

@@ -189,15 +189,16 @@ final class Pool {
     }
   }
 
-  /** Whether the last epochs would have cost about as much, or more, without it. */
+  /** Whether the last epochs would have cost at least as much without it. */
   private boolean pays(double epochs) {
     int keyBytes = share.subject().keyBytes;
     int witnesses = share.subject().isAtGroup() ? members.countIn() : 1;
+    int hubs = share.subject().hubsOfAMember(setting.seating.layout());
     double direct = 0;
     double pooled = feedingBytes / epochs + (double) Tariff.MARKS_BYTES * customers.size();
     for (Customer customer : customers.values()) {
       for (int asked : customer.asked) {
-        direct += witnesses * Tariff.asking(asked / epochs, keyBytes);
+        direct += witnesses * Tariff.asking(hubs * asked / epochs, keyBytes) / hubs;
       }
       pooled += Tariff.asking(Arrays.stream(customer.asked).sum() / epochs, keyBytes);
     }
@@ -205,7 +206,7 @@ final class Pool {
       return direct > 0;
     }
     double askingAgain = (double) members.matcher.watches() * witnesses * keyBytes / spans.kept();
-    return direct + askingAgain >= Tariff.GAIN_TO_STAY * pooled;
+    return direct + askingAgain >= pooled;
   }
 
   private void retry() {

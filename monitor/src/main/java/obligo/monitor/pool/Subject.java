@@ -63,7 +63,7 @@ final class Subject {
   /** The first epoch of its version. */
   final long start;
 
-  /** A guess at the size of a whole key. */
+  /** A guess at what a whole key takes in a letter. */
   final int keyBytes;
 
   private final Strand strand;
@@ -93,6 +93,11 @@ final class Subject {
     return !group.isEmpty();
   }
 
+  /** Among how many hubs each member's events are shared out. */
+  int hubsOfAMember(Layout layout) {
+    return isAtGroup() ? layout.partitions() : 1;
+  }
+
   int addressee(Event trigger) {
     return (int) trigger.words()[((Place.Addressed) strand.place()).triggerField().slot()];
   }
@@ -108,7 +113,7 @@ final class Subject {
   List<List<Event>> divide(List<Event> events, Layout layout) {
     List<List<Event>> parts =
         Stream.<List<Event>>generate(ArrayList::new)
-            .limit(isAtGroup() ? layout.partitions() : 1)
+            .limit(hubsOfAMember(layout))
             .toList();
     for (Event event : events) {
       if (isFed(event)) {
@@ -184,7 +189,7 @@ final class Subject {
   private static int usualBytes(Field field) {
     return switch (field.type()) {
       case UUID, TEXT -> 16;
-      case INT -> 4;
+      case INT -> 2;
       case BOOL, NODE -> 1;
     };
   }

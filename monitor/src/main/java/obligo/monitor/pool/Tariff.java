@@ -1,11 +1,11 @@
 package obligo.monitor.pool;
 
+import obligo.monitor.Wire;
+
 /** Bytes an epoch, roughly, for deciding whether a pool is worth having. */
 final class Tariff {
-  /** A pool must gain clearly to open, and lose clearly to close, so that it does not flap. */
-  static final double GAIN_TO_OPEN = 1.2;
-
-  static final double GAIN_TO_STAY = 0.7;
+  /** A pool must gain clearly to open, so that it does not flap. It may never lose. */
+  static final double GAIN_TO_OPEN = 1.3;
 
   /** What a pool costs for each owner, whether or not that asks anything. */
   static final int MARKS_BYTES = 20;
@@ -18,7 +18,7 @@ final class Tariff {
 
   private static final int DIGEST_BYTES = 16;
   private static final int HEADERS_BYTES = 16;
-  private static final int PACKETS_BYTES = 2 * 136;
+  private static final int PACKETS_BYTES = 2 * Wire.USUAL_OVERHEAD_BYTES;
   private static final int RELAY_HOPS = 2;
   private static final double MOST_LETTERS_AN_EPOCH = 0.5;
 
