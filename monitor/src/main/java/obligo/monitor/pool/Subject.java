@@ -112,9 +112,7 @@ final class Subject {
   /** The events that a probe could match: at a group by partition, and otherwise in one part. */
   List<List<Event>> divide(List<Event> events, Layout layout) {
     List<List<Event>> parts =
-        Stream.<List<Event>>generate(ArrayList::new)
-            .limit(hubsOfAMember(layout))
-            .toList();
+        Stream.<List<Event>>generate(ArrayList::new).limit(hubsOfAMember(layout)).toList();
     for (Event event : events) {
       if (isFed(event)) {
         parts.get(isAtGroup() ? partitionOf(keyHash(event), layout) : 0).add(event);
