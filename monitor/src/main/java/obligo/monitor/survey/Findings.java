@@ -136,7 +136,7 @@ public final class Findings implements Knowledge {
     if (entry.isReset()) {
       reset(node, entry.epoch(), entry.amount());
     } else if (finding != null && StandingProbes.looksAt(finding.probe, node)) {
-      Sightings sightings = finding.byNode.computeIfAbsent(node, _ -> copyOfUsual(finding, node));
+      Sightings sightings = finding.byNode.computeIfAbsent(node, _ -> usual(finding, node));
       if (finding.ofState()) {
         sightings.setState(entry.epoch(), entry.probe(), entry.amount());
       } else {
@@ -157,13 +157,13 @@ public final class Findings implements Knowledge {
     }
   }
 
-  /** What holds of a probe at a node that has said nothing of it. */
+  /**
+   * What holds of a probe at a node that has said nothing of it. It is a copy, since sightings must
+   * name their probe.
+   */
   private Sightings usual(Finding finding, int node) {
-    return finding.ofState() ? blemishes.getOrDefault(node, NO_BLEMISH).states : Sightings.NONE;
-  }
-
-  private Sightings copyOfUsual(Finding finding, int node) {
-    Sightings usual = usual(finding, node);
+    Sightings usual =
+        finding.ofState() ? blemishes.getOrDefault(node, NO_BLEMISH).states : Sightings.NONE;
     Sightings copy = new Sightings();
     for (int i = 0; i < usual.size(); i++) {
       copy.setState(usual.epoch(i), finding.probe.id(), usual.amount(i));
@@ -190,7 +190,9 @@ public final class Findings implements Knowledge {
                     node,
                     marks[node],
                     blemishes.getOrDefault(node, NO_BLEMISH).gaps,
-                    finding.byNode.getOrDefault(node, usual(finding, node))))
+                    finding.byNode.containsKey(node)
+                        ? finding.byNode.get(node)
+                        : usual(finding, node)))
         .toArray(Witness[]::new);
   }
 

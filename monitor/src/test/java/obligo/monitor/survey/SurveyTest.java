@@ -35,6 +35,7 @@ class SurveyTest {
                       event demoted(shard: int)
                       state primary(shard) from promoted to demoted
                       rule one on epoch expect nodes(primary(shard == 7) at all) <= 1
+                      rule other on epoch expect primary(shard == 8) at n200
                       """,
                       new Topology(
                           IntStream.range(0, NODES).mapToObj(node -> "n" + node).toList(),
@@ -65,6 +66,17 @@ class SurveyTest {
     hear();
 
     assertThat(where(Mode.SURELY)).isEqualTo(EpochSet.of(0, 3).union(EpochSet.of(7, 10)));
+  }
+
+  /** Forecasts are remembered by the sightings of their own probes. */
+  @Test
+  void whatAGapSaysOfAStateIsSaidInThatProbesName() {
+    bulletin.set(200, new Excerpt(9, false, EpochSet.of(3, 4), List.of(reset(3, UNKNOWN))));
+    hear();
+
+    int other = PLAN.rules().getLast().probes()[0];
+    assertThat(other).isNotEqualTo(PRIMARY);
+    assertThat(findings.witnesses(other)[0].sightings().probe(0)).isEqualTo(other);
   }
 
   @Test
