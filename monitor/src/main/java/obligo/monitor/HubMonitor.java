@@ -13,11 +13,11 @@ import obligo.monitor.plan.Question;
 import obligo.monitor.pool.HubPools;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.post.Post;
-import obligo.monitor.survey.Channel;
 import obligo.monitor.survey.Gatherer;
 import obligo.monitor.survey.Loopback;
 import obligo.monitor.survey.StandingOrder;
 import obligo.monitor.survey.Survey;
+import obligo.monitor.survey.SurveyChannel;
 import obligo.monitor.time.Pace;
 import obligo.verdicts.Partition;
 import obligo.verdicts.Proposal;
@@ -155,7 +155,7 @@ public final class HubMonitor implements Monitor {
         reporter.checkpoint().orElse(null));
   }
 
-  private Channel channelTo(int participant) {
+  private SurveyChannel channelTo(int participant) {
     return participant == self ? loopback.channel() : conversations.with(participant).channel();
   }
 

@@ -11,7 +11,7 @@ import obligo.monitor.bits.BitWriter;
 import obligo.monitor.post.Correspondent;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.settler.Settling;
-import obligo.monitor.survey.Channel;
+import obligo.monitor.survey.SurveyChannel;
 import obligo.monitor.time.Pace;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ public final class Conversation implements Correspondent {
   private final Line line;
   private @Nullable Asker asker;
   private @Nullable Answerer answerer;
-  private @Nullable Channel channel;
+  private @Nullable SurveyChannel channel;
   private final Map<Integer, Notices.Lease> leases = new LinkedHashMap<>();
   private final List<Topic> topics = new ArrayList<>(0);
   private final List<byte[]> notes = new ArrayList<>(0);
@@ -60,10 +60,10 @@ public final class Conversation implements Correspondent {
     return asker;
   }
 
-  public Channel channel() {
+  public SurveyChannel channel() {
     if (channel == null) {
       channel =
-          new Channel(
+          new SurveyChannel(
               line.pace(), line.hurry(), asked -> all.listener().ordered(line.peer(), asked));
     }
     return channel;

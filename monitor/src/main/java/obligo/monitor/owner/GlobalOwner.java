@@ -17,7 +17,7 @@ import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.survey.Findings;
+import obligo.monitor.survey.Statements;
 import obligo.monitor.survey.Survey;
 import obligo.verdicts.Docket;
 import obligo.verdicts.Page;
@@ -112,7 +112,7 @@ public final class GlobalOwner {
       if (first == FOREVER && !hasRules(version)) {
         survey.end(version);
       } else {
-        survey.findings(version).forgetBefore(first);
+        survey.statements(version).forgetBefore(first);
       }
     }
     for (GlobalRule each : rules.values()) {
@@ -131,10 +131,10 @@ public final class GlobalOwner {
     Waits waits = new Waits();
     long late = docket.next() - Waits.LATE_EPOCHS;
     for (int version : survey.versions()) {
-      Findings findings = survey.findings(version);
+      Statements statements = survey.statements(version);
       List<GlobalRule> itsRules = rulesOf(version).toList();
-      for (int node = 0; node < findings.nodes(); node++) {
-        Laggard laggard = new Laggard(node, findings.mark(node));
+      for (int node = 0; node < statements.nodes(); node++) {
+        Laggard laggard = new Laggard(node, statements.mark(node));
         if (laggard.mark + 1 < late) {
           itsRules.forEach(each -> each.countWaits(laggard, late, waits));
         }
@@ -214,7 +214,7 @@ public final class GlobalOwner {
   }
 
   private Knowledge knowledge(Plan plan) {
-    return probe -> survey.findings(plan.version().number()).witnesses(probe);
+    return probe -> survey.statements(plan.version().number()).witnesses(probe);
   }
 
   private void load(ByteReader in) {

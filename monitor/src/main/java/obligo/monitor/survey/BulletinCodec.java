@@ -13,14 +13,14 @@ import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Sightings;
 
 /**
- * Codes one direction of a channel. A bulletin is an excerpt for each node. Neighbours that have
+ * Codes one direction of a channel. A bulletin is an instalment for each node. Neighbours that have
  * come equally far with nothing to report make one run, so a partition takes a few bytes.
  *
  * <pre>
  * bulletin = run*                                      until every node has had its turn
  * run      = ended - that of the last run, closed?, quiet? (more nodes | gaps entries), last?
  * entry    = epoch - that of the last entry, probe + 1, of a state?, amount
- * request  = version, (from - the last from)*, (probe - the last probe)*
+ * form  = version, (from - the last from)*, (probe - the last probe)*
  * </pre>
  */
 final class BulletinCodec {
@@ -28,28 +28,28 @@ final class BulletinCodec {
 
   private long ended;
 
-  void write(List<Excerpt> bulletin, BitWriter out) {
+  void write(List<Instalment> bulletin, BitWriter out) {
     for (int from = 0, to = 1; from < bulletin.size(); from = to++) {
-      Excerpt excerpt = bulletin.get(from);
-      out.writeSigned(excerpt.ended() - ended - 1);
-      ended = excerpt.ended();
-      out.write(excerpt.closed());
-      out.write(excerpt.isQuiet());
-      if (excerpt.isQuiet()) {
-        while (to < bulletin.size() && bulletin.get(to).equals(excerpt)) {
+      Instalment instalment = bulletin.get(from);
+      out.writeSigned(instalment.ended() - ended - 1);
+      ended = instalment.ended();
+      out.write(instalment.closed());
+      out.write(instalment.isQuiet());
+      if (instalment.isQuiet()) {
+        while (to < bulletin.size() && bulletin.get(to).equals(instalment)) {
           to++;
         }
         out.writeSmall(to - from - 1);
       } else {
-        writeGaps(excerpt.gaps(), out);
-        writeEntries(excerpt.entries(), out);
+        writeGaps(instalment.gaps(), out);
+        writeEntries(instalment.entries(), out);
       }
       out.write(to == bulletin.size());
     }
   }
 
-  List<Excerpt> read(BitReader in) {
-    List<Excerpt> bulletin = new ArrayList<>();
+  List<Instalment> read(BitReader in) {
+    List<Instalment> bulletin = new ArrayList<>();
     do {
       long step = in.readSigned();
       in.require(ended + step >= -2 && ended + step < 2 * Epochs.MAX);
@@ -57,35 +57,35 @@ final class BulletinCodec {
       boolean closed = in.readBit();
       if (in.readBit()) {
         int nodes = in.readAtMost(MOST_NODES - bulletin.size()) + 1;
-        bulletin.addAll(Collections.nCopies(nodes, Excerpt.quiet(ended, closed)));
+        bulletin.addAll(Collections.nCopies(nodes, Instalment.quiet(ended, closed)));
       } else {
-        bulletin.add(new Excerpt(ended, closed, readGaps(in), readEntries(in)));
+        bulletin.add(new Instalment(ended, closed, readGaps(in), readEntries(in)));
       }
     } while (!in.readBit());
     return bulletin;
   }
 
-  static void write(Request request, BitWriter out) {
-    out.writeSmall(request.version() - 1);
-    out.writeSmall(request.from().length);
+  static void write(OrderForm form, BitWriter out) {
+    out.writeSmall(form.version() - 1);
+    out.writeSmall(form.from().length);
     long previous = 0;
-    for (long from : request.from()) {
+    for (long from : form.from()) {
       out.writeSigned(from - previous);
       previous = from;
     }
-    out.writeSmall(request.probes().length);
+    out.writeSmall(form.probes().length);
     previous = 0;
-    for (int probe : request.probes()) {
+    for (int probe : form.probes()) {
       out.writeSigned(probe - previous);
       previous = probe;
     }
   }
 
-  static Request readRequest(BitReader in) {
+  static OrderForm readForm(BitReader in) {
     int version = in.readAtMost(Integer.MAX_VALUE - 1) + 1;
     long[] from = readSums(FOREVER, in);
     long[] probes = readSums(Integer.MAX_VALUE, in);
-    return new Request(version, from, Arrays.stream(probes).mapToInt(Math::toIntExact).toArray());
+    return new OrderForm(version, from, Arrays.stream(probes).mapToInt(Math::toIntExact).toArray());
   }
 
   private static long[] readSums(long most, BitReader in) {
@@ -115,10 +115,10 @@ final class BulletinCodec {
     return gaps.build();
   }
 
-  private void writeEntries(List<Entry> entries, BitWriter out) {
+  private void writeEntries(List<DiaryEntry> entries, BitWriter out) {
     out.writeSmall(entries.size());
     long epoch = ended;
-    for (Entry entry : entries) {
+    for (DiaryEntry entry : entries) {
       out.writeSigned(entry.epoch() - epoch);
       epoch = entry.epoch();
       out.writeNear(entry.probe() + 1L, 6);
@@ -127,8 +127,8 @@ final class BulletinCodec {
     }
   }
 
-  private List<Entry> readEntries(BitReader in) {
-    List<Entry> entries = new ArrayList<>();
+  private List<DiaryEntry> readEntries(BitReader in) {
+    List<DiaryEntry> entries = new ArrayList<>();
     long epoch = ended;
     for (int left = in.readCount(); left > 0; left--) {
       long step = in.readSigned();
@@ -136,9 +136,9 @@ final class BulletinCodec {
       long probe = in.readNear(6) - 1;
       boolean ofState = in.readBit();
       in.require(epoch >= 0 && epoch < FOREVER && (step >= 0 || entries.isEmpty()));
-      in.require(probe < Integer.MAX_VALUE && (ofState || probe != Entry.EVERY_STATE));
+      in.require(probe < Integer.MAX_VALUE && (ofState || probe != DiaryEntry.EVERY_STATE));
       int amount = in.readAtMost(ofState ? Sightings.UNKNOWN : Integer.MAX_VALUE);
-      entries.add(new Entry(epoch, (int) probe, ofState, amount));
+      entries.add(new DiaryEntry(epoch, (int) probe, ofState, amount));
     }
     return entries;
   }

@@ -26,8 +26,8 @@ final class Diarist {
   private static final int MOST_UNTOLD_ENTRIES = 1 << 18;
 
   private static final int TRIM_EPOCHS = 32;
-  private static final Comparator<Entry> IN_EFFECT =
-      Comparator.comparingLong(Entry::epoch).thenComparingInt(Entry::probe);
+  private static final Comparator<DiaryEntry> IN_EFFECT =
+      Comparator.comparingLong(DiaryEntry::epoch).thenComparingInt(DiaryEntry::probe);
 
   private final int self;
   private final int version;
@@ -75,10 +75,10 @@ final class Diarist {
     sighted.clear();
   }
 
-  private Excerpt since(long from) {
+  private Instalment since(long from) {
     long end = plus(settler.through(), 1);
     if (from >= end) {
-      return Excerpt.quiet(settler.ended(), settler.closed());
+      return Instalment.quiet(settler.ended(), settler.closed());
     }
     boolean afresh = watches == null;
     if (watches == null) {
@@ -89,7 +89,7 @@ final class Diarist {
               .toList();
       settler.admit(watches);
     }
-    List<Entry> entries = new ArrayList<>(0);
+    List<DiaryEntry> entries = new ArrayList<>(0);
     sighted.forEach(watch -> watch.moveTo(entries));
     sighted.clear();
     settler.readStates(
@@ -99,17 +99,17 @@ final class Diarist {
         (key, epoch, value) -> addState(key, epoch, value, entries));
     entries.sort(IN_EFFECT);
     EpochSet gaps = settler.gaps().intersection(EpochSet.of(from, end));
-    return new Excerpt(settler.ended(), settler.closed(), gaps, entries);
+    return new Instalment(settler.ended(), settler.closed(), gaps, entries);
   }
 
-  private void addState(@Nullable KeyOfState key, long epoch, int value, List<Entry> entries) {
+  private void addState(@Nullable KeyOfState key, long epoch, int value, List<DiaryEntry> entries) {
     if (key == null) {
-      entries.add(new Entry(epoch, Entry.EVERY_STATE, true, value));
+      entries.add(new DiaryEntry(epoch, DiaryEntry.EVERY_STATE, true, value));
       return;
     }
     for (Probe probe : probes.ofStates().getOrDefault(key, List.of())) {
       if (StandingProbes.looksAt(probe, self)) {
-        entries.add(new Entry(epoch, probe.id(), true, value));
+        entries.add(new DiaryEntry(epoch, probe.id(), true, value));
       }
     }
   }
@@ -126,9 +126,9 @@ final class Diarist {
       this.probe = probe.id();
     }
 
-    void moveTo(List<Entry> entries) {
+    void moveTo(List<DiaryEntry> entries) {
       for (int i = 0; i < untaken.size(); i++) {
-        entries.add(new Entry(untaken.epoch(i), probe, false, untaken.amount(i)));
+        entries.add(new DiaryEntry(untaken.epoch(i), probe, false, untaken.amount(i)));
       }
       untaken = Sightings.NONE;
     }

@@ -16,11 +16,11 @@ import obligo.monitor.logic.EpochSet;
  * is off, or was never sighted, takes no room.
  */
 final class Diary {
-  /** An excerpt stops at the end of the epoch in which it passes this, so letters stay small. */
-  private static final int MOST_ENTRIES_AN_EXCERPT = 2048;
+  /** An instalment stops at the end of the epoch in which it passes this, so letters stay small. */
+  private static final int MOST_ENTRIES_AN_INSTALMENT = 2048;
 
   /** Those before {@link #first} are only what gives the states' values then. */
-  private final List<Entry> entries = new ArrayList<>(0);
+  private final List<DiaryEntry> entries = new ArrayList<>(0);
 
   private EpochSet gaps = EpochSet.NONE;
   private long first;
@@ -53,11 +53,11 @@ final class Diary {
     return entries.size() - indexOf(epoch);
   }
 
-  void add(Excerpt excerpt) {
-    entries.addAll(excerpt.entriesAfter(next() - 1));
-    gaps = gaps.union(excerpt.gaps());
-    ended = Math.max(ended, excerpt.ended());
-    closed |= excerpt.closed();
+  void add(Instalment instalment) {
+    entries.addAll(instalment.entriesAfter(next() - 1));
+    gaps = gaps.union(instalment.gaps());
+    ended = Math.max(ended, instalment.ended());
+    closed |= instalment.closed();
   }
 
   /**
@@ -65,36 +65,36 @@ final class Diary {
    *
    * @param afresh whether the reader must be told the states that are already on
    */
-  Excerpt excerpt(long from, boolean afresh, IntPredicate wanted) {
+  Instalment instalment(long from, boolean afresh, IntPredicate wanted) {
     if (from >= next()) {
-      return Excerpt.quiet(ended, closed);
+      return Instalment.quiet(ended, closed);
     }
-    List<Entry> told = new ArrayList<>(0);
+    List<DiaryEntry> told = new ArrayList<>(0);
     int index = indexOf(from);
-    for (Entry entry : afresh ? inForceAfter(index) : List.<Entry>of()) {
+    for (DiaryEntry entry : afresh ? inForceAfter(index) : List.<DiaryEntry>of()) {
       if (entry.isReset() || wanted.test(entry.probe())) {
         told.add(entry.at(from));
       }
     }
     for (; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
-      if (told.size() >= MOST_ENTRIES_AN_EXCERPT
+      DiaryEntry entry = entries.get(index);
+      if (told.size() >= MOST_ENTRIES_AN_INSTALMENT
           && entry.epoch() > told.getLast().epoch()
           && entry.epoch() <= ended) {
-        return new Excerpt(entry.epoch() - 1, false, gapsIn(from, entry.epoch()), told);
+        return new Instalment(entry.epoch() - 1, false, gapsIn(from, entry.epoch()), told);
       }
       if (entry.isReset() || wanted.test(entry.probe())) {
         told.add(entry);
       }
     }
-    return new Excerpt(ended, closed, gapsIn(from, next()), told);
+    return new Instalment(ended, closed, gapsIn(from, next()), told);
   }
 
   void forgetBefore(long epoch) {
     long kept = Math.min(epoch, plus(ended, 1));
     if (kept > first) {
       int index = indexOf(kept);
-      List<Entry> inForce = inForceAfter(index);
+      List<DiaryEntry> inForce = inForceAfter(index);
       entries.subList(0, index).clear();
       entries.addAll(0, inForce);
       gaps = gapsIn(kept, FOREVER);
@@ -107,10 +107,10 @@ final class Diary {
   }
 
   /** The fewest entries that leave every state as the first so many do. */
-  private List<Entry> inForceAfter(int count) {
-    Map<Integer, Entry> latest = new LinkedHashMap<>();
-    for (Entry entry : entries.subList(0, count)) {
-      Entry reset = latest.get(Entry.EVERY_STATE);
+  private List<DiaryEntry> inForceAfter(int count) {
+    Map<Integer, DiaryEntry> latest = new LinkedHashMap<>();
+    for (DiaryEntry entry : entries.subList(0, count)) {
+      DiaryEntry reset = latest.get(DiaryEntry.EVERY_STATE);
       if (entry.isReset()) {
         latest.clear();
         latest.put(entry.probe(), entry);
@@ -120,7 +120,7 @@ final class Diary {
         latest.put(entry.probe(), entry);
       }
     }
-    return latest.values().stream().sorted(Comparator.comparingLong(Entry::epoch)).toList();
+    return latest.values().stream().sorted(Comparator.comparingLong(DiaryEntry::epoch)).toList();
   }
 
   /** How many entries come before this epoch. Nearly always that is all but the last few. */

@@ -18,21 +18,21 @@ import obligo.monitor.time.Pace;
  */
 public final class Gatherer {
   private final int[] nodes;
-  private final IntFunction<Channel> channelTo;
+  private final IntFunction<SurveyChannel> channelTo;
   private final Pace pace;
   private final Map<Integer, Diaries> byVersion = new TreeMap<>();
   private long ended = -1;
 
   /** Takes the nodes of its partition, in ascending order. */
-  public Gatherer(int[] nodes, IntFunction<Channel> channelTo, Pace pace) {
+  public Gatherer(int[] nodes, IntFunction<SurveyChannel> channelTo, Pace pace) {
     this.nodes = nodes;
     this.channelTo = channelTo;
     this.pace = pace;
   }
 
   public void serve(StandingOrder order) {
-    if (order.request().from().length == nodes.length && nodes.length > 0) {
-      byVersion.computeIfAbsent(order.request().version(), Diaries::new).serve(order);
+    if (order.form().from().length == nodes.length && nodes.length > 0) {
+      byVersion.computeIfAbsent(order.form().version(), Diaries::new).serve(order);
     }
   }
 
@@ -80,7 +80,7 @@ public final class Gatherer {
           ask(index);
         }
       }
-      order.serve(diaries, new IntOpenHashSet(order.request().probes())::contains);
+      order.serve(diaries, new IntOpenHashSet(order.form().probes())::contains);
       order.tellBy(pace.soonMs());
       orders.removeIf(StandingOrder::isCancelled);
       orders.add(order);
@@ -90,9 +90,9 @@ public final class Gatherer {
       Diary diary = diaries.get(index);
       cancellers.get(index).run();
       if (diary.next() < FOREVER) {
-        Request request = new Request(version, new long[] {diary.next()}, new int[0]);
-        Channel channel = channelTo.apply(nodes[index]);
-        cancellers.set(index, channel.order(request, told -> add(diary, told.getFirst())));
+        OrderForm form = new OrderForm(version, new long[] {diary.next()}, new int[0]);
+        SurveyChannel channel = channelTo.apply(nodes[index]);
+        cancellers.set(index, channel.order(form, told -> add(diary, told.getFirst())));
       }
     }
 
@@ -122,10 +122,10 @@ public final class Gatherer {
       }
     }
 
-    private void add(Diary diary, Excerpt excerpt) {
+    private void add(Diary diary, Instalment instalment) {
       firstNews = Math.min(firstNews, diary.ended() + 1);
-      ended = Math.max(ended, excerpt.ended());
-      diary.add(excerpt);
+      ended = Math.max(ended, instalment.ended());
+      diary.add(instalment);
     }
   }
 }

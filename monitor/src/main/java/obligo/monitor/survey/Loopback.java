@@ -8,15 +8,15 @@ import obligo.monitor.time.Pace;
 /** The channel between a hub's owner and its own gatherer, which reads what it writes. */
 public final class Loopback {
   private final Pace pace;
-  private final Channel channel;
+  private final SurveyChannel channel;
   private long dueMs = Long.MAX_VALUE;
 
   public Loopback(Pace pace, Consumer<StandingOrder> server) {
     this.pace = pace;
-    channel = new Channel(pace, deadlineMs -> dueMs = Math.min(dueMs, deadlineMs), server);
+    channel = new SurveyChannel(pace, deadlineMs -> dueMs = Math.min(dueMs, deadlineMs), server);
   }
 
-  public Channel channel() {
+  public SurveyChannel channel() {
     return channel;
   }
 

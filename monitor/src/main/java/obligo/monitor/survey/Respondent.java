@@ -24,7 +24,7 @@ public final class Respondent {
   }
 
   public void serve(StandingOrder order) {
-    if (order.request().from().length == 1) {
+    if (order.form().from().length == 1) {
       orders.add(order);
     }
   }
@@ -33,7 +33,7 @@ public final class Respondent {
   public void step() {
     orders.removeIf(this::dropIfCancelled);
     for (StandingOrder order : orders) {
-      int version = order.request().version();
+      int version = order.form().version();
       if (version < plans.latestVersion()
           || (version == plans.latestVersion() && (plans.areReady() || isAboutToStart(version)))) {
         diarists.computeIfAbsent(order, this::begin).catchUp();
@@ -47,7 +47,7 @@ public final class Respondent {
   }
 
   private Diarist begin(StandingOrder order) {
-    return new Diarist(self, plans.version(order.request().version()), settler, pace, order);
+    return new Diarist(self, plans.version(order.form().version()), settler, pace, order);
   }
 
   private boolean dropIfCancelled(StandingOrder order) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How far one peer has been told some diaries. */
 public final class StandingOrder {
-  private final Request request;
+  private final OrderForm form;
   private final LongConsumer hurry;
   private final long[] next;
 
@@ -23,15 +23,15 @@ public final class StandingOrder {
   private long dueMs = Long.MAX_VALUE;
   private boolean cancelled;
 
-  StandingOrder(Request request, LongConsumer hurry) {
-    this.request = request;
+  StandingOrder(OrderForm form, LongConsumer hurry) {
+    this.form = form;
     this.hurry = hurry;
-    next = request.from().clone();
+    next = form.from().clone();
     toldFrom = new Diary[next.length];
   }
 
-  Request request() {
-    return request;
+  OrderForm form() {
+    return form;
   }
 
   /** The list may change later, as long as no diary begins after what is {@link #next} of it. */
@@ -64,25 +64,25 @@ public final class StandingOrder {
     return dueMs != Long.MAX_VALUE;
   }
 
-  /** One excerpt for each diary. */
-  List<Excerpt> take() {
-    List<Excerpt> excerpts = new ArrayList<>(next.length);
+  /** One instalment for each diary. */
+  List<Instalment> take() {
+    List<Instalment> instalments = new ArrayList<>(next.length);
     boolean isLeft = false;
     for (int i = 0; i < next.length; i++) {
       Diary diary = diaries.get(i);
-      Excerpt excerpt = diary.excerpt(next[i], !diary.equals(toldFrom[i]), wanted);
-      if (next[i] < FOREVER && excerpt.mark() >= next[i]) {
-        next[i] = plus(excerpt.mark(), 1);
+      Instalment instalment = diary.instalment(next[i], !diary.equals(toldFrom[i]), wanted);
+      if (next[i] < FOREVER && instalment.mark() >= next[i]) {
+        next[i] = plus(instalment.mark(), 1);
         toldFrom[i] = diary;
       }
-      isLeft |= excerpt.ended() < diary.ended();
-      excerpts.add(excerpt);
+      isLeft |= instalment.ended() < diary.ended();
+      instalments.add(instalment);
     }
     if (isLeft) {
       hurry.accept(dueMs);
     } else {
       dueMs = Long.MAX_VALUE;
     }
-    return excerpts;
+    return instalments;
   }
 }

@@ -17,13 +17,13 @@ import obligo.monitor.plan.RulePlan;
 public final class Survey {
   private final Layout layout;
   private final int[][] nodesByPartition;
-  private final IntFunction<Channel> channelTo;
+  private final IntFunction<SurveyChannel> channelTo;
   private final Runnable whenHeard;
   private final Map<Integer, Canvass> byVersion = new TreeMap<>();
   private long ended = -1;
   private boolean anyClosed;
 
-  public Survey(Layout layout, IntFunction<Channel> channelTo, Runnable whenHeard) {
+  public Survey(Layout layout, IntFunction<SurveyChannel> channelTo, Runnable whenHeard) {
     this.layout = layout;
     this.nodesByPartition =
         IntStream.range(0, layout.partitions())
@@ -36,7 +36,7 @@ public final class Survey {
   /** Begins to hear all that these rules of a plan read, from this epoch on. */
   public void begin(Plan plan, List<RulePlan> rules, long first) {
     int version = plan.version().number();
-    Canvass canvass = new Canvass(version, new Findings(plan, rules, layout.nodes(), first));
+    Canvass canvass = new Canvass(version, new Statements(plan, rules, layout.nodes(), first));
     byVersion.put(version, canvass);
     for (int partition = 0; partition < layout.partitions(); partition++) {
       canvass.ask(partition);
@@ -48,8 +48,8 @@ public final class Survey {
     return List.copyOf(byVersion.keySet());
   }
 
-  public Findings findings(int version) {
-    return Objects.requireNonNull(byVersion.get(version)).findings;
+  public Statements statements(int version) {
+    return Objects.requireNonNull(byVersion.get(version)).statements;
   }
 
   public void end(int version) {
@@ -84,13 +84,13 @@ public final class Survey {
   /** The orders of one version, by partition. */
   private final class Canvass {
     final int version;
-    final Findings findings;
+    final Statements statements;
     final Runnable[] cancellers = new Runnable[layout.partitions()];
     final long[] lowestMarks = new long[layout.partitions()];
 
-    Canvass(int version, Findings findings) {
+    Canvass(int version, Statements statements) {
       this.version = version;
-      this.findings = findings;
+      this.statements = statements;
       Arrays.fill(cancellers, (Runnable) () -> {});
       Arrays.setAll(lowestMarks, each -> nodesByPartition[each].length == 0 ? Long.MAX_VALUE : -1);
     }
@@ -99,21 +99,23 @@ public final class Survey {
       int[] nodes = nodesByPartition[partition];
       if (nodes.length > 0) {
         long[] from =
-            Arrays.stream(nodes).mapToLong(node -> plus(findings.mark(node), 1)).toArray();
+            Arrays.stream(nodes).mapToLong(node -> plus(statements.mark(node), 1)).toArray();
         cancellers[partition] =
             channelTo
                 .apply(layout.hub(partition))
-                .order(new Request(version, from, findings.probes()), told -> add(partition, told));
+                .order(
+                    new OrderForm(version, from, statements.probes()),
+                    told -> add(partition, told));
       }
     }
 
-    private void add(int partition, List<Excerpt> bulletin) {
-      findings.add(nodesByPartition[partition], bulletin);
+    private void add(int partition, List<Instalment> bulletin) {
+      statements.add(nodesByPartition[partition], bulletin);
       lowestMarks[partition] = Long.MAX_VALUE;
-      for (Excerpt excerpt : bulletin) {
-        lowestMarks[partition] = Math.min(lowestMarks[partition], excerpt.mark());
-        ended = Math.max(ended, excerpt.ended());
-        anyClosed |= excerpt.closed();
+      for (Instalment instalment : bulletin) {
+        lowestMarks[partition] = Math.min(lowestMarks[partition], instalment.mark());
+        ended = Math.max(ended, instalment.ended());
+        anyClosed |= instalment.closed();
       }
       whenHeard.run();
     }

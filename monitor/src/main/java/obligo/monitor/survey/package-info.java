@@ -3,11 +3,11 @@
  * have no keys to vary, so nothing is asked instance by instance.
  *
  * <pre>
- * node: Respondent --excerpts--> its own hub: Gatherer --one bulletin--> each owner: Findings
+ * node: Respondent --instalments--> its own hub: Gatherer --one bulletin--> each owner: Statements
  * </pre>
  *
  * <p>Both legs are a {@link obligo.monitor.survey.StandingOrder} for diaries, over a {@link
- * obligo.monitor.survey.Channel}. Nothing here is durable: when either end restarts, the reader
- * asks again from the first epoch that it lacks.
+ * obligo.monitor.survey.SurveyChannel}. Nothing here is durable: when either end restarts, the
+ * reader asks again from the first epoch that it lacks.
  */
 package obligo.monitor.survey;

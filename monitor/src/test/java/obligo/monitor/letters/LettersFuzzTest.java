@@ -11,7 +11,7 @@ import obligo.model.BadInput;
 import obligo.model.Topology;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.survey.Channel;
+import obligo.monitor.survey.SurveyChannel;
 import obligo.monitor.time.Pace;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +37,7 @@ class LettersFuzzTest {
     readOrRefuse(letter, in -> new AskCodec().read(PLANS, in));
     readOrRefuse(letter, in -> new AnswerCodec().read(_ -> 1_000, in));
     readOrRefuse(letter, in -> Notices.read(5, in));
-    readOrRefuse(letter, in -> new Channel(new Pace(100, 100), _ -> {}, _ -> {}).read(in));
+    readOrRefuse(letter, in -> new SurveyChannel(new Pace(100, 100), _ -> {}, _ -> {}).read(in));
   }
 
   @Test

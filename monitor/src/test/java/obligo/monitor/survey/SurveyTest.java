@@ -42,27 +42,28 @@ class SurveyTest {
                           Map.of()))))
           .version(1);
 
-  private final Findings findings = new Findings(PLAN, PLAN.rules(), NODES, 0);
-  private final List<Excerpt> bulletin =
-      new ArrayList<>(Collections.nCopies(NODES, Excerpt.quiet(9, false)));
+  private final Statements statements = new Statements(PLAN, PLAN.rules(), NODES, 0);
+  private final List<Instalment> bulletin =
+      new ArrayList<>(Collections.nCopies(NODES, Instalment.quiet(9, false)));
 
   @Test
   void twoPrimariesAreBrokenWhileAThirdNodeIsSilent() {
     bulletin.set(100, promotedIn(2));
     bulletin.set(200, promotedIn(5));
-    bulletin.set(300, Excerpt.quiet(-1, false));
+    bulletin.set(300, Instalment.quiet(-1, false));
     hear();
 
     assertThat(where(Mode.POSSIBLY).complement()).isEqualTo(EpochSet.of(5, 10));
     assertThat(where(Mode.SURELY)).as("the silent node may be one").isEqualTo(EpochSet.of(0, 2));
-    assertThat(findings.witnesses(PRIMARY)).hasSizeLessThanOrEqualTo(4);
+    assertThat(statements.witnesses(PRIMARY)).hasSizeLessThanOrEqualTo(4);
   }
 
   @Test
   void aGapCountsAgainstEveryKeyUntilARestate() {
     bulletin.set(100, promotedIn(0));
     bulletin.set(
-        200, new Excerpt(9, false, EpochSet.of(3, 4), List.of(reset(3, UNKNOWN), reset(7, OFF))));
+        200,
+        new Instalment(9, false, EpochSet.of(3, 4), List.of(reset(3, UNKNOWN), reset(7, OFF))));
     hear();
 
     assertThat(where(Mode.SURELY)).isEqualTo(EpochSet.of(0, 3).union(EpochSet.of(7, 10)));
@@ -71,12 +72,12 @@ class SurveyTest {
   /** Forecasts are remembered by the sightings of their own probes. */
   @Test
   void whatAGapSaysOfAStateIsSaidInThatProbesName() {
-    bulletin.set(200, new Excerpt(9, false, EpochSet.of(3, 4), List.of(reset(3, UNKNOWN))));
+    bulletin.set(200, new Instalment(9, false, EpochSet.of(3, 4), List.of(reset(3, UNKNOWN))));
     hear();
 
     int other = PLAN.rules().getLast().probes()[0];
     assertThat(other).isNotEqualTo(PRIMARY);
-    assertThat(findings.witnesses(other)[0].sightings().probe(0)).isEqualTo(other);
+    assertThat(statements.witnesses(other)[0].sightings().probe(0)).isEqualTo(other);
   }
 
   @Test
@@ -88,24 +89,24 @@ class SurveyTest {
   void aNewReaderIsToldWhatCameOnBeforeTheFloor() {
     Diary diary = new Diary(0);
     diary.add(
-        new Excerpt(
+        new Instalment(
             50,
             false,
             EpochSet.NONE,
             List.of(reset(0, OFF), state(1, 1, ON), state(2, 2, ON), state(3, 1, OFF))));
     diary.forgetBefore(20);
 
-    assertThat(diary.excerpt(30, true, _ -> true).entries())
+    assertThat(diary.instalment(30, true, _ -> true).entries())
         .containsExactly(reset(30, OFF), state(30, 2, ON));
   }
 
   @Test
   void aLongBacklogIsToldInPartsThatEndWithAnEpoch() {
-    List<Entry> entries =
-        IntStream.range(0, 9_000).mapToObj(i -> new Entry(i / 3, i % 3, false, 1)).toList();
+    List<DiaryEntry> entries =
+        IntStream.range(0, 9_000).mapToObj(i -> new DiaryEntry(i / 3, i % 3, false, 1)).toList();
     Diary diary = new Diary(0);
-    diary.add(new Excerpt(2_999, true, EpochSet.NONE, entries));
-    var order = new StandingOrder(new Request(1, new long[1], new int[0]), _ -> {});
+    diary.add(new Instalment(2_999, true, EpochSet.NONE, entries));
+    var order = new StandingOrder(new OrderForm(1, new long[1], new int[0]), _ -> {});
     order.serve(List.of(diary), _ -> true);
     order.tellBy(0);
 
@@ -120,30 +121,30 @@ class SurveyTest {
   }
 
   private void hear() {
-    findings.add(
+    statements.add(
         IntStream.range(0, NODES).toArray(),
         new BulletinCodec().read(new BitReader(bytesOf(bulletin))));
   }
 
   private EpochSet where(Mode mode) {
-    return new Timeline(findings).where(PLAN.rules().getFirst().term(), mode);
+    return new Timeline(statements).where(PLAN.rules().getFirst().term(), mode);
   }
 
-  private static byte[] bytesOf(List<Excerpt> bulletin) {
+  private static byte[] bytesOf(List<Instalment> bulletin) {
     BitWriter out = new BitWriter();
     new BulletinCodec().write(bulletin, out);
     return out.finish();
   }
 
-  private static Excerpt promotedIn(long epoch) {
-    return new Excerpt(9, false, EpochSet.NONE, List.of(state(epoch, PRIMARY, ON)));
+  private static Instalment promotedIn(long epoch) {
+    return new Instalment(9, false, EpochSet.NONE, List.of(state(epoch, PRIMARY, ON)));
   }
 
-  private static Entry state(long epoch, int probe, int value) {
-    return new Entry(epoch, probe, true, value);
+  private static DiaryEntry state(long epoch, int probe, int value) {
+    return new DiaryEntry(epoch, probe, true, value);
   }
 
-  private static Entry reset(long epoch, int value) {
-    return state(epoch, Entry.EVERY_STATE, value);
+  private static DiaryEntry reset(long epoch, int value) {
+    return state(epoch, DiaryEntry.EVERY_STATE, value);
   }
 }

@@ -32,17 +32,17 @@ import obligo.monitor.plan.StandingProbes;
  * claim about n nodes is possible once n are unheard, so of those only the n slowest are called as
  * witnesses. Every term has the truth that it would have with them all.
  */
-public final class Findings implements Knowledge {
+public final class Statements implements Knowledge {
   /** With two, a group can still be told from a single node. */
   private static final int LEAST_WITNESSES = 2;
 
   /** One probe, and the nodes that have said something of it in particular. */
-  private static final class Finding {
+  private static final class Matter {
     final Probe probe;
     final SortedMap<Integer, Sightings> byNode = new TreeMap<>();
     int slowestNeeded = LEAST_WITNESSES;
 
-    Finding(Probe probe) {
+    Matter(Probe probe) {
       this.probe = probe;
     }
 
@@ -63,7 +63,7 @@ public final class Findings implements Knowledge {
 
   private final Plan plan;
   private final long[] marks;
-  private final Map<Integer, Finding> byProbe = new TreeMap<>();
+  private final Map<Integer, Matter> byProbe = new TreeMap<>();
   private final Map<Integer, Blemish> blemishes = new TreeMap<>();
   private final Map<Slowest, List<Integer>> slowest = new HashMap<>();
   private final Map<Integer, Witness[]> called = new HashMap<>();
@@ -71,7 +71,7 @@ public final class Findings implements Knowledge {
   /**
    * Knows nothing yet of the epochs from {@code first} on, and cannot be asked about earlier ones.
    */
-  Findings(Plan plan, List<RulePlan> rules, int nodes, long first) {
+  Statements(Plan plan, List<RulePlan> rules, int nodes, long first) {
     this.plan = plan;
     marks = new long[nodes];
     Arrays.fill(marks, first - 1);
@@ -100,9 +100,9 @@ public final class Findings implements Knowledge {
       blemish.states.forgetBefore(epoch, true);
     }
     blemishes.values().removeIf(blemish -> blemish.gaps.isEmpty() && blemish.states.size() == 0);
-    for (Finding finding : byProbe.values()) {
-      finding.byNode.values().forEach(each -> each.forgetBefore(epoch, finding.ofState()));
-      finding
+    for (Matter matter : byProbe.values()) {
+      matter.byNode.values().forEach(each -> each.forgetBefore(epoch, matter.ofState()));
+      matter
           .byNode
           .entrySet()
           .removeIf(each -> each.getValue().size() == 0 && !blemishes.containsKey(each.getKey()));
@@ -113,31 +113,31 @@ public final class Findings implements Knowledge {
     return byProbe.keySet().stream().mapToInt(Integer::intValue).toArray();
   }
 
-  /** Takes an excerpt for each of these nodes. */
-  void add(int[] nodes, List<Excerpt> bulletin) {
+  /** Takes an instalment for each of these nodes. */
+  void add(int[] nodes, List<Instalment> bulletin) {
     called.clear();
     slowest.clear();
     for (int i = 0; i < nodes.length; i++) {
       int node = nodes[i];
-      Excerpt excerpt = bulletin.get(i);
-      if (!excerpt.gaps().isEmpty()) {
+      Instalment instalment = bulletin.get(i);
+      if (!instalment.gaps().isEmpty()) {
         Blemish blemish = blemishes.computeIfAbsent(node, _ -> new Blemish());
-        blemish.gaps = blemish.gaps.union(excerpt.gaps());
+        blemish.gaps = blemish.gaps.union(instalment.gaps());
       }
-      for (Entry entry : excerpt.entriesAfter(marks[node])) {
+      for (DiaryEntry entry : instalment.entriesAfter(marks[node])) {
         add(node, entry);
       }
-      marks[node] = Math.max(marks[node], excerpt.mark());
+      marks[node] = Math.max(marks[node], instalment.mark());
     }
   }
 
-  private void add(int node, Entry entry) {
-    Finding finding = byProbe.get(entry.probe());
+  private void add(int node, DiaryEntry entry) {
+    Matter matter = byProbe.get(entry.probe());
     if (entry.isReset()) {
       reset(node, entry.epoch(), entry.amount());
-    } else if (finding != null && StandingProbes.looksAt(finding.probe, node)) {
-      Sightings sightings = finding.byNode.computeIfAbsent(node, _ -> usual(finding, node));
-      if (finding.ofState()) {
+    } else if (matter != null && StandingProbes.looksAt(matter.probe, node)) {
+      Sightings sightings = matter.byNode.computeIfAbsent(node, _ -> usual(matter, node));
+      if (matter.ofState()) {
         sightings.setState(entry.epoch(), entry.probe(), entry.amount());
       } else {
         sightings.addEvents(entry.epoch(), entry.probe(), entry.amount());
@@ -149,10 +149,10 @@ public final class Findings implements Knowledge {
     if (value != Sightings.OFF || blemishes.containsKey(node)) {
       blemishes.computeIfAbsent(node, _ -> new Blemish()).states.setState(epoch, 0, value);
     }
-    for (Finding finding : byProbe.values()) {
-      Sightings sightings = finding.ofState() ? finding.byNode.get(node) : null;
+    for (Matter matter : byProbe.values()) {
+      Sightings sightings = matter.ofState() ? matter.byNode.get(node) : null;
       if (sightings != null) {
-        sightings.setState(epoch, finding.probe.id(), value);
+        sightings.setState(epoch, matter.probe.id(), value);
       }
     }
   }
@@ -161,26 +161,26 @@ public final class Findings implements Knowledge {
    * What holds of a probe at a node that has said nothing of it. It is a copy, since sightings must
    * name their probe.
    */
-  private Sightings usual(Finding finding, int node) {
+  private Sightings usual(Matter matter, int node) {
     Sightings usual =
-        finding.ofState() ? blemishes.getOrDefault(node, NO_BLEMISH).states : Sightings.NONE;
+        matter.ofState() ? blemishes.getOrDefault(node, NO_BLEMISH).states : Sightings.NONE;
     Sightings copy = new Sightings();
     for (int i = 0; i < usual.size(); i++) {
-      copy.setState(usual.epoch(i), finding.probe.id(), usual.amount(i));
+      copy.setState(usual.epoch(i), matter.probe.id(), usual.amount(i));
     }
     return copy;
   }
 
-  private Witness[] call(Finding finding) {
-    Place.Named place = (Place.Named) finding.probe.strand().place();
-    List<Integer> nodes = new ArrayList<>(finding.byNode.keySet());
+  private Witness[] call(Matter matter) {
+    Place.Named place = (Place.Named) matter.probe.strand().place();
+    List<Integer> nodes = new ArrayList<>(matter.byNode.keySet());
     blemishes.keySet().stream()
-        .filter(node -> StandingProbes.looksAt(finding.probe, node))
+        .filter(node -> StandingProbes.looksAt(matter.probe, node))
         .forEach(nodes::add);
     nodes.addAll(
         slowest.computeIfAbsent(
-            new Slowest(place.name(), finding.slowestNeeded),
-            _ -> slowestOf(place.members(), finding.slowestNeeded)));
+            new Slowest(place.name(), matter.slowestNeeded),
+            _ -> slowestOf(place.members(), matter.slowestNeeded)));
     return nodes.stream()
         .sorted()
         .distinct()
@@ -190,9 +190,9 @@ public final class Findings implements Knowledge {
                     node,
                     marks[node],
                     blemishes.getOrDefault(node, NO_BLEMISH).gaps,
-                    finding.byNode.containsKey(node)
-                        ? finding.byNode.get(node)
-                        : usual(finding, node)))
+                    matter.byNode.containsKey(node)
+                        ? matter.byNode.get(node)
+                        : usual(matter, node)))
         .toArray(Witness[]::new);
   }
 
@@ -229,7 +229,7 @@ public final class Findings implements Knowledge {
   }
 
   private void provideFor(int probe, long nodes) {
-    Finding finding = byProbe.computeIfAbsent(probe, _ -> new Finding(plan.probes().get(probe)));
-    finding.slowestNeeded = Math.clamp(nodes, finding.slowestNeeded, Integer.MAX_VALUE);
+    Matter matter = byProbe.computeIfAbsent(probe, _ -> new Matter(plan.probes().get(probe)));
+    matter.slowestNeeded = Math.clamp(nodes, matter.slowestNeeded, Integer.MAX_VALUE);
   }
 }

@@ -6,7 +6,7 @@ package obligo.monitor.survey;
  * @param probe its number in the plan, or {@link #EVERY_STATE}
  * @param amount how many events matched in the epoch, or the state's value from that epoch on
  */
-record Entry(long epoch, int probe, boolean ofState, int amount) {
+record DiaryEntry(long epoch, int probe, boolean ofState, int amount) {
   /**
    * A gap or a restate sets all keys at once, so it takes one entry however many probes there are.
    */
@@ -16,7 +16,7 @@ record Entry(long epoch, int probe, boolean ofState, int amount) {
     return probe == EVERY_STATE;
   }
 
-  Entry at(long later) {
-    return new Entry(later, probe, ofState, amount);
+  DiaryEntry at(long later) {
+    return new DiaryEntry(later, probe, ofState, amount);
   }
 }

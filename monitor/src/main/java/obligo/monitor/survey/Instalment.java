@@ -11,9 +11,9 @@ import obligo.monitor.logic.EpochSet;
  * @param ended the last epoch that the node is known to have ended, or -1
  * @param entries in the order in which they take effect
  */
-record Excerpt(long ended, boolean closed, EpochSet gaps, List<Entry> entries) {
-  static Excerpt quiet(long ended, boolean closed) {
-    return new Excerpt(ended, closed, EpochSet.NONE, List.of());
+record Instalment(long ended, boolean closed, EpochSet gaps, List<DiaryEntry> entries) {
+  static Instalment quiet(long ended, boolean closed) {
+    return new Instalment(ended, closed, EpochSet.NONE, List.of());
   }
 
   long mark() {
@@ -25,7 +25,7 @@ record Excerpt(long ended, boolean closed, EpochSet gaps, List<Entry> entries) {
   }
 
   /** What is news to one that has heard of the epochs up to this one. */
-  List<Entry> entriesAfter(long epoch) {
+  List<DiaryEntry> entriesAfter(long epoch) {
     return entries.isEmpty()
         ? entries
         : entries.stream().filter(each -> epoch < each.epoch() && each.epoch() <= mark()).toList();

@@ -16,18 +16,18 @@ import obligo.monitor.time.Pace;
  * are numbered in their order, so a bulletin for one that was cancelled is ignored.
  *
  * <pre>
- * section = requests? [request* cancelled*] (1 number bulletin)* 0
+ * section = forms? [form* cancelled*] (1 number bulletin)* 0
  * </pre>
  */
-public final class Channel {
-  private record Reader(int diaries, Consumer<List<Excerpt>> take) {}
+public final class SurveyChannel {
+  private record Reader(int diaries, Consumer<List<Instalment>> take) {}
 
   private final Pace pace;
   private final LongConsumer hurry;
   private final Consumer<StandingOrder> server;
   private final BulletinCodec outgoing = new BulletinCodec();
   private final BulletinCodec incoming = new BulletinCodec();
-  private final List<Request> unsent = new ArrayList<>(0);
+  private final List<OrderForm> unsent = new ArrayList<>(0);
   private final List<Long> cancelled = new ArrayList<>(0);
   private final Map<Long, Reader> readers = new HashMap<>(2);
   private final Map<Long, StandingOrder> served = new LinkedHashMap<>(2);
@@ -38,17 +38,17 @@ public final class Channel {
    * @param hurry has the next letter sent by a deadline
    * @param server takes each order that the peer asks for
    */
-  public Channel(Pace pace, LongConsumer hurry, Consumer<StandingOrder> server) {
+  public SurveyChannel(Pace pace, LongConsumer hurry, Consumer<StandingOrder> server) {
     this.pace = pace;
     this.hurry = hurry;
     this.server = server;
   }
 
   /** Returns what cancels it. */
-  Runnable order(Request request, Consumer<List<Excerpt>> reader) {
+  Runnable order(OrderForm form, Consumer<List<Instalment>> reader) {
     long number = asked++;
-    unsent.add(request);
-    readers.put(number, new Reader(request.from().length, reader));
+    unsent.add(form);
+    readers.put(number, new Reader(form.from().length, reader));
     hurry.accept(pace.soonMs());
     return () -> {
       if (readers.remove(number) != null) {
@@ -65,14 +65,14 @@ public final class Channel {
   }
 
   public boolean hasNews() {
-    return hasRequests() || served.values().stream().anyMatch(StandingOrder::hasNews);
+    return hasForms() || served.values().stream().anyMatch(StandingOrder::hasNews);
   }
 
   public void write(BitWriter out) {
-    out.write(hasRequests());
-    if (hasRequests()) {
+    out.write(hasForms());
+    if (hasForms()) {
       out.writeSmall(unsent.size());
-      unsent.forEach(request -> BulletinCodec.write(request, out));
+      unsent.forEach(form -> BulletinCodec.write(form, out));
       out.writeSmall(cancelled.size());
       cancelled.forEach(out::writeSmall);
       unsent.clear();
@@ -91,11 +91,11 @@ public final class Channel {
 
   public void read(BitReader in) {
     if (in.readBit()) {
-      readRequests(in);
+      readForms(in);
     }
     while (in.readBit()) {
       Reader reader = readers.get(in.readSmall());
-      List<Excerpt> bulletin = incoming.read(in);
+      List<Instalment> bulletin = incoming.read(in);
       if (reader != null) {
         in.require(bulletin.size() == reader.diaries);
         reader.take.accept(bulletin);
@@ -103,9 +103,9 @@ public final class Channel {
     }
   }
 
-  private void readRequests(BitReader in) {
+  private void readForms(BitReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      StandingOrder order = new StandingOrder(BulletinCodec.readRequest(in), hurry);
+      StandingOrder order = new StandingOrder(BulletinCodec.readForm(in), hurry);
       served.put(heard++, order);
       server.accept(order);
     }
@@ -117,7 +117,7 @@ public final class Channel {
     }
   }
 
-  private boolean hasRequests() {
+  private boolean hasForms() {
     return !unsent.isEmpty() || !cancelled.isEmpty();
   }
 }

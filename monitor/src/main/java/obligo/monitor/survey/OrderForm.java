@@ -7,4 +7,4 @@ package obligo.monitor.survey;
  * @param from for each node that the peer speaks for, the first epoch that is wanted
  * @param probes those that an owner's rules read. A node tells its hub of all, and ignores this
  */
-public record Request(int version, long[] from, int[] probes) {}
+public record OrderForm(int version, long[] from, int[] probes) {}
