@@ -92,7 +92,7 @@ class ForecastTest {
         .anyMatch(i -> nodes[progression.awaitedProbe(i)].through >= progression.awaitedEpoch(i));
   }
 
-  private static Term term(SplittableRandom random, int depth) {
+  static Term term(SplittableRandom random, int depth) {
     long from = random.nextInt(3);
     long to = from + random.nextInt(6);
     return switch (depth == 0 ? 0 : random.nextInt(7)) {
