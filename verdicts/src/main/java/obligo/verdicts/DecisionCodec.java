@@ -7,6 +7,7 @@ import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.model.Prefetch;
 
 /**
  * Which instances of a page a record decides. Both ends know which are open and the {@link Habit}
@@ -14,7 +15,8 @@ import obligo.model.BadInput;
  * answers about deadlines have got. The same code writes and reads.
  *
  * <p>An entry's <b>outlook</b> sums up its open instances: the least packed habit, then a bit for
- * whether any of them awaits an event. Its <b>phase</b> follows from that and the page's age.
+ * each kind of habit among them. Zero stands for one that has not been worked out. Its <b>phase</b>
+ * follows from that and the page's age.
  */
 final class DecisionCodec {
   /** Nothing should happen to the entry yet. */
@@ -28,10 +30,10 @@ final class DecisionCodec {
 
   private static final int PHASES = 4;
 
-  /** Set in every outlook, since zero stands for one that has not been worked out. */
-  private static final int KNOWN = 1 << 30;
+  /** The kinds with the bit {@link Habit#AWAITS}. */
+  private static final int AWAITING_KINDS = 0xAAAA;
 
-  private static final int CLOSED = -1;
+  private static final long CLOSED = -1;
 
   /** A page with fewer touched entries than one in this many lists them, to save time. */
   private static final int SPARSE = 256;
@@ -98,15 +100,16 @@ final class DecisionCodec {
     private final Page page;
     private final BitSet touched;
     private final int[] habits;
-    private final int[] outlooks;
+    private final long[] outlooks;
     private final int[][] rulesOf;
     private final int[] firstInstance;
     private final long[] stillOpen;
     private final long[] decided;
     private final int age;
 
-    /** Scratch: the slots of each kind. */
-    private final long[] ofKind = new long[Habit.KINDS];
+    // The outlook that is being worked out.
+    private int least;
+    private int kinds;
 
     Pass(Coder coder, Decisions decisions, int[] habits, int age) {
       this.coder = coder;
@@ -136,21 +139,30 @@ final class DecisionCodec {
       }
     }
 
-    /** The phases that have a touched entry, then a bit for each open entry in those. */
+    /**
+     * The phases that have a touched entry, then a bit for each open entry in those, and then the
+     * slots of those that are touched.
+     */
     void sweep() {
       int stirring = stirringPhases();
+      int[] found = new int[Math.min(Prefetch.BUNCH, outlooks.length)];
+      int count = 0;
       for (int entry = 0; entry < outlooks.length; entry++) {
-        int outlook = outlook(entry);
+        long outlook = outlook(entry);
         if (outlook != CLOSED && (stirring >> phase(outlook) & 1) != 0) {
           int situation = situation(outlook);
           int past = history[situation];
           int bit = coder.bit(entries, situation * HISTORIES + past, touched.get(entry) ? 1 : 0);
           history[situation] = (byte) (((past << 1 | bit) & 7) | (past >= 4 ? 8 : 0));
-          if (bit == 1) {
-            slots(entry);
+          found[count] = entry;
+          count += bit;
+          if (count == found.length) {
+            slots(found, count);
+            count = 0;
           }
         }
       }
+      slots(found, count);
     }
 
     private int stirringPhases() {
@@ -166,81 +178,84 @@ final class DecisionCodec {
       return stirring;
     }
 
+    private void slots(int[] found, int count) {
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        int[] rules = rulesOf[found[i]];
+        sum += rules[rules.length - 1];
+      }
+      Prefetch.keep(sum);
+      for (int i = 0; i < count; i++) {
+        slots(found[i]);
+      }
+    }
+
     /** Which open instances of a touched entry are decided. */
     private void slots(int entry) {
-      int[] rules = rulesOf[entry];
       int first = firstInstance[entry];
-      int end = first + rules.length;
-      int least = Integer.MAX_VALUE;
-      int all = 0;
+      int end = firstInstance[entry + 1];
+      beginOutlook();
       for (int from = first; from < end; from += 64) {
-        long open = wereOpen(from, end);
         long given = Bits.read(decided, from, end);
-        long coded = open == 0 ? 0 : slots(outlooks[entry], rules, from - first, open, given);
-        Bits.set(decided, from, coded);
-        for (long left = open & ~coded; left != 0; left &= left - 1) {
-          int habit = habits[rules[from - first + Long.numberOfTrailingZeros(left)]];
-          least = Math.min(least, habit);
-          all |= habit;
-        }
+        long open = Bits.read(stillOpen, from, end) | given;
+        Bits.set(decided, from, slots(outlooks[entry], rulesOf[entry], from - first, open, given));
       }
       touched.set(entry);
-      outlooks[entry] = outlookOf(least, all);
+      outlooks[entry] = endOutlook();
     }
 
     /**
      * Up to 64 slots. Those that wait for a remote deadline that has come take a bit each. The
      * others are <b>early</b>, and one bit says that they go as is the custom for their kinds.
      */
-    private long slots(int outlook, int[] rules, int from, long open, long given) {
+    private long slots(long outlook, int[] rules, int from, long open, long given) {
+      int pattern = patternOf(outlook);
+      int custom = customs.decidedKinds(pattern);
       long due = 0;
-      int kinds = 0;
+      long customary = 0;
+      int leastLeft = least;
+      int kindsLeft = kinds;
       // No branches: none of these tests could be predicted.
       for (long left = open; left != 0; left &= left - 1) {
         int place = Long.numberOfTrailingZeros(left);
         int habit = habits[rules[from + place]];
         int kind = habit & (Habit.KINDS - 1);
         int isDue = ~(age - (habit >> Habit.KIND_BITS)) >>> 31 & kind / Habit.REMOTE;
+        int goes = (custom >> kind | isDue) & 1;
         due |= (long) isDue << place;
-        kinds |= (1 - isDue) << kind;
-        ofKind[kind] |= 1L << place;
+        customary |= (long) (goes - isDue) << place;
+        leastLeft = Math.min(leastLeft, habit | -goes >>> 1);
+        kindsLeft |= (1 - goes) << kind;
       }
-      int pattern = patternOf(kinds, phase(outlook), due != 0);
-      long customary = take(kinds, customs.decidedKinds(pattern)) & ~due;
-      if (kinds == 0 || coder.flag(usual, pattern, (given & ~due) == customary)) {
-        customs.kept(pattern);
-        return customary | oneByOne(outlook, rules, from, due, given, customary != 0);
+      if (due != open && !coder.flag(usual, pattern, (given & ~due) == customary)) {
+        long coded = oneByOne(outlook, rules, from, open, given, false);
+        customs.broken(pattern, kindsOf(rules, from, coded & ~due));
+        addToOutlook(rules, from, open & ~coded);
+        return coded;
       }
-      long coded = oneByOne(outlook, rules, from, open, given, false);
-      customs.broken(pattern, kindsOf(rules, from, coded & ~due));
-      return coded;
+      customs.kept(pattern);
+      least = leastLeft;
+      kinds = kindsLeft;
+      long coded = due == 0 ? 0 : oneByOne(outlook, rules, from, due, given, customary != 0);
+      addToOutlook(rules, from, due & ~coded);
+      return customary | coded;
     }
 
-    private int patternOf(int kinds, int phase, boolean anyDue) {
-      int situation = (Math.min(age, 2) * PHASES + phase) * 2 + (anyDue ? 1 : 0);
-      return HashCommon.murmurHash3(situation << Habit.KINDS | kinds) & (PATTERNS - 1);
-    }
-
-    /** The slots of the wanted kinds. It leaves {@link #ofKind} empty. */
-    private long take(int kinds, int wanted) {
-      long slots = 0;
-      for (int left = kinds & wanted; left != 0; left &= left - 1) {
-        slots |= ofKind[Integer.numberOfTrailingZeros(left)];
-      }
-      Arrays.fill(ofKind, 0);
-      return slots;
+    private int patternOf(long outlook) {
+      int situation = Math.min(age, 2) * PHASES + phase(outlook);
+      return HashCommon.murmurHash3(situation << Habit.KINDS | (char) outlook) & (PATTERNS - 1);
     }
 
     private int kindsOf(int[] rules, int from, long slots) {
-      int kinds = 0;
+      int found = 0;
       for (; slots != 0; slots &= slots - 1) {
-        kinds |= 1 << (habits[rules[from + Long.numberOfTrailingZeros(slots)]] & (Habit.KINDS - 1));
+        found |= 1 << (habits[rules[from + Long.numberOfTrailingZeros(slots)]] & (Habit.KINDS - 1));
       }
-      return kinds;
+      return found;
     }
 
     private long oneByOne(
-        int outlook, int[] rules, int from, long open, long given, boolean anyDecided) {
+        long outlook, int[] rules, int from, long open, long given, boolean anyDecided) {
       var hints = new Hints(anyDecided);
       long coded = 0;
       for (; open != 0; open &= open - 1) {
@@ -259,52 +274,56 @@ final class DecisionCodec {
       return coded;
     }
 
-    private int outlook(int entry) {
+    private long outlook(int entry) {
       if (outlooks[entry] == 0) {
-        outlooks[entry] = survey(entry);
+        survey(entry);
       }
       return outlooks[entry];
     }
 
-    private int survey(int entry) {
-      int[] rules = rulesOf[entry];
+    /** Of what was open before this record: the writer has already closed what it decides. */
+    private void survey(int entry) {
       int first = firstInstance[entry];
       int end = firstInstance[entry + 1];
-      int least = Integer.MAX_VALUE;
-      int all = 0;
+      beginOutlook();
       for (int from = first; from < end; from += 64) {
-        for (long open = wereOpen(from, end); open != 0; open &= open - 1) {
-          int habit = habits[rules[from - first + Long.numberOfTrailingZeros(open)]];
-          least = Math.min(least, habit);
-          all |= habit;
-        }
+        long open = Bits.read(stillOpen, from, end) | Bits.read(decided, from, end);
+        addToOutlook(rulesOf[entry], from - first, open);
       }
-      return outlookOf(least, all);
+      outlooks[entry] = endOutlook();
     }
 
-    /** Takes the least of the open instances' habits, and the union of their bits. */
-    private static int outlookOf(int least, int all) {
-      return least == Integer.MAX_VALUE ? CLOSED : KNOWN | least << 1 | (all & Habit.AWAITS);
+    private void beginOutlook() {
+      least = Integer.MAX_VALUE;
+      kinds = 0;
     }
 
-    /** What was open before this record: the writer has already closed what it decides. */
-    private long wereOpen(int from, int end) {
-      return Bits.read(stillOpen, from, end) | Bits.read(decided, from, end);
+    private void addToOutlook(int[] rules, int from, long slots) {
+      for (; slots != 0; slots &= slots - 1) {
+        int habit = habits[rules[from + Long.numberOfTrailingZeros(slots)]];
+        least = Math.min(least, habit);
+        kinds |= 1 << (habit & (Habit.KINDS - 1));
+      }
     }
 
-    private int phase(int outlook) {
-      return (deadline(outlook) <= age ? DUE : RESTING) | (outlook & AWAITING);
+    private long endOutlook() {
+      return kinds == 0 ? CLOSED : (long) least << Habit.KINDS | kinds;
     }
 
-    private int situation(int outlook) {
+    private int phase(long outlook) {
+      return (deadline(outlook) <= age ? DUE : RESTING)
+          | Math.min((int) outlook & AWAITING_KINDS, AWAITING);
+    }
+
+    private int situation(long outlook) {
       int deadline = deadline(outlook);
-      int remote = (outlook >> 1 & Habit.REMOTE) / Habit.REMOTE;
+      int remote = ((int) (outlook >> Habit.KINDS) & Habit.REMOTE) / Habit.REMOTE;
       int epochs = deadline <= age ? age - deadline : age;
       return (phase(outlook) * 2 + remote) * AGES + Math.min(epochs, AGES - 1);
     }
 
-    private static int deadline(int outlook) {
-      return (outlook ^ KNOWN) >> (Habit.KIND_BITS + 1);
+    private static int deadline(long outlook) {
+      return (int) (outlook >> (Habit.KINDS + Habit.KIND_BITS));
     }
   }
 

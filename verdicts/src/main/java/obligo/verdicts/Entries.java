@@ -1,14 +1,14 @@
 package obligo.verdicts;
 
 /**
- * A page's entries in the form that is worked on, at some 17 bytes each, open or closed.
+ * A page's entries in the form that is worked on, at some 21 bytes each, open or closed.
  *
  * @param firstInstance the instances are numbered through the page. This is each entry's first,
  *     then their count
  * @param open a bit for each instance
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared, and must not be copied.
-record Entries(int[] indices, int[][] rules, int[] firstInstance, long[] open, int[] outlooks) {
+record Entries(int[] indices, int[][] rules, int[] firstInstance, long[] open, long[] outlooks) {
   int size() {
     return indices.length;
   }

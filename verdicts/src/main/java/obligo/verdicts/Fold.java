@@ -85,7 +85,7 @@ final class Fold {
   Entries unfold() {
     var entries =
         new Entries(
-            new int[size], new int[size][], new int[size + 1], Bits.row(instances), new int[size]);
+            new int[size], new int[size][], new int[size + 1], Bits.row(instances), new long[size]);
     int[] last = {-1};
     forEach(
         (entry, firstInstance, index, slots) -> {

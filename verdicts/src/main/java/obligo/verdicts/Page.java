@@ -49,7 +49,7 @@ public final class Page {
     Arrays.fill(open, 0, instances >>> 6, -1L);
     open[instances >>> 6] = (1L << instances) - 1;
     this.key = key;
-    entries = new Entries(indices, rules, firstInstance, open, new int[indices.length]);
+    entries = new Entries(indices, rules, firstInstance, open, new long[indices.length]);
     openEntries = indices.length;
   }
 

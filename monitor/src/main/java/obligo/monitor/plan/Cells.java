@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.model.Event;
@@ -88,7 +89,13 @@ public final class Cells {
    * Tells the cells whose events pass all of these, which are among the tests that made the cells.
    */
   LongPredicate passing(List<FieldTest> tests) {
-    return tests.stream().map(this::passing).reduce(LongPredicate::and).orElse(_ -> true);
+    LongPredicate all =
+        tests.stream().map(this::passing).reduce(LongPredicate::and).orElse(_ -> true);
+    if (count > Long.SIZE) {
+      return all;
+    }
+    long passed = LongStream.range(0, (long) count).filter(all).map(cell -> 1L << cell).sum();
+    return cell -> (passed >>> cell & 1) != 0;
   }
 
   private LongPredicate passing(FieldTest test) {

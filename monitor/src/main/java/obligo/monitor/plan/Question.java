@@ -134,7 +134,16 @@ public final class Question {
         || (other instanceof Question that
             && hash == that.hash
             && version == that.version
-            && probes.equals(that.probes));
+            && hasProbes(that.probes));
+  }
+
+  /** Within one version a probe's number tells it apart, and a record's equals reads all of it. */
+  private boolean hasProbes(List<Probe> others) {
+    boolean same = probes.size() == others.size();
+    for (int i = 0; same && i < probes.size(); i++) {
+      same = probes.get(i).id() == others.get(i).id();
+    }
+    return same;
   }
 
   @Override

@@ -163,6 +163,7 @@ public final class Agenda<T extends Agenda.Entry> {
   }
 
   private static int placeOf(long epoch) {
-    return (int) epoch & (RECENT_ROWS - 1);
+    // The higher bits count too, since long deadlines tend to be round numbers.
+    return (int) (epoch + (epoch >>> 5) + (epoch >>> 10)) & (RECENT_ROWS - 1);
   }
 }
