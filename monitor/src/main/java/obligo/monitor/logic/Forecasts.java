@@ -75,6 +75,14 @@ final class Forecasts {
         : of(claim, operands, _ -> new Witness[] {witness}, anchor);
   }
 
+  /** All that a claim's rewriting depends on, if its witnesses have come equally far. */
+  record Situation(Term claim, long through, long firstTwo, long middleTwo, long lastTwo) {}
+
+  /** That of the claim whose forecast was given last. */
+  Situation situation(Term.Claim claim, long through) {
+    return new Situation(claim, through, firstTwo, middleTwo, lastTwo);
+  }
+
   private void describe(Term.Claim claim) {
     if (claim instanceof Term.Until until) {
       at = 2 * until.at();

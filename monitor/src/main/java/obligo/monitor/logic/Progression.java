@@ -26,8 +26,11 @@ public final class Progression {
   /** For a residual with more untils than this, a look in every epoch is cheaper than forecasts. */
   private static final int MOST_FORECASTS = 4;
 
+  private static final int MOST_REWRITTEN = 1 << 12;
+
   private final long stride;
   private final Forecasts forecasts = new Forecasts();
+  private final Map<Forecasts.Situation, Term> rewritten = new HashMap<>();
   private final IntArrayList awaitedProbes = new IntArrayList();
   private final LongArrayList awaitedEpochs = new LongArrayList();
   private Knowledge knowledge = _ -> new Witness[0];
@@ -190,8 +193,27 @@ public final class Progression {
         awaitAll(operands, due);
         return claim;
       }
+      if (furthest == through) {
+        return rewriteOnce(claim, operands, through, due);
+      }
     }
     return rewrite(claim, operands, through);
+  }
+
+  /** A checkpoint moves the windows of all old instances on, and those of one epoch are alike. */
+  private Term rewriteOnce(Term.Claim claim, Operands operands, long through, long due) {
+    Forecasts.Situation situation = forecasts.situation(claim, through - anchor);
+    Term left = rewritten.get(situation);
+    if (left != null) {
+      awaitAll(operands, due);
+      return left;
+    }
+    left = rewrite(claim, operands, through);
+    if (rewritten.size() == MOST_REWRITTEN) {
+      rewritten.clear();
+    }
+    rewritten.put(situation, left);
+    return left;
   }
 
   private Term rewrite(Term.Claim claim, Operands operands, long through) {

@@ -81,13 +81,14 @@ final class SavedCases {
   }
 
   void write(Case old) {
-    floor = Math.min(floor, old.firstRead());
+    @Nullable Term[] residuals = old.residuals();
+    floor = Math.min(floor, Case.firstRead(residuals, old.anchor()));
     out.writeBool(true);
     out.writeVarint(old.anchor());
     out.writeVarint(old.sheet.page.index(old.entry));
     events.writeEvent(old.trigger, out);
-    out.writeVarint(old.slots());
-    for (Term residual : old.residuals()) {
+    out.writeVarint(residuals.length);
+    for (Term residual : residuals) {
       out.writeBool(residual != null);
       if (residual != null) {
         Residuals.save(residual, old.sheet.plan, out);

@@ -29,7 +29,11 @@ public final class Abridgement {
     kept.sort(Comparator.comparingInt(Probe::id));
     probes = whole.probes();
     travelling = new Question(whole.version(), kept);
-    carriers = probes.stream().mapToInt(probe -> carrierOf(probe.travelling(), kept)).toArray();
+    // A plain loop: where rules have many shapes, nearly every event brings a new question.
+    carriers = new int[probes.size()];
+    for (int slot = 0; slot < carriers.length; slot++) {
+      carriers[slot] = carrierOf(probes.get(slot).travelling(), kept);
+    }
   }
 
   public Question travelling() {

@@ -39,15 +39,26 @@ public final class Questions {
 
   public void add(int rule) {
     int[] probes = plan.probesRead()[rule];
-    wanted = IntArrays.grow(wanted, count + probes.length);
-    for (int probe : probes) {
-      // No branch, since whether another rule has wanted it cannot be predicted.
-      int isNew = (int) (~isWanted[probe >>> 6] >>> probe) & 1;
-      isWanted[probe >>> 6] |= 1L << probe;
-      wanted[count] = probe;
-      count += isNew;
-      hash += isNew * HashCommon.murmurHash3(probe + 1);
+    if (count + probes.length >= wanted.length) {
+      wanted = IntArrays.grow(wanted, count + probes.length + 1);
     }
+    // Most rules read one probe or two. This way neither takes a loop, whose end is hard to
+    // predict.
+    if (probes.length > 0) {
+      want(probes[0]);
+      want(probes[probes.length - 1]);
+    }
+    for (int i = 1; i < probes.length - 1; i++) {
+      want(probes[i]);
+    }
+  }
+
+  private void want(int probe) {
+    int isNew = (int) (~isWanted[probe >>> 6] >>> probe) & 1;
+    isWanted[probe >>> 6] |= 1L << probe;
+    wanted[count] = probe;
+    count += isNew;
+    hash += isNew * HashCommon.murmurHash3(probe + 1);
   }
 
   /** The questions for the rules added since the last call. Nobody changes the array. */

@@ -81,7 +81,7 @@ public final class Agenda<T extends Agenda.Entry> {
   }
 
   private static final int SPARSE = 16;
-  private static final int RECENT_ROWS = 32;
+  private static final int RECENT_ROWS = 64;
 
   private final Long2ObjectSortedMap<Row> rows = new Long2ObjectRBTreeMap<>();
   private final @Nullable Row[] recent = new Row[RECENT_ROWS];
@@ -164,6 +164,6 @@ public final class Agenda<T extends Agenda.Entry> {
 
   private static int placeOf(long epoch) {
     // The higher bits count too, since long deadlines tend to be round numbers.
-    return (int) (epoch + (epoch >>> 5) + (epoch >>> 10)) & (RECENT_ROWS - 1);
+    return (int) (epoch + (epoch >>> 6)) & (RECENT_ROWS - 1);
   }
 }
