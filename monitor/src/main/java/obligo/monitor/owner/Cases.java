@@ -35,7 +35,7 @@ final class Cases {
   private final Plans plans;
   private final IntFunction<Source> sources;
   private final StandIns standIns;
-  private final Judge judge;
+  private final Examiner examiner;
   private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
   private final BitSet nodesAsked = new BitSet();
   private final List<Case> woken = new ArrayList<>();
@@ -51,7 +51,7 @@ final class Cases {
       StandIns standIns,
       long stride) {
     this.standIns = standIns;
-    this.judge = new Judge(plans, docket, stride);
+    this.examiner = new Examiner(plans, docket, stride);
     this.self = self;
     this.plans = plans;
     this.sources =
@@ -134,7 +134,7 @@ final class Cases {
         prefetch(i, Math.min(count, i + Prefetch.BUNCH));
       }
       Case each = woken.get(i);
-      if (!each.isClosed() && !judge.progress(each, each.takeNews())) {
+      if (!each.isClosed() && !examiner.progress(each, each.takeNews())) {
         close(each);
       }
     }
@@ -144,7 +144,7 @@ final class Cases {
 
   /** The earliest epoch that the verdicts since the last call were decidable at. */
   long takeEarliestNews() {
-    return judge.takeEarliestNews();
+    return examiner.takeEarliestNews();
   }
 
   void close(Case done) {

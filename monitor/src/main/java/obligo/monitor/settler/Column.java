@@ -12,13 +12,13 @@ import obligo.monitor.plan.Keys;
 
 /**
  * The events of one type in one segment of epochs, in order. It only grows and is forgotten whole,
- * so its indexes never delete. A row is an {@link Excerpt}, and no object: the collector would have
- * to copy each of those.
+ * so its indexes never delete. A row is just its {@link KeptFields}, and no object: the collector
+ * would have to copy each of those.
  */
 final class Column {
   private static final int FIRST_ROWS = 4;
 
-  private final Excerpt excerpt;
+  private final KeptFields kept;
   private long[] words = {};
   private String[] texts = {};
   private int capacity;
@@ -34,8 +34,8 @@ final class Column {
 
   private final IntArrayList firstRows = new IntArrayList();
 
-  Column(Excerpt excerpt, int expectedRows) {
-    this.excerpt = excerpt;
+  Column(KeptFields kept, int expectedRows) {
+    this.kept = kept;
     reserve(Math.max(FIRST_ROWS, expectedRows));
   }
 
@@ -47,11 +47,11 @@ final class Column {
     if (size == capacity) {
       reserve(size + size / 2);
     }
-    int[] slots = excerpt.words();
+    int[] slots = kept.words();
     for (int i = 0; i < slots.length; i++) {
       words[size * slots.length + i] = event.words()[slots[i]];
     }
-    slots = excerpt.texts();
+    slots = kept.texts();
     for (int i = 0; i < slots.length; i++) {
       texts[size * slots.length + i] = event.texts()[slots[i]];
     }
@@ -69,7 +69,7 @@ final class Column {
 
   /** An event with the fields that probes test. */
   Event event(int row) {
-    Event event = excerpt.blank();
+    Event event = kept.blank();
     fill(event, row);
     return event;
   }
@@ -84,11 +84,11 @@ final class Column {
   }
 
   private void fill(Event blank, int row) {
-    int[] slots = excerpt.words();
+    int[] slots = kept.words();
     for (int i = 0; i < slots.length; i++) {
       blank.words()[slots[i]] = words[row * slots.length + i];
     }
-    slots = excerpt.texts();
+    slots = kept.texts();
     for (int i = 0; i < slots.length; i++) {
       blank.texts()[slots[i]] = texts[row * slots.length + i];
     }
@@ -96,8 +96,8 @@ final class Column {
 
   private void reserve(int rows) {
     capacity = rows;
-    words = Arrays.copyOf(words, Math.multiplyExact(rows, excerpt.words().length));
-    texts = Arrays.copyOf(texts, Math.multiplyExact(rows, excerpt.texts().length));
+    words = Arrays.copyOf(words, Math.multiplyExact(rows, kept.words().length));
+    texts = Arrays.copyOf(texts, Math.multiplyExact(rows, kept.texts().length));
   }
 
   /** The rows of these epochs, to be searched by this index. */
@@ -204,7 +204,7 @@ final class Column {
         linked = 0;
       }
       if (hashed < size) {
-        Event scratch = excerpt.blank();
+        Event scratch = kept.blank();
         for (; hashed < size; hashed++) {
           fill(scratch, hashed);
           links[hashed] = Keys.hash(scratch, index.fields());

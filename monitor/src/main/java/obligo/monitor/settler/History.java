@@ -36,7 +36,7 @@ final class History {
   /** For each type, how many epochs stay in memory. */
   private final long[] keptEpochs;
 
-  private final List<Excerpt> excerpts;
+  private final List<KeptFields> keptFields;
 
   /**
    * For each type, a little more than the last whole segment had, so that a column seldom grows.
@@ -57,8 +57,8 @@ final class History {
    */
   static List<History> allFor(
       SavedEpochs journal, List<Plan> plans, int segmentEpochs, long next, List<History> before) {
-    List<Excerpt> excerpts = excerptsFor(plans);
-    int types = excerpts.size();
+    List<KeptFields> keptFields = keptFieldsFor(plans);
+    int types = keptFields.size();
     long[] lookBack = new long[types];
     Arrays.fill(lookBack, NOT_PROBED);
     for (Plan plan : plans) {
@@ -84,14 +84,15 @@ final class History {
         .map(
             kept ->
                 before.stream()
-                    .filter(old -> old.serves(kept.getKey(), kept.getValue(), excerpts))
+                    .filter(old -> old.serves(kept.getKey(), kept.getValue(), keptFields))
                     .findAny()
                     .orElseGet(
-                        () -> new History(journal, kept.getKey(), kept.getValue(), excerpts, next)))
+                        () ->
+                            new History(journal, kept.getKey(), kept.getValue(), keptFields, next)))
         .toList();
   }
 
-  private static List<Excerpt> excerptsFor(List<Plan> plans) {
+  private static List<KeptFields> keptFieldsFor(List<Plan> plans) {
     List<EventType> types =
         plans.stream()
             .map(plan -> plan.version().ruleSet().schema().types())
@@ -107,19 +108,19 @@ final class History {
         }
       }
     }
-    return types.stream().map(type -> Excerpt.of(type, tested.get(type.id()))).toList();
+    return types.stream().map(type -> KeptFields.of(type, tested.get(type.id()))).toList();
   }
 
-  private boolean serves(long wantedSpan, long[] wantedEpochs, List<Excerpt> wanted) {
+  private boolean serves(long wantedSpan, long[] wantedEpochs, List<KeptFields> wanted) {
     return span == wantedSpan
         && keepsJust(wantedEpochs)
         && IntStream.range(0, wanted.size())
-            .allMatch(type -> !keeps(type) || excerpts.get(type).covers(wanted.get(type)));
+            .allMatch(type -> !keeps(type) || keptFields.get(type).covers(wanted.get(type)));
   }
 
   private History(
-      SavedEpochs journal, long span, long[] keptEpochs, List<Excerpt> excerpts, long next) {
-    this.excerpts = excerpts;
+      SavedEpochs journal, long span, long[] keptEpochs, List<KeptFields> keptFields, long next) {
+    this.keptFields = keptFields;
     this.journal = journal;
     this.span = span;
     this.keptEpochs = keptEpochs;
@@ -232,7 +233,7 @@ final class History {
       if (keeps(type)) {
         Column column = columns[type];
         if (column == null) {
-          column = new Column(excerpts.get(type), expectedRows[type]);
+          column = new Column(keptFields.get(type), expectedRows[type]);
           columns[type] = column;
         }
         column.add(event);

@@ -16,7 +16,7 @@ import obligo.verdicts.Page;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a woken case its turn: decides what can be decided, and has it await the rest. */
-final class Judge {
+final class Examiner {
   /** How long an answer may be on its way. */
   private static final int ANSWER_EPOCHS = 3;
 
@@ -28,7 +28,7 @@ final class Judge {
   /** For each strand of the case whose turn it is, the first progress mark that it needs. */
   private long[] awaited = new long[4];
 
-  Judge(Plans plans, Docket docket, long stride) {
+  Examiner(Plans plans, Docket docket, long stride) {
     this.plans = plans;
     this.docket = docket;
     this.progression = new Progression(stride);

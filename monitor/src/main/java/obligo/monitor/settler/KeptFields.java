@@ -13,19 +13,19 @@ import obligo.model.FieldType;
  *
  * @param words their slots among an event's words, ascending; and likewise the texts
  */
-record Excerpt(EventType type, int[] words, int[] texts) {
-  static Excerpt of(EventType type, Collection<Field> tested) {
+record KeptFields(EventType type, int[] words, int[] texts) {
+  static KeptFields of(EventType type, Collection<Field> tested) {
     List<Field> fields = type.fields().stream().filter(tested::contains).toList();
-    return new Excerpt(
+    return new KeptFields(
         type,
-        fields.stream().flatMapToInt(Excerpt::wordsOf).toArray(),
+        fields.stream().flatMapToInt(KeptFields::wordsOf).toArray(),
         fields.stream()
             .filter(each -> each.type() == FieldType.TEXT)
             .mapToInt(Field::slot)
             .toArray());
   }
 
-  boolean covers(Excerpt other) {
+  boolean covers(KeptFields other) {
     return covers(words, other.words) && covers(texts, other.texts);
   }
 
