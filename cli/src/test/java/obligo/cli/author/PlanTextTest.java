@@ -50,12 +50,28 @@ class PlanTextTest {
           q: ask at a | eventually[0,5] reply(id == q.id, tag != q.tag) at b           | q.tag must travel
           q: ask at a | not ask(id == q.id) at b until[0,9] reply(id == q.id) at c     | mark in every epoch
           q: ask at a | once[0,36000] reply(id == q.id) at here                        | looks back
+          q: ask at a | always[0,36000] not reply(id == q.id) at b                     | cannot be met within
+          q: ask at a | count[0,36000](reply(id == q.id) at b) <= 1                    | cannot be met within
           epoch       | eventually reply at b                                          | no deadline
           """)
   void aRuleThatCannotStayCheapIsToldWhyAndHowToMendIt(String on, String expect, String reason) {
     assertThat(plan("rule r on " + on + " expect " + expect))
         .containsPattern("COSTLY .*" + reason + ".*\n  to mend ")
         .endsWith("1 cannot stay cheap\n");
+  }
+
+  @Test
+  void aLongDeadlineIsCheapIfAnEventCanEndTheWait() {
+    assertThat(
+            plan(
+                "rule r on q: ask at a expect not ask(id == q.id) at b until[0,36000] reply(id == q.id) at b"))
+        .endsWith("all can stay cheap\n");
+  }
+
+  @Test
+  void aLargeCountOfAKeyThatMayRepeatGetsANote() {
+    assertThat(plan("rule r on q: ask at a expect count[0,90](reply(tag == q.tag) at b) <= 500"))
+        .containsPattern("note .*square of its rate");
   }
 
   private static String plan(String rules) {

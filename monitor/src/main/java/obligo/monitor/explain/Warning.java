@@ -20,7 +20,7 @@ import obligo.monitor.pool.Subjects;
  */
 public record Warning(boolean costly, String reason, String remedy) {
   /** Five minutes of the usual epochs. */
-  private static final long LONG_LOOK_BACK_EPOCHS = 3000;
+  private static final long LONG_EPOCHS = 3000;
 
   static List<Warning> about(LoneRule rule, List<Question> questions, Subjects pools) {
     List<Warning> warnings = new ArrayList<>();
@@ -31,6 +31,16 @@ public record Warning(boolean costly, String reason, String remedy) {
             pools.canBePooled(question.version(), question.strand()),
             warnings);
         addForValues(question, rule.wording, warnings);
+        addForHotKeys(question, warnings);
+      }
+      if (Soonest.met(rule.compiled.term()) > LONG_EPOCHS) {
+        warnings.add(
+            new Warning(
+                true,
+                "it cannot be met within "
+                    + LONG_EPOCHS
+                    + " epochs, so every trigger takes about 700 bytes of memory until its deadline",
+                "shorten the window, or end it with 'until' at an event that closes the matter"));
       }
       if (rule.probes().stream().anyMatch(probe -> probe.need().everyMark())) {
         warnings.add(
@@ -77,11 +87,15 @@ public record Warning(boolean costly, String reason, String remedy) {
                   + (remote ? ", which travels whole" : ""),
               "also test a field for equality with one of the trigger's, such as an id"));
     } else if (remote && !parameters.isEmpty()) {
+      boolean bulky =
+          parameters.stream()
+              .anyMatch(each -> each.type() == FieldType.TEXT || each.type() == FieldType.UUID);
       warnings.add(
           new Warning(
-              parameters.stream()
-                  .anyMatch(each -> each.type() == FieldType.TEXT || each.type() == FieldType.UUID),
-              names + " must travel whole with every obligation",
+              bulky,
+              names
+                  + " must travel whole with every obligation"
+                  + (bulky ? ", unless it has lately done so" : ""),
               question.ofState()
                   ? "key the state by a small int, or ask about its events instead"
                   : "only == lets a value go as a fingerprint: use that or a literal, or narrow the"
@@ -93,6 +107,21 @@ public record Warning(boolean costly, String reason, String remedy) {
               "there is no key, so the same events are reported anew to each epoch of each"
                   + " triggering node",
               "if the trigger does not matter, write it as a rule of 'on epoch'"));
+    }
+  }
+
+  /** Whether keys do repeat is a matter of the events, so this can only be a note. */
+  private static void addForHotKeys(Question question, List<Warning> warnings) {
+    boolean keyed = !question.ofState() && !question.strand().key().isEmpty();
+    if (keyed
+        && question.keysRepeat()
+        && (question.takesManySightings() || !question.parameters().isEmpty())) {
+      warnings.add(
+          new Warning(
+              false,
+              "if one key has hundreds of events a second, each is weighed for all the open instances"
+                  + " with that key, and the work grows as the square of its rate",
+              "for such keys, use a shorter window or a narrower trigger"));
     }
   }
 
@@ -112,12 +141,12 @@ public record Warning(boolean costly, String reason, String remedy) {
               "there is no deadline, so an instance that is never settled takes memory for ever",
               "give each eventually, always and until a window"));
     }
-    if (reach.first() < -LONG_LOOK_BACK_EPOCHS) {
+    if (reach.first() < -LONG_EPOCHS) {
       warnings.add(
           new Warning(
               true,
               "it looks back more than "
-                  + LONG_LOOK_BACK_EPOCHS
+                  + LONG_EPOCHS
                   + " epochs, so nodes must keep that much of their past, on disk and often in memory",
               "shorten the window, or declare a state that the earlier event turns on"));
     }

@@ -34,6 +34,7 @@ final class AskCodec {
   private final List<Question> questions = new ArrayList<>(2);
 
   private final Series.ByFields series = new Series.ByFields();
+  private final Glossary glossary = new Glossary();
   private long anchor;
   private int fingerprintBits = Watch.WHOLE;
   private long serials;
@@ -111,7 +112,7 @@ final class AskCodec {
         writeRice(fingerprint - previous, gapBits, out);
         previous = fingerprint;
       }
-      parameters.write(item.trigger(), out);
+      glossary.write(item.trigger(), question.parameters(), parameters, out);
     }
   }
 
@@ -147,7 +148,7 @@ final class AskCodec {
         fingerprint += readRice(gapBits, in);
         keyHash = fingerprint << (Watch.WHOLE - fingerprintBits);
       }
-      parameters.read(trigger, in);
+      glossary.read(trigger, question.parameters(), parameters, in);
       items.add(new Received(keyHash, trigger));
     }
     long resume = Math.max(0, anchor + question.first()) + skipped;
