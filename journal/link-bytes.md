@@ -33,5 +33,4 @@ equalled the kernel to the byte; over a handshake it was 68 bytes short. Under r
 `ss -ti` gave 2,924,020 for the connections that were still open. It counts segments as they would cross a wire, so for large messages a
 count taken before segmentation offload shows fewer headers.
 
-**Not tried.** Datagrams would cost 28 bytes of headers and no acknowledgement, about 55 in all by arithmetic. That needs DTLS or QUIC,
-and packets cut to the path's size. It is the next thing to try if packets, and not their contents, come to dominate.
+**Since then** busy links between monitors use datagrams, at 47 bytes: see [datagrams.md](datagrams.md).
