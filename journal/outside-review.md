@@ -44,7 +44,11 @@ To see whether that buys anything, we planted three bugs and ran 200 seeds of ea
 | a serial text loses its leading zeros | 0 | 5 |
 | a watch stops counting at 128 | 0 | 5 |
 
-On the real code, 5,200 extreme seeds gave no wrong or missing verdict. In one, verdicts came 2 ms late behind keys
+They also found a real one. With eight partitions, a bad network and a clock four times too fast, a change of rules ran out of its
+fixed three seconds 228 times in a row (seed -50506). The wait now doubles when an answer comes late. It does not when none comes,
+since margins grow with it, and a dead partition should not push every change further off.
+
+On the real code, 7,700 extreme seeds gave no wrong or missing verdict. In one, verdicts came 2 ms late behind keys
 of a million characters (seed -328 at `af7b915`), which we left. Three such workloads, and one written by hand with keys
 of that length, gave the same verdicts and evidence on real processes as in `backtest`.
 

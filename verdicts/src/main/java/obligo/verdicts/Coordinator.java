@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * whatever was enacted.
  */
 final class Coordinator {
-  /** How long partitions have to name their limits. Their margins should outlast it. */
-  static final int PATIENCE_MS = 3_000;
+  /** How long partitions have to name their limits, unless they have shown that they need more. */
+  private static final int USUAL_PATIENCE_MS = 3_000;
+
+  private static final int MOST_PATIENCE_MS = 12_000;
+
+  /** A margin outlasts the patience by this, for the version to be sent and compiled. */
+  private static final int SPREAD_MS = 2_000;
 
   private static final int REPEAT_MS = 400;
   private static final Stance UNTOUCHED = new Stance(0, 1, Epochs.FOREVER);
@@ -25,6 +30,7 @@ final class Coordinator {
   private record Attempt(
       int number, Proposal proposal, long deadlineMs, Consumer<Proposal.Outcome> done) {}
 
+  private final int epochMs;
   private final List<Message.Version> versions;
   private final BiConsumer<Integer, Message.Motion> toPartition;
   private final Stance[] stances;
@@ -36,12 +42,18 @@ final class Coordinator {
   private boolean ending;
 
   private long dueMs = Long.MAX_VALUE;
+  private int patienceMs = USUAL_PATIENCE_MS;
+
+  /** The attempt that last ran out of time, until a late answer to it has come. */
+  private int timedOut;
 
   /** The list holds partition 0's versions after the first, and grows. */
   Coordinator(
       int partitions,
+      int epochMs,
       List<Message.Version> versions,
       BiConsumer<Integer, Message.Motion> toPartition) {
+    this.epochMs = epochMs;
     this.versions = versions;
     this.toPartition = toPartition;
     stances = new Stance[partitions];
@@ -57,8 +69,8 @@ final class Coordinator {
     } else if (attempt != null || own.isOpen()) {
       done.accept(new Proposal.Failed("another change is under way"));
     } else {
-      attempt = new Attempt(own.attempt() + 1, proposal, nowMs + PATIENCE_MS, done);
-      toPartition.accept(0, new Message.Prepare(attempt.number, own.version(), 0));
+      attempt = new Attempt(own.attempt() + 1, proposal, nowMs + patienceMs, done);
+      toPartition.accept(0, prepare(attempt.number));
     }
   }
 
@@ -72,6 +84,11 @@ final class Coordinator {
       finishIfOver(stance);
       IntStream.range(1, stances.length).forEach(other -> bringUpToDate(other, nowMs));
     } else {
+      if (stance.isOpen() && stance.attempt() == timedOut) {
+        // It is slow and not dead, so only a longer wait gets anywhere.
+        timedOut = 0;
+        patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
+      }
       bringUpToDate(partition, nowMs);
       dueMs = Math.min(dueMs, nowMs + REPEAT_MS);
     }
@@ -90,7 +107,7 @@ final class Coordinator {
               toPartition.accept(
                   partition,
                   own.isOpen()
-                      ? new Message.Prepare(own.attempt(), own.version(), 0)
+                      ? prepare(own.attempt())
                       : new Message.Conclude(own.attempt(), own.version())));
       dueMs = behind.isEmpty() ? Long.MAX_VALUE : nowMs + REPEAT_MS;
     }
@@ -101,17 +118,24 @@ final class Coordinator {
     Attempt mine = attempt != null && attempt.number == own.attempt() ? attempt : null;
     if (mine != null && behind().isEmpty()) {
       ending = true;
+      patienceMs = USUAL_PATIENCE_MS;
       toPartition.accept(0, new Message.Enact(mine.number, version(mine.proposal)));
     } else if (mine == null || nowMs >= mine.deadlineMs) {
       ending = true;
       if (mine != null) {
         attempt = null;
+        timedOut = mine.number;
         mine.done.accept(
             new Proposal.Failed(
                 "no answer came from these partitions of the verdict log: " + behind()));
       }
       toPartition.accept(0, new Message.Conclude(own.attempt(), own.version()));
     }
+  }
+
+  private Message.Prepare prepare(int number) {
+    int marginEpochs = Math.ceilDiv(patienceMs + SPREAD_MS, epochMs);
+    return new Message.Prepare(number, stances[0].version(), marginEpochs);
   }
 
   private Message.Version version(Proposal proposal) {

@@ -53,7 +53,7 @@ sealed interface Message {
   /**
    * Asks a partition at this version to name a limit, and to hold back what goes beyond it.
    *
-   * @param margin how far beyond its furthest docket; the partition's own hub fills this in
+   * @param margin how far beyond its furthest docket; the hub of an idle partition makes it 0
    */
   record Prepare(int attempt, int version, int margin) implements Motion {}
 

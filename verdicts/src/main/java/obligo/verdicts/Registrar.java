@@ -33,9 +33,6 @@ public final class Registrar {
 
   private static final int GATHER_MS = 12;
 
-  /** How far ahead a busy partition puts a change: time to agree on it, send it and compile it. */
-  private static final int MARGIN_MS = Coordinator.PATIENCE_MS + 2_000;
-
   /** A partition that has had no record for so long is idle, and needs no margin. */
   private static final int IDLE_MS = 1_000;
 
@@ -51,7 +48,6 @@ public final class Registrar {
   private final int partition;
   private final Partition log;
   private final Listener listener;
-  private final int marginEpochs;
 
   /** Those after the first, as the register has told of them. */
   private final List<Message.Version> versions = new ArrayList<>();
@@ -82,9 +78,8 @@ public final class Registrar {
     this.partition = partition;
     this.log = log;
     this.listener = listener;
-    marginEpochs = Math.ceilDiv(MARGIN_MS, epochMs);
     herald = new Herald(versions, listener);
-    coordinator = new Coordinator(layout.partitions(), versions, this::move);
+    coordinator = new Coordinator(layout.partitions(), epochMs, versions, this::move);
     new Envelope(0, 0, new Message.RollCall()).write(command);
   }
 
@@ -168,10 +163,10 @@ public final class Registrar {
     if (to != partition) {
       listener.sendToHub(layout.hub(to), motion.toBytes());
     } else if (partition == 0 || hasRoom()) {
-      int margin = lastMs - IDLE_MS < lastRecordMs ? marginEpochs : 0;
+      boolean idle = lastMs - IDLE_MS >= lastRecordMs;
       Message own =
-          motion instanceof Message.Prepare(int attempt, int version, _)
-              ? new Message.Prepare(attempt, version, margin)
+          idle && motion instanceof Message.Prepare(int attempt, int version, _)
+              ? new Message.Prepare(attempt, version, 0)
               : motion;
       gather(new Envelope(layout.hub(partition), 0, own));
     }
