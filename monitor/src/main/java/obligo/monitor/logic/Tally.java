@@ -13,15 +13,16 @@ final class Tally {
   private int size;
 
   void add(long epoch, long amount) {
-    int at = Arrays.binarySearch(epochs, 0, size, epoch);
+    boolean isLatest = size == 0 || epoch > epochs[size - 1];
+    int at = isLatest ? -size - 1 : Arrays.binarySearch(epochs, 0, size, epoch);
     if (at >= 0) {
       amounts[at] += amount;
       return;
     }
     at = -at - 1;
     if (size == epochs.length) {
-      epochs = Arrays.copyOf(epochs, 2 * size + 2);
-      amounts = Arrays.copyOf(amounts, 2 * size + 2);
+      epochs = Arrays.copyOf(epochs, 2 * size + 6);
+      amounts = Arrays.copyOf(amounts, 2 * size + 6);
     }
     System.arraycopy(epochs, at, epochs, at + 1, size - at);
     System.arraycopy(amounts, at, amounts, at + 1, size - at);
