@@ -82,8 +82,14 @@ public final class Pace {
     return epoch < 0 || nowMs - epochEndMs > 2L * epochMs;
   }
 
-  /** When news of an epoch must leave on this leg. */
+  /**
+   * When news of an epoch must leave on this leg. Until an epoch has ended here, its age is
+   * unknown.
+   */
   public long deadlineMs(Leg leg, long newsEpoch) {
+    if (epoch < 0) {
+      return soonMs();
+    }
     long epochsAgo = Math.clamp(epoch - newsEpoch, -1000, 1000);
     long endedMs = Math.min(nowMs, epochEndMs - epochsAgo * epochMs);
     return Math.max(soonMs(), endedMs + patientMs(leg.hundredths));
