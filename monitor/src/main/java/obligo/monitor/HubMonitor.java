@@ -116,6 +116,7 @@ public final class HubMonitor implements Monitor {
     gather();
     if (owner != null) {
       work(owner);
+      roster.keepInTouch(nowMs);
     }
     if (reporter.hasNews() || reporter.retryAtMs() <= nowMs) {
       reporter.drain(

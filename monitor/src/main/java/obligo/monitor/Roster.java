@@ -18,6 +18,8 @@ import obligo.monitor.letters.Notices;
  * tells other hubs of its own owners, and its nodes of all.
  */
 final class Roster {
+  private static final int CALL_EVERY_MS = 5_000;
+
   private final Layout layout;
   private final int self;
   private final Conversations conversations;
@@ -32,6 +34,7 @@ final class Roster {
 
   private long partitionFloor;
   private long sharedFloor;
+  private long nextCallMs = Long.MIN_VALUE;
 
   Roster(
       Layout layout,
@@ -90,6 +93,17 @@ final class Roster {
     }
     partitionFloor = own;
     sharedFloor = shared;
+  }
+
+  /**
+   * Writes to every other hub now and then. A new hub's greeting may have reached only a deposed
+   * one, which answered it; the two that lead would not find that out while both were silent.
+   */
+  void keepInTouch(long nowMs) {
+    if (nowMs >= nextCallMs) {
+      nextCallMs = nowMs + CALL_EVERY_MS;
+      IntStream.of(otherHubs).forEach(hub -> conversations.with(hub).tellFloor(partitionFloor));
+    }
   }
 
   /** Tells a new monitor all that it should know. */

@@ -20,7 +20,7 @@ import obligo.monitor.logic.Sightings;
  * bulletin = run*                                      until every node has had its turn
  * run      = ended - that of the last run, closed?, quiet? (more nodes | gaps entries), last?
  * entry    = epoch - that of the last entry, probe + 1, of a state?, amount
- * form  = version, (from - the last from)*, (probe - the last probe)*
+ * form     = version, (from - the last from)*, (probe - the last probe)*
  * </pre>
  */
 final class BulletinCodec {
