@@ -1,0 +1,84 @@
+# Growth to 4,000 nodes
+
+**Problem.** Nothing had run above 400 nodes. A first try at 4,000 in the simulator took 38 GB and was given up. One cause was
+known: two hubs owned all rules of `on epoch` and `on start`, each with an obligation for every probe at every node, which
+at 4,000 nodes and 3,000 shards is some ten million objects.
+
+**How it was measured.** The production monitors in virtual time, with every verdict checked. The final figures and the command are in
+[results](../docs/results.md#growth). The machine was shared and overloaded, so CPU figures are rough; counts are exact.
+
+## Rules that read every node
+
+| design | state at an owner | why not, or result |
+| --- | --- | --- |
+| two owners ask every node (up to `1c2e133`) | probes x nodes | the busier owner took 156 ms a second at 400 nodes, the median hub 7 |
+| the same, with all hubs as owners | the same in all | not built: every node would send marks to every hub |
+| a tree of partial sums | a count for each probe and partition | not built: a sum cannot say who is silent, or who the two primaries are, and each level must be kept exact across restarts |
+| **each hub gathers its own nodes' diaries; all hubs own** (`3036783`) | what is on, and a mark for each node | every hub 13 to 14 ms a second |
+
+What made it small is that the logic needed no change. A node that has said nothing of a probe matters only by its mark, and a
+claim about n nodes is already possible once n are unheard. So the n slowest stand for all the rest. With n fixed at 2 as a
+planted bug, 10 seeds of 300 fail.
+
+I expected fewer bytes at 400 nodes, and got none: 9.0% before and after. The marks had been riding in packets that went anyway.
+
+The price is that these rules now need every hub, and not just their owner: a hub's failover holds up the instances that need its nodes.
+
+A hub keeps its nodes' diaries back to the floor. Otherwise one owner's restart would send all 4,000 nodes back to their journals.
+
+### What failed
+
+- **A wrong verdict** (seed 710177, silent; fixed in `13084de`). A gap makes every state unknown, and is kept once for the node. That one
+  list was handed out for all probes, under the number of none of them. Forecasts are remembered by the sightings that bear their probe's
+  number, so one made before the gap was used after it: `met` for `undecided`. Over 4,000 seeds had passed.
+- So I ran seeds with 92% of rules global in place of 30%. One in 6,000 **never finished**. Two hubs were replaced at about the same
+  time, and a new one's greeting reached only the other's deposed predecessor, which answered. With the ledgers closed nobody
+  had cause to write again. Hubs now write to each other every five seconds (`5313c49`; `HubsTest` fails without it). 9,000 such seeds then passed.
+
+## What else grew
+
+| found | at 4,000 nodes | done |
+| --- | --- | --- |
+| every lease made a peer and a conversation in every monitor | 4,079 in each, about 0.6 kB apiece | five bytes until the two write (`0aa405b`, `b89946d`) |
+| every conversation was reviewed in every epoch | 380 after seven seconds, and rising | only those with something open (`06c8e8c`) |
+| every monitor compiled the rules | 30.9 MiB of rules and plan | once for a process, and once for the whole simulator (`0aa405b`) |
+| each rule had its own copy of its formula | an idle process held 54 MiB, against 16 at 400 nodes | equal ones are shared: 42 against 15 (`ed88354`) |
+| the checker searched lists of rules | 29% of the simulator's time | indexed by amount |
+| a process was found by going through all | once for each process in a status | by name |
+
+Left as they are: leases still go to every node, which is 35 MB at the start; `bench plan` takes 19 s.
+
+## Bytes
+
+I had taken the global rules for the obstacle. They were the obstacle for memory, but the bytes are all in the 5% of payments that
+settle anywhere. A pair of nodes sees four of those a second at 400 nodes, and one in 2.5 s at 4,000. So each travels alone: a whole
+key, a wish, a sighting and some marks, each in a letter of its own, over three hops.
+
+| step, at 4,000 nodes | byte share |
+| --- | --- |
+| first run, at 136 bytes a packet | 12.2% |
+| datagrams, hubs that deliver before a node's turn, and wishes that skip epochs | 10.0% |
+| a hub delivers to a far node as soon as that pays | FINAL% |
+
+A run takes a quarter of an hour, so designs were tried on smaller clusters whose *pairs* have the same rates: 400 nodes at 200,000
+events a second for pairs of nodes, and 1,200 at 1,800,000 for a settler and a hub.
+
+| design | tried at | before | after | kept |
+| --- | --- | --- | --- | --- |
+| a wish names its epochs, not a range (`b89946d`) | 400 | 15.5% | 15.4% | yes. It halves the bare marks, but I had hoped for more: a mark is only six bytes |
+| any link with a hub opens at 1.2 times the usual threshold, not 4 | 1,200 | 11.9% | 10.9% | no: a threshold that low had made regions dial far hubs for nothing ([the last two points](the-last-two-points.md)) |
+| with that, hubs hold parcels for each other 25 ms, not 10 | 1,200 | 10.9% | 10.9% | no: a third fewer packets between hubs, more to nodes, and p99 354 ms for 328 |
+| **the hub opens the link, and the node answers on it** (`81f5155`) | 1,200 | 11.9% | 10.8% | yes. At 400 nodes and full rate, 6.8% either way, with 400 more packets a second |
+
+Not built: larger partitions for larger clusters. That would quarter the packets between hubs for each doubling, but doubles what a hub logs.
+
+## What still grows
+
+- **A hub's and a settler's links**, by about one for every 25 or 50 nodes. A hub also keeps a mark for each node, and reads them when it decides.
+- **Conversations are never forgotten.** A wire goes to any region, so after some ten minutes a region has written to nearly all. At 400 nodes, the
+  idlest one grew from 39 peers and 322 kB after 14 s to 212 peers and 887 kB after 204 s. That is at most 3.3 kB a peer, so I expect
+  about 12 MB at 4,000 nodes, which the short runs do not show. Forgetting needs a farewell that both ends agree on.
+- **Every process holds every rule**, with its text.
+- **The status and the console** ask every process from one.
+- **The busiest region** has 266,000 events a second of its own. Its monitor took 1.6 to 2 s of CPU a second in the simulator, with cold caches, and
+  it is one thread. In the first run 581 of its verdicts came at up to 505 ms, when all ledgers closed.
