@@ -7,6 +7,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import obligo.formats.TopologyJson;
 import obligo.model.BadInput;
@@ -42,6 +43,7 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
   }
 
   private static List<Path> filesOfKind(Path folder, String extension) {
+    refuseStrays(folder, extension);
     Path many = folder.resolve("rules");
     try (Stream<Path> under =
         Files.isDirectory(many) ? Files.walk(many, FileVisitOption.FOLLOW_LINKS) : Stream.empty()) {
@@ -50,6 +52,17 @@ public record WorkloadFolder(Path path, List<RuleFile> sources, RuleSet ruleSet)
           .toList();
     } catch (IOException | UncheckedIOException e) {
       throw new BadInput("cannot list " + many + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Were it passed over in silence, its author would think that its rules are being watched. */
+  private static void refuseStrays(Path folder, String extension) {
+    String[] names = Objects.requireNonNullElse(folder.toFile().list(), new String[0]);
+    for (String name : Stream.of(names).sorted().toList()) {
+      if (name.endsWith(extension) && !name.equals("rules" + extension) && !name.startsWith(".")) {
+        throw new BadInput(
+            folder.resolve(name) + " would not be read; move it into " + folder.resolve("rules"));
+      }
     }
   }
 

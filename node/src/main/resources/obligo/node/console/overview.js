@@ -9,7 +9,6 @@ import { PROMISED_EPOCHS, summary } from "./health.js";
 import { nodeMap } from "./map.js";
 
 export const EVERY_MS = 3000;
-const PROMISED_SHARE = 0.1;
 
 const messageShare = (sample) => sample.messages_per_s / sample.events_per_s;
 const byteShare = (sample) => sample.monitoring_bytes_per_s / sample.central_bytes_per_s;
@@ -21,7 +20,6 @@ const isBound = (sample) => sample?.bare_events_per_s > 0;
 
 const shares = (now) => ({
   format: percent,
-  limit: { name: "promised", value: PROMISED_SHARE },
   series: [
     { name: isBound(now) ? "bytes, at most" : "bytes", read: byteShare, tone: "first" },
     { name: "lean", read: leanShare, tone: "closed" },
@@ -63,7 +61,7 @@ function figures({ history, nodes, partitions }) {
     figure(
       "Byte share",
       (isBound(now) ? "≤ " : "") + percent(byteShare(now)),
-      `estimate; ${perEvent(now.monitoring_bytes_per_s)} an event, and ${perEvent(now.copy_bytes_per_s)} of copies`,
+      `estimate; ${perEvent(now.monitoring_bytes_per_s)} an event`,
     ),
   ];
 }
