@@ -30,7 +30,10 @@ final class UnsentSlips {
 
   private static final int EPOCHS_AN_ANSWER = 2;
 
-  /** While a long window fills, few fingerprints are exposed yet, but they may stay so. */
+  /**
+   * While a long window fills, few fingerprints are exposed yet. But of the new ones, as large a
+   * part may stay so as of all before them.
+   */
   private static final int LEAST_PART_OF_WINDOW = 8;
 
   private static final int KEYS_TRIED = 6;
@@ -69,10 +72,9 @@ final class UnsentSlips {
   /**
    * The groups of the next letter, oldest epochs first.
    *
-   * @param exposed see {@link SentSlips#exposed}
    * @param abridged whether each question travels as its abridgement
    */
-  List<Asks.Group> take(int rateBits, long exposed, boolean abridged) {
+  List<Asks.Group> take(int rateBits, SentSlips sent, boolean abridged) {
     purge();
     long sum = 0;
     for (Slip slip : slips) {
@@ -106,7 +108,7 @@ final class UnsentSlips {
       Kind kind = entry.getKey();
       List<Slip> alike = entry.getValue();
       sortByValues(alike, kind.question);
-      int bits = fingerprintBits(kind, alike, count, exposed, rateBits);
+      int bits = fingerprintBits(kind, alike, count, sent, rateBits);
       Watch.Asked asked = new Watch.Asked(kind.question, kind.anchor, kind.resume, bits);
       if (bits != Watch.WHOLE) {
         Sorting.sort(alike, slip -> slip.keyHash() ^ Long.MIN_VALUE, BY_HASH);
@@ -122,7 +124,7 @@ final class UnsentSlips {
    * for every obligation in a letter. Sorting gives back the bits spent on the latter.
    */
   private int fingerprintBits(
-      Kind kind, List<Slip> alike, int inLetter, long exposed, int rateBits) {
+      Kind kind, List<Slip> alike, int inLetter, SentSlips sent, int rateBits) {
     Question question = kind.question;
     if (kind.needsWholeKey
         || question.strand().key().isEmpty()
@@ -133,8 +135,11 @@ final class UnsentSlips {
       return Math.min(fingerprintSetting, LONGEST_FINGERPRINT);
     }
     long window = Math.min(question.last() - question.first() + 1, LONGEST_EXPOSURE_EPOCHS);
+    double lasting = (double) (sent.exposed() + inLetter) / (sent.serials() + inLetter);
     long exposure =
-        Math.max(EPOCHS_AN_ANSWER * (exposed + inLetter), window * inLetter / LEAST_PART_OF_WINDOW);
+        Math.max(
+            EPOCHS_AN_ANSWER * (sent.exposed() + inLetter),
+            (long) (lasting * window * inLetter / LEAST_PART_OF_WINDOW));
     int bits = rateBits + bitsOf(exposure) + MARGIN_BITS;
     long saved = (long) inLetter * (wholeKeyBits(question, alike) - bits + bitsOf(inLetter));
     boolean worthADigest = saved > 3L * Byte.SIZE * Values.DIGEST_BYTES / 2;
