@@ -12,7 +12,7 @@ ran a search for repeated and unused code. Pools, links, the HTTP handlers and t
 | --- | --- |
 | `Source`, `Account`, `Catalog`, `History`, `Tally`, `Route`, `Message` and `Outbox` each meant two or three things. `Gaps` were not gaps. Users saw "version" where the code said "edition" | renamed (`de34cf4`). Names that repeat only between the testbed and what it tests, or inside two modules' private parts, remain |
 | The virtual cluster lived among the commands, and the simulator reached into them for it | a module of its own, `backtest` (`1c2e133`) |
-| `storage`, `cli`, `language` and `verdicts` were flat lists of 28 to 45 classes | packages that tell the way of the data. The price is visibility: 88 declarations in `storage` became public, so the layering test now keeps other modules out of its insides |
+| `storage`, `cli`, `language` and `verdicts` were flat lists of 28 to 45 classes | packages that tell the way of the data. The price is visibility: 88 declarations in `storage` and 112 in `verdicts` became public, so the layering test now keeps other modules out of their insides |
 | Five copies of "write, then rename". Two never synced, so a power loss could leave the deployment file empty | `DurableFiles` |
 | Three orderings of positions, five ways to make a blank event, two to fill one, two SHA-256 helpers | one of each |
 | No class is over 400 lines, and no method was found unused | nothing |
@@ -51,6 +51,8 @@ since margins grow with it, and a dead partition should not push every change fu
 On the real code, 7,700 extreme seeds gave no wrong or missing verdict. In one, verdicts came 2 ms late behind keys
 of a million characters (seed -328 at `af7b915`), which we left. Three such workloads, and one written by hand with keys
 of that length, gave the same verdicts and evidence on real processes as in `backtest`.
+
+Still slow: nested operators at a large group. Seed -52862 takes 100 s, nearly all of it in `Timeline`.
 
 ## The time of `./verify`
 

@@ -98,6 +98,17 @@ class LayeringTest {
   }
 
   @Test
+  void theFormOfRecordsStaysInsideVerdicts() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("obligo.verdicts..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("obligo.verdicts.records", "obligo.verdicts.coding")
+        .check(CLASSES);
+  }
+
+  @Test
   void theCoreHasNoIoThreadsClocksOrUnseededRandomness() {
     noClasses()
         .that()

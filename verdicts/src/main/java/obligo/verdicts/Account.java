@@ -6,6 +6,10 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.DocketImage;
+import obligo.verdicts.docket.Report;
+import obligo.verdicts.records.RecordCodec;
 import org.jspecify.annotations.Nullable;
 
 /** What a register keeps for one owner: its docket, its lease, and how far its stream has come. */

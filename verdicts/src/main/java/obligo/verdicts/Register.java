@@ -17,6 +17,9 @@ import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.triggers.Catalog;
+import obligo.verdicts.triggers.Fingerprint;
 
 /**
  * The replicated state of one partition: the versions, and each owner's lease and docket. It is

@@ -7,6 +7,11 @@ import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Layout;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.DocketImage;
+import obligo.verdicts.docket.Report;
+import obligo.verdicts.records.RecordCodec;
+import obligo.verdicts.triggers.Fingerprint;
 import org.jspecify.annotations.Nullable;
 
 /**

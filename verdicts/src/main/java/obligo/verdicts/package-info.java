@@ -7,7 +7,7 @@
  * the owner                                      its hub                   every replica
  * </pre>
  *
- * Both ends keep a {@code Docket} of {@code Page}s, and find an event's rules through the same
- * {@code Triggers}: {@code Axis} cuts a field into cells, and {@code Sieve} turns cells into rules.
+ * This package is the protocol: leases, records in sequence, and changes of rules. It stands on
+ * {@code records}, {@code docket} and {@code triggers}, in that order.
  */
 package obligo.verdicts;

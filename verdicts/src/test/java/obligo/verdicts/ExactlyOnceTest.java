@@ -15,6 +15,8 @@ import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Log.Instance;
 import obligo.verdicts.Log.Outcome;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

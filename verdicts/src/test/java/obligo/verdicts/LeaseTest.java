@@ -12,6 +12,8 @@ import obligo.language.Rulebook;
 import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Verdict;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {

@@ -13,6 +13,9 @@ import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Event;
 import obligo.model.Field;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
+import obligo.verdicts.triggers.Triggers;
 import org.junit.jupiter.api.Test;
 
 class TriggersTest {

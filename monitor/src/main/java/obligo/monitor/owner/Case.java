@@ -13,7 +13,7 @@ import obligo.monitor.logic.Witness;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Strand;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /** The open instances of one triggering event, and the obligations that they share. */

@@ -21,8 +21,8 @@ import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Question;
 import obligo.monitor.plan.Questions;
-import obligo.verdicts.Docket;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /** The cases that are in memory: opens them, progresses those that are woken, and closes them. */

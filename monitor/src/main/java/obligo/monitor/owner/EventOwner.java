@@ -19,8 +19,8 @@ import obligo.model.Evidence;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
 import obligo.monitor.plan.Plans;
-import obligo.verdicts.Docket;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /**

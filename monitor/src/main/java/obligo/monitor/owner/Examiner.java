@@ -11,8 +11,8 @@ import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Strand;
-import obligo.verdicts.Docket;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a woken case its turn: decides what can be decided, and has it await the rest. */

@@ -19,8 +19,8 @@ import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.survey.Statements;
 import obligo.monitor.survey.Survey;
-import obligo.verdicts.Docket;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /** Owns a hub's share of the rules of {@code on epoch} and {@code on start}. */

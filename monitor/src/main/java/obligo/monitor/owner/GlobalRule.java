@@ -17,8 +17,8 @@ import obligo.monitor.logic.Timeline.Mode;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.StandingProbes;
-import obligo.verdicts.Docket;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /** The open instances of one rule that no event triggers, in one version. */

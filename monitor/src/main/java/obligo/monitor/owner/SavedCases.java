@@ -11,8 +11,8 @@ import obligo.formats.ByteWriter;
 import obligo.model.Event;
 import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Plans;
-import obligo.verdicts.Docket;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /**

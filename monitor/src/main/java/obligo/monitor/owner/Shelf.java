@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import obligo.monitor.plan.Plan;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import obligo.monitor.plan.Plan;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Page;
 
 /** A census of the instances that wait for nodes that are behind. */
 public final class Waits {

@@ -14,8 +14,8 @@ import obligo.testbed.workload.Ledger;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.NodeOracle;
 import obligo.testbed.workload.Sheet;
-import obligo.verdicts.Docket;
-import obligo.verdicts.Page;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.triggers;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,8 +15,8 @@ import obligo.model.Event;
 import obligo.model.Layout;
 
 /** What starts the instances of one owner, under one version. */
-final class Triggers {
-  static final int[] NO_RULES = {};
+public final class Triggers {
+  public static final int[] NO_RULES = {};
   private static final int FEW = 24;
   private static final int MAX_LOOKUPS = 1 << 14;
   private static final int MAX_SHARED = 1 << 20;
@@ -42,7 +42,7 @@ final class Triggers {
   /** The rest of their hashes, which spare a look at a list that no cache holds. */
   private byte[] tags = new byte[shared.length];
 
-  Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Version version) {
+  public Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Version version) {
     this.version = version;
     catalog = Catalog.of(version.ruleSet());
     axes = catalog.indexes().stream().map(TriggerIndex::axes).toArray(Axis[][]::new);
@@ -66,33 +66,33 @@ final class Triggers {
             rule -> rule.trigger() instanceof Trigger.OnStart && !carriedOver.test(rule));
   }
 
-  Rulebook.Version version() {
+  public Rulebook.Version version() {
     return version;
   }
 
-  Catalog catalog() {
+  public Catalog catalog() {
     return catalog;
   }
 
-  int types() {
+  public int types() {
     return axes.length;
   }
 
-  int mostAxes() {
+  public int mostAxes() {
     return cells.length;
   }
 
-  Axis[] axes(int type) {
+  public Axis[] axes(int type) {
     return axes[type];
   }
 
   /** The rules of {@code on start} that begin with this version. */
-  int[] onStart() {
+  public int[] onStart() {
     return onStart;
   }
 
   /** The rules of a hub's page. Those that start at epoch 0 have a page of their own. */
-  int[] globalAt(long epoch) {
+  public int[] globalAt(long epoch) {
     if (epoch == 0 || epoch != version.start()) {
       return onEpoch;
     }
@@ -100,7 +100,7 @@ final class Triggers {
   }
 
   /** The rules that an event triggers, in ascending order. */
-  int[] rulesOf(Event event) {
+  public int[] rulesOf(Event event) {
     int type = event.type();
     if (type < 0 || type >= sieves.length || sieves[type].length == 0) {
       return NO_RULES;
@@ -112,7 +112,7 @@ final class Triggers {
   }
 
   /** The same for an event in these cells. A record gives their floors, which repeat far more. */
-  int[] rulesIn(int type, int[] at) {
+  public int[] rulesIn(int type, int[] at) {
     if (room > lookups.places() && lookups.places() < MAX_LOOKUPS) {
       lookups = new Lookups(2 * lookups.places(), cells.length);
     }
@@ -136,12 +136,12 @@ final class Triggers {
   }
 
   /** The lowest cell of an axis that stands for the event that was looked up last. */
-  int floor(int axis) {
+  public int floor(int axis) {
     return floors[axis];
   }
 
   /** Makes room to share rules among this many open entries. */
-  void expect(long entries) {
+  public void expect(long entries) {
     room = entries / 2;
     if (entries / 32 > shared.length && shared.length < MAX_SHARED) {
       shared = new int[4 * shared.length][];

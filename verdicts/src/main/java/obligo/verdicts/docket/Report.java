@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param declared new pages, by ascending key
  * @param decided by ascending key, for old pages and new ones
  */
-record Report(
+public record Report(
     long next,
     boolean started,
     List<Declaration> declared,
@@ -24,5 +24,5 @@ record Report(
    *
    * @param cells for each entry of a node's page, the event's type and then its cell on each axis
    */
-  record Declaration(Page page, IntList cells) {}
+  public record Declaration(Page page, IntList cells) {}
 }

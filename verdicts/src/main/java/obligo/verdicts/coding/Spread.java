@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.coding;
 
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -8,10 +8,10 @@ import obligo.formats.ByteWriter;
  * would take a step for each of its bits. Each has a share of {@link #WHOLE}. The shares follow the
  * counts only now and then, and ever more seldom. Integers only, so all replicas learn alike.
  */
-final class Spread {
+public final class Spread {
   static final int WHOLE_BITS = 24;
   static final int WHOLE = 1 << WHOLE_BITS;
-  static final int MOST_SYMBOLS = 1 << 16;
+  public static final int MOST_SYMBOLS = 1 << 16;
 
   /** A count is in quarters, and gives up three of them, once, to what has not been seen. */
   private static final int QUARTERS = 4;
@@ -26,13 +26,13 @@ final class Spread {
 
   private int untilReview;
 
-  Spread(int symbols) {
+  public Spread(int symbols) {
     counts = new int[symbols];
     starts = new int[symbols + 1];
     review();
   }
 
-  int symbols() {
+  public int symbols() {
     return counts.length;
   }
 
@@ -56,7 +56,7 @@ final class Spread {
     }
   }
 
-  void save(ByteWriter out) {
+  public void save(ByteWriter out) {
     out.writeVarint(untilReview);
     for (int symbol = 0; symbol < counts.length; symbol++) {
       out.writeVarint(counts[symbol]);
@@ -64,7 +64,7 @@ final class Spread {
     }
   }
 
-  void load(ByteReader in) {
+  public void load(ByteReader in) {
     untilReview = in.readInt();
     for (int symbol = 0; symbol < counts.length; symbol++) {
       counts[symbol] = in.readBelow(WHOLE);

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.records;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -17,7 +17,12 @@ import obligo.model.Evidence;
 import obligo.model.Field;
 import obligo.model.Schema;
 import obligo.model.Verdict;
-import obligo.verdicts.Decisions.Failure;
+import obligo.verdicts.coding.Coder;
+import obligo.verdicts.coding.Odds;
+import obligo.verdicts.coding.Recent;
+import obligo.verdicts.docket.Decisions;
+import obligo.verdicts.docket.Decisions.Failure;
+import obligo.verdicts.docket.Page;
 
 /**
  * The verdicts of a page that are not met, with their evidence. An event that fails several rules

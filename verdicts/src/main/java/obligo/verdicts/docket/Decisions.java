@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,22 +9,22 @@ import obligo.model.VerdictSink;
 import org.jspecify.annotations.Nullable;
 
 /** The verdicts that one record brings for one page. Each is met unless it is a failure. */
-final class Decisions {
+public final class Decisions {
   /** A verdict of broken or undecided. */
-  record Failure(int instance, Verdict verdict, @Nullable Evidence evidence) {}
+  public record Failure(int instance, Verdict verdict, @Nullable Evidence evidence) {}
 
-  final Page page;
+  public final Page page;
 
   /** A bit for each instance of the page. */
-  final long[] decided;
+  public final long[] decided;
 
   /** The entries that have a decided instance. */
-  final BitSet touched;
+  public final BitSet touched;
 
   /** By ascending instance, once they are in a report. */
-  final List<Failure> failures = new ArrayList<>();
+  public final List<Failure> failures = new ArrayList<>();
 
-  Decisions(Page page) {
+  public Decisions(Page page) {
     this.page = page;
     decided = Bits.row(page.instances());
     touched = new BitSet(page.size());

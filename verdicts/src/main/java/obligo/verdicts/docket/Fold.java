@@ -1,8 +1,9 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 import java.util.Arrays;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.verdicts.triggers.Triggers;
 
 /**
  * A page's open entries as bytes. The closed ones leave only their count, so that the others keep
@@ -28,7 +29,7 @@ final class Fold {
   private Fold(byte[] bytes) {
     var in = new ByteReader(bytes);
     this.bytes = bytes;
-    size = (int) in.readAtMost(EntryCodec.MAX_ENTRIES);
+    size = (int) in.readAtMost(Page.MAX_ENTRIES);
     instances = (int) in.readAtMost(Page.MAX_INSTANCES);
   }
 

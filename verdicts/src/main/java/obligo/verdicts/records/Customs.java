@@ -1,7 +1,8 @@
-package obligo.verdicts;
+package obligo.verdicts.records;
 
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.verdicts.triggers.Habit;
 
 /**
  * For each of some patterns, the {@linkplain Habit kinds} of instance that a record usually

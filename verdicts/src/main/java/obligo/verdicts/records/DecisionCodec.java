@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.records;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -8,6 +8,13 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import obligo.model.Prefetch;
+import obligo.verdicts.coding.Coder;
+import obligo.verdicts.coding.Odds;
+import obligo.verdicts.docket.Bits;
+import obligo.verdicts.docket.Decisions;
+import obligo.verdicts.docket.Entries;
+import obligo.verdicts.docket.Page;
+import obligo.verdicts.triggers.Habit;
 
 /**
  * Which instances of a page a record decides. Both ends know which are open and the {@link Habit}

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.records;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -12,6 +12,13 @@ import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
+import obligo.verdicts.coding.Coder;
+import obligo.verdicts.coding.Odds;
+import obligo.verdicts.docket.Decisions;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
+import obligo.verdicts.docket.Report;
+import obligo.verdicts.triggers.Triggers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * The check is a hash of what the record means, not of its bytes: it shows if the two ends should
  * ever disagree about the odds or the rules.
  */
-final class RecordCodec {
+public final class RecordCodec {
   private static final int CHECK_BITS = 16;
   private static final int MAX_CHECKPOINT_BYTES = 1 << 28;
   private static final int MAX_PAGES = 1 << 20;
@@ -54,7 +61,7 @@ final class RecordCodec {
   /** As of the last record. */
   private long next;
 
-  RecordCodec(Docket docket) {
+  public RecordCodec(Docket docket) {
     this.docket = docket;
     next = docket.next();
     // A record that was refused may have left outlooks that never came true.
@@ -63,7 +70,7 @@ final class RecordCodec {
     failureCodec = new FailureCodec(docket.rulebook().firstSchema(), docket.nodes());
   }
 
-  byte[] encode(Report report) {
+  public byte[] encode(Report report) {
     Coder coder = Coder.writer();
     long from = next;
     head(coder, report.next(), report.started());
@@ -91,7 +98,7 @@ final class RecordCodec {
    *
    * @throws BadInput if it is malformed, after which this codec is of no more use
    */
-  Report decode(byte[] record) {
+  public Report decode(byte[] record) {
     Coder coder = Coder.reader(record);
     long from = next;
     boolean started = head(coder, next, false);
@@ -124,14 +131,14 @@ final class RecordCodec {
   }
 
   /** Whether the next record declares this epoch, or a later one. It is not taken. */
-  boolean goesBeyond(long limit, byte[] record) {
+  public boolean goesBeyond(long limit, byte[] record) {
     long most = Epochs.FOREVER - next;
     return limit != Epochs.FOREVER
         && next + Coder.reader(record).number(counts.copy(), Count.EPOCHS.ordinal(), most, 0)
             > limit;
   }
 
-  void save(ByteWriter out) {
+  public void save(ByteWriter out) {
     out.writeVarint(entryCodec.triggers().version().start());
     entryCodec.save(out);
     counts.save(out);
@@ -141,7 +148,7 @@ final class RecordCodec {
   }
 
   /** Fills a codec that is new, and was made after its docket was loaded. */
-  void load(ByteReader in) {
+  public void load(ByteReader in) {
     entryCodecAt(in.readAtMost(Epochs.FOREVER)).load(in);
     counts.load(in);
     checkpointBytes.load(in);

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.triggers;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -18,13 +18,13 @@ import obligo.model.Layout;
  * A hash of what rules mean, the same in every process, to catch one that was started with other
  * files. Descriptions and labels are left out: they change no verdict.
  */
-final class Fingerprint {
+public final class Fingerprint {
   private final HashStream64 hash = Hashing.xxh3_64().hashStream();
 
   private Fingerprint() {}
 
   /** What a monitor and its partition must agree on. Later versions come from the log. */
-  static long of(Layout layout, Rulebook rulebook) {
+  public static long of(Layout layout, Rulebook rulebook) {
     var print = new Fingerprint();
     print.hash.putLong(Catalog.fingerprintOf(rulebook.versions().getFirst().ruleSet()));
     layout.partitionOfNode().forEach(print.hash::putInt);

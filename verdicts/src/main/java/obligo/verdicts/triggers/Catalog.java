@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.triggers;
 
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import obligo.language.Trigger;
 import org.jspecify.annotations.Nullable;
 
 /** What is worked out once for a rule set, and then shared by all dockets of a process. */
-final class Catalog {
+public final class Catalog {
   private record Known(WeakReference<RuleSet> ruleSet, Catalog catalog) {}
 
   /** Searched by identity, because to hash a rule set is to read all of it. */
@@ -35,7 +35,7 @@ final class Catalog {
     indexes = byType.stream().map(TriggerIndex::new).toList();
   }
 
-  static synchronized Catalog of(RuleSet ruleSet) {
+  public static synchronized Catalog of(RuleSet ruleSet) {
     KNOWN.removeIf(known -> known.ruleSet.refersTo(null));
     for (Known known : KNOWN) {
       if (known.ruleSet.refersTo(ruleSet)) {
@@ -56,7 +56,7 @@ final class Catalog {
   }
 
   /** The {@linkplain Habit#packed packed} habit of each rule. */
-  int[] habits() {
+  public int[] habits() {
     return habits;
   }
 

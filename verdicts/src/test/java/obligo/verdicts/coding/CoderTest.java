@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.coding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.triggers;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.triggers;
 
 import java.util.List;
 import obligo.language.Formula;
@@ -15,12 +15,12 @@ import obligo.model.Epochs;
  * @param remote whether it reads another node
  * @param depth how deep its windows nest
  */
-record Habit(boolean holds, long deadline, boolean remote, int depth) {
+public record Habit(boolean holds, long deadline, boolean remote, int depth) {
   static final int AWAITS = 1;
-  static final int REMOTE = 2;
-  static final int KIND_BITS = 4;
-  static final int KINDS = 1 << KIND_BITS;
-  static final int MAX_DEADLINE = (1 << 24) - 1;
+  public static final int REMOTE = 2;
+  public static final int KIND_BITS = 4;
+  public static final int KINDS = 1 << KIND_BITS;
+  public static final int MAX_DEADLINE = (1 << 24) - 1;
 
   private static final int NESTED = 4;
   private static final int IMMEDIATE = 8;

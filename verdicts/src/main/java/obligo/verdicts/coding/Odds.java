@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.coding;
 
 import java.util.stream.IntStream;
 import obligo.formats.ByteReader;
@@ -8,7 +8,7 @@ import obligo.formats.ByteWriter;
  * For each of some contexts, the chance that the next bit there is a one, learnt from the bits so
  * far. It learns fast at first and then settles. Integers only, so all replicas learn alike.
  */
-final class Odds {
+public final class Odds {
   /** A chance is a number of 65,536ths. */
   static final int CHANCE_BITS = 16;
 
@@ -20,11 +20,11 @@ final class Odds {
   /** The chance less one half, in 24 bits, then how many bits it was learnt from, in 8. */
   private final int[] states;
 
-  Odds(int contexts) {
+  public Odds(int contexts) {
     states = new int[contexts];
   }
 
-  Odds copy() {
+  public Odds copy() {
     var copy = new Odds(states.length);
     System.arraycopy(states, 0, copy.states, 0, states.length);
     return copy;
@@ -43,13 +43,13 @@ final class Odds {
     states[context] = lean << 8 | Math.min(count + 1, MAX_COUNT);
   }
 
-  void save(ByteWriter out) {
+  public void save(ByteWriter out) {
     for (int state : states) {
       out.writeZigzag(state);
     }
   }
 
-  void load(ByteReader in) {
+  public void load(ByteReader in) {
     for (int context = 0; context < states.length; context++) {
       states[context] = (int) in.readZigzag();
     }

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.triggers;
 
 import java.util.ArrayList;
 import java.util.Collections;

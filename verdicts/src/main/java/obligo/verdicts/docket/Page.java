@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * next used. Otherwise one open entry would hold the memory of all the closed ones.
  */
 public final class Page {
+  public static final int MAX_ENTRIES = 1 << 24;
+
   /** The key of the page of {@code on start} rules that shares epoch 0 with another. */
-  static final long START = -1;
+  public static final long START = -1;
 
   static final int MAX_INSTANCES = 1 << 30;
 
@@ -99,11 +101,11 @@ public final class Page {
   }
 
   /** The epoch, or {@link #START}. */
-  long key() {
+  public long key() {
     return key;
   }
 
-  int instances() {
+  public int instances() {
     return entries().instances();
   }
 
@@ -122,7 +124,7 @@ public final class Page {
   }
 
   /** What the {@link DecisionCodec} remembers of each entry can always be worked out anew. */
-  void forgetOutlooks() {
+  public void forgetOutlooks() {
     if (entries != null) {
       Arrays.fill(entries.outlooks(), 0);
     }
@@ -150,7 +152,7 @@ public final class Page {
     }
   }
 
-  Entries entries() {
+  public Entries entries() {
     return entries != null ? entries : unfold();
   }
 
@@ -181,12 +183,12 @@ public final class Page {
   }
 
   /** Gathers the entries of a page, by ascending index. */
-  static final class Builder {
+  public static final class Builder {
     private final IntArrayList indices = new IntArrayList();
     private final List<int[]> rules = new ArrayList<>();
     private long instances;
 
-    Builder add(int index, int[] triggered) {
+    public Builder add(int index, int[] triggered) {
       instances += triggered.length;
       if (instances > MAX_INSTANCES) {
         throw new BadInput("One epoch of a node starts over " + MAX_INSTANCES + " instances");
@@ -196,11 +198,11 @@ public final class Page {
       return this;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
       return instances == 0;
     }
 
-    Page build(long key) {
+    public Page build(long key) {
       return new Page(key, indices.toIntArray(), rules.toArray(int[][]::new));
     }
   }

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What an owner has done to its docket since its last record. */
-final class News {
+public final class News {
   /** A report takes no more pages once it has this many entries and failures. */
   private static final int REPORT_WEIGHT = 1 << 16;
 
@@ -15,7 +15,7 @@ final class News {
   private byte @Nullable [] checkpoint;
   private boolean advanced;
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return !advanced && decided.isEmpty() && checkpoint == null;
   }
 
@@ -27,7 +27,7 @@ final class News {
     declared.add(declaration);
   }
 
-  void checkpoint(byte[] blob) {
+  public void checkpoint(byte[] blob) {
     checkpoint = blob;
   }
 
@@ -42,7 +42,7 @@ final class News {
   }
 
   /** Takes all the news, as one report unless that would keep the register busy for long. */
-  List<Report> cut(long next, boolean started) {
+  public List<Report> cut(long next, boolean started) {
     declared.sort(Comparator.comparingLong(declaration -> declaration.page().key()));
     decided.sort(Comparator.comparingLong(decisions -> decisions.page.key()));
     var cutter = new Cutter(started);

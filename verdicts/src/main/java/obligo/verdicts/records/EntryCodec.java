@@ -1,17 +1,23 @@
-package obligo.verdicts;
+package obligo.verdicts.records;
 
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.Arrays;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.verdicts.coding.Coder;
+import obligo.verdicts.coding.Odds;
+import obligo.verdicts.coding.Spread;
+import obligo.verdicts.docket.Page;
+import obligo.verdicts.docket.Report;
+import obligo.verdicts.triggers.Axis;
+import obligo.verdicts.triggers.Triggers;
 
 /**
  * The entries of a node's new pages, under one version. An entry travels as its event's cells, not
  * as its rules: the reader has the same index, and looks them up.
  */
-final class EntryCodec {
-  static final int MAX_ENTRIES = 1 << 24;
+public final class EntryCodec {
   private static final int SIZE = 0;
   private static final int SKIPPED = 1;
   private static final int CELL = 2;
@@ -53,7 +59,7 @@ final class EntryCodec {
   void write(Coder coder, Report.Declaration declaration) {
     Page page = declaration.page();
     IntIterator cells = declaration.cells().iterator();
-    coder.number(numbers, SIZE, MAX_ENTRIES, page.size() - 1);
+    coder.number(numbers, SIZE, Page.MAX_ENTRIES, page.size() - 1);
     for (int entry = 0; entry < page.size(); entry++) {
       int before = entry == 0 ? -1 : page.index(entry - 1);
       skipped(coder, before, page.index(entry) - before - 1);
@@ -71,7 +77,7 @@ final class EntryCodec {
     var builder = new Page.Builder();
     int[] cells = new int[triggers.mostAxes()];
     int index = -1;
-    for (long left = coder.number(numbers, SIZE, MAX_ENTRIES, 0); left >= 0; left--) {
+    for (long left = coder.number(numbers, SIZE, Page.MAX_ENTRIES, 0); left >= 0; left--) {
       index += 1 + skipped(coder, index, 0);
       int type = type(coder, 0);
       for (int axis = 0; axis < spreads[type].length; axis++) {

@@ -1,11 +1,11 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 import java.util.Arrays;
 
 /**
  * Rows of bits in plain arrays, which unlike a {@code BitSet} can be read 64 at a time anywhere.
  */
-final class Bits {
+public final class Bits {
   private Bits() {}
 
   /** A row of zeros, with a word to spare so that {@link #read} needs no branch. */
@@ -22,13 +22,13 @@ final class Bits {
   }
 
   /** The first 64 bits, or fewer, of those from {@code from} up to a later {@code to}. */
-  static long read(long[] row, int from, int to) {
+  public static long read(long[] row, int from, int to) {
     long bits = row[from >>> 6] >>> from | row[(from >>> 6) + 1] << 1 << ~from;
     return bits & -1L >>> (64 - Math.min(64, to - from));
   }
 
   /** Sets the bits that are set in {@code bits}, of the 64 from {@code from} on. */
-  static void set(long[] row, int from, long bits) {
+  public static void set(long[] row, int from, long bits) {
     row[from >>> 6] |= bits << from;
     row[(from >>> 6) + 1] |= bits >>> 1 >>> ~from;
   }

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,10 +14,10 @@ import obligo.model.Epochs;
  * docket = next started count (key length {@link Fold fold})...
  * </pre>
  */
-final class DocketImage {
+public final class DocketImage {
   private DocketImage() {}
 
-  static void write(Docket docket, ByteWriter out) {
+  public static void write(Docket docket, ByteWriter out) {
     out.writeVarint(docket.next());
     out.writeBool(docket.started());
     out.writeVarint(docket.pages().size());
@@ -28,7 +28,7 @@ final class DocketImage {
   }
 
   /** Fills a new docket. */
-  static void read(ByteReader in, Docket docket) {
+  public static void read(ByteReader in, Docket docket) {
     long next = in.readAtMost(Epochs.FOREVER);
     boolean started = in.readBool();
     List<Page> pages = new ArrayList<>();

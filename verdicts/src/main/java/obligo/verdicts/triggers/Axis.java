@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.triggers;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -17,8 +17,8 @@ import obligo.model.Field;
  * apart. A set of cells is given by its <i>edges</i>: the ascending cells at which it begins, ends
  * and begins again.
  */
-abstract sealed class Axis {
-  abstract int cells();
+public abstract sealed class Axis {
+  public abstract int cells();
 
   abstract int cellOf(Event event);
 
@@ -75,7 +75,7 @@ abstract sealed class Axis {
     }
 
     @Override
-    int cells() {
+    public int cells() {
       return literals.size() + 1;
     }
 
@@ -137,7 +137,7 @@ abstract sealed class Axis {
     }
 
     @Override
-    int cells() {
+    public int cells() {
       return tops.length + 1;
     }
 

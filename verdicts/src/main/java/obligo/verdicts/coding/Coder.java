@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.coding;
 
 import java.util.Arrays;
 import obligo.model.BadInput;
@@ -8,9 +8,9 @@ import obligo.model.BadInput;
  * that it is given, or ignores it and reads one, and either way returns the value. So one piece of
  * code describes a part of a record for both the writer and the reader.
  */
-final class Coder {
+public final class Coder {
   /** The contexts that the odds of a {@link #number} need. */
-  static final int NUMBER_CONTEXTS = 128;
+  public static final int NUMBER_CONTEXTS = 128;
 
   /** The bytes that are being worked on. Those before them change only by a carry. */
   private static final int WINDOW_BYTES = 7;
@@ -34,11 +34,11 @@ final class Coder {
     this.bytes = bytes;
   }
 
-  static Coder writer() {
+  public static Coder writer() {
     return new Coder(false, new byte[64]);
   }
 
-  static Coder reader(byte[] record) {
+  public static Coder reader(byte[] record) {
     var coder = new Coder(true, record);
     for (int i = 0; i < WINDOW_BYTES; i++) {
       coder.offset = coder.offset << Byte.SIZE | coder.byteAt(i);
@@ -46,22 +46,22 @@ final class Coder {
     return coder;
   }
 
-  boolean reading() {
+  public boolean reading() {
     return reading;
   }
 
-  int bit(Odds odds, int context, int bit) {
+  public int bit(Odds odds, int context, int bit) {
     int coded = code(odds.chance(context), bit);
     odds.learn(context, coded);
     return coded;
   }
 
-  boolean flag(Odds odds, int context, boolean flag) {
+  public boolean flag(Odds odds, int context, boolean flag) {
     return bit(odds, context, flag ? 1 : 0) == 1;
   }
 
   /** The low bits of a value that nothing predicts. */
-  long raw(int bits, long value) {
+  public long raw(int bits, long value) {
     long coded = 0;
     for (int left = bits; left > 0; ) {
       int step = Math.min(left, Short.SIZE);
@@ -76,7 +76,7 @@ final class Coder {
   }
 
   /** One of the spread's symbols, in a single step. */
-  int symbol(Spread spread, int symbol) {
+  public int symbol(Spread spread, int symbol) {
     long unit = range >>> Spread.WHOLE_BITS;
     int coded = symbol;
     if (reading) {
@@ -88,12 +88,12 @@ final class Coder {
   }
 
   /** The contexts that the odds of a {@link #symbol} need. */
-  static int symbolContexts(int symbols) {
+  public static int symbolContexts(int symbols) {
     return 1 << width(symbols);
   }
 
   /** One of so many symbols, each with odds of its own, in the contexts from {@code base} on. */
-  int symbol(Odds odds, int base, int symbols, int symbol) {
+  public int symbol(Odds odds, int base, int symbols, int symbol) {
     int width = width(symbols);
     int path = 1;
     for (int shift = width - 1; shift >= 0; shift--) {
@@ -107,7 +107,7 @@ final class Coder {
    *
    * @param kind which run of {@link #NUMBER_CONTEXTS} contexts to use
    */
-  long number(Odds odds, int kind, long value) {
+  public long number(Odds odds, int kind, long value) {
     int base = kind * NUMBER_CONTEXTS;
     int wanted = Long.SIZE - Long.numberOfLeadingZeros(value);
     int length = 0;
@@ -124,12 +124,12 @@ final class Coder {
   }
 
   /** A {@link #number} from 0 to {@code max}. */
-  long number(Odds odds, int kind, long max, long value) {
+  public long number(Odds odds, int kind, long max, long value) {
     return atMost(max, number(odds, kind, value));
   }
 
   /** Ends a record that is being written, with the shortest fraction that lies in the range. */
-  byte[] finish() {
+  public byte[] finish() {
     int length = bytesThatSuffice() - 1;
     if (length < 0 || roundedUp(length) + offset >= range) {
       length++;
@@ -138,7 +138,7 @@ final class Coder {
     return Arrays.copyOf(bytes, position);
   }
 
-  void expectEnd() {
+  public void expectEnd() {
     int spare = position + bytesThatSuffice() - bytes.length;
     if (spare < 0 || spare > 1) {
       throw new BadInput(spare < 0 ? "it has bytes left over" : "it ends too soon");

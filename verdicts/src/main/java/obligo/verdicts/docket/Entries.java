@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 /**
  * A page's entries in the form that is worked on, at some 21 bytes each, open or closed.
@@ -8,7 +8,8 @@ package obligo.verdicts;
  * @param open a bit for each instance
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared, and must not be copied.
-record Entries(int[] indices, int[][] rules, int[] firstInstance, long[] open, long[] outlooks) {
+public record Entries(
+    int[] indices, int[][] rules, int[] firstInstance, long[] open, long[] outlooks) {
   int size() {
     return indices.length;
   }

@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.docket;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -20,6 +20,7 @@ import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
+import obligo.verdicts.triggers.Triggers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,7 @@ public final class Docket {
   private long openInstances;
   private long openEntries;
 
-  Docket(Layout layout, int owner, Rulebook rulebook) {
+  public Docket(Layout layout, int owner, Rulebook rulebook) {
     this.layout = layout;
     this.owner = owner;
     this.rulebook = rulebook;
@@ -170,32 +171,32 @@ public final class Docket {
     return openEntries;
   }
 
-  boolean isHub() {
+  public boolean isHub() {
     return layout.isHub(owner);
   }
 
-  int nodes() {
+  public int nodes() {
     return layout.nodes();
   }
 
-  boolean started() {
+  public boolean started() {
     return started;
   }
 
-  Rulebook rulebook() {
+  public Rulebook rulebook() {
     return rulebook;
   }
 
   /** Takes a longer book. Nothing that its new versions govern may have been declared. */
-  void learn(Rulebook longer) {
+  public void learn(Rulebook longer) {
     rulebook = longer;
   }
 
-  News news() {
+  public News news() {
     return news;
   }
 
-  Triggers triggersAt(long epoch) {
+  public Triggers triggersAt(long epoch) {
     Rulebook.Version version = rulebook.inForceAt(Math.max(epoch, 0));
     Triggers triggers = triggersByVersion.get(version.number());
     if (triggers == null) {
@@ -207,7 +208,7 @@ public final class Docket {
   }
 
   /** The entry of a hub's page with this key, if it has any rules. */
-  Page.Builder global(long key) {
+  public Page.Builder global(long key) {
     Triggers triggers = triggersAt(key);
     int[] rules = key == Page.START ? triggers.onStart() : triggers.globalAt(key);
     return new Page.Builder().add(VerdictSink.NONE, rules);
@@ -224,7 +225,7 @@ public final class Docket {
    * Refuses a report that would declare an instance again, or decide one that is not open. This
    * does not rely on the codec: it is the last guard of "exactly one verdict".
    */
-  void check(Report report) {
+  public void check(Report report) {
     require(report.next() >= next && (report.started() || !started), "goes back in time");
     Map<Long, Page> fresh = new HashMap<>();
     for (Report.Declaration declaration : report.declared()) {
@@ -243,7 +244,7 @@ public final class Docket {
   }
 
   /** Follows a report that has passed {@link #check}, and gives out its verdicts. */
-  void follow(Report report, VerdictSink sink) {
+  public void follow(Report report, VerdictSink sink) {
     List<Page> declared = new ArrayList<>();
     report.declared().forEach(declaration -> declared.add(declaration.page()));
     adopt(report.next(), report.started(), declared);

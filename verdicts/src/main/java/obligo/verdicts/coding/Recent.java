@@ -1,4 +1,4 @@
-package obligo.verdicts;
+package obligo.verdicts.coding;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,14 +9,14 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
 /** The values that were coded last, latest first, so that one that comes again is only named. */
-final class Recent<T> {
+public final class Recent<T> {
   private static final int CAPACITY = 128;
 
   private final List<T> values = new ArrayList<>();
   private final Odds ranks = new Odds(Coder.NUMBER_CONTEXTS);
 
   /** Codes a value by its rank, or else through {@code inFull}. */
-  T code(Coder coder, T value, UnaryOperator<T> inFull) {
+  public T code(Coder coder, T value, UnaryOperator<T> inFull) {
     int wanted = coder.reading() ? 0 : values.indexOf(value) + 1;
     int rank = (int) coder.number(ranks, 0, values.size(), wanted);
     values.addFirst(rank == 0 ? inFull.apply(value) : values.remove(rank - 1));
@@ -26,13 +26,13 @@ final class Recent<T> {
     return values.getFirst();
   }
 
-  void save(ByteWriter out, Consumer<T> writer) {
+  public void save(ByteWriter out, Consumer<T> writer) {
     ranks.save(out);
     out.writeVarint(values.size());
     values.forEach(writer);
   }
 
-  void load(ByteReader in, Supplier<T> reader) {
+  public void load(ByteReader in, Supplier<T> reader) {
     ranks.load(in);
     for (int left = in.readBelow(CAPACITY + 1); left > 0; left--) {
       values.add(reader.get());
