@@ -126,3 +126,18 @@ member counted both by the pool and directly. A break in a feed that goes unnoti
 gap told before its mark, changed no verdict.
 
 `pooled_healthy` found a real one: idle members, which end their epochs far ahead, made the busy ones look late.
+
+## What a reading found, and seeds did not
+
+A reader who had written none of it found three faults in the second pool. Each has a test that failed first.
+
+- **A verdict that never comes** (`CasesTest`). When a hub goes, a case asks again strand by strand, and goes to the shelf if a group's
+  strand has no pool left. That released what it had just asked for an earlier strand. The next case with the same key then shared
+  that obligation, which nobody would answer. It takes two pooled strands, a key that is no uuid and repeats within an epoch, and
+  a second key that differs in its hub.
+- **No bound on a hub's memory** (`PoolTest`). A pool looked at how much it held only when its level rose. With most members away the
+  level stands still, while the others feed on. It now looks by the clock.
+- **Tickets mistaken for each other** (`PoolTest`). An owner told a new hub to end the old hub's ticket. The new one numbers from 0
+  too, so it could take that for the end of a feed, which the node would go on sending in vain.
+
+Not mended: while most members of a group are away, none of them is left out, since the level is their median.

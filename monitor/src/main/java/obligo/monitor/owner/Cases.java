@@ -255,7 +255,8 @@ final class Cases {
       question.parameters().forEach(field -> values.add(Keys.valueOf(asking.trigger, field)));
       alike = new Alike(source, question, asking.anchor(), resume, values);
       Obligation asked = justAsked.get(alike);
-      if (asked != null) {
+      // Its only case may have gone to the shelf since, for want of a stand-in for another strand.
+      if (asked != null && !asked.isReleased()) {
         asked.share(asking);
         return asked;
       }

@@ -28,6 +28,7 @@ public final class HubPools {
   private static final int WISH_EPOCHS = 10;
 
   private static final int LONGEST_REST_EPOCHS = 600;
+  private static final int MOST_HELD = 6_000_000;
 
   /** How long a subject has no pool, after one has closed. */
   private record Rest(int epochs, long untilMs) {}
@@ -48,7 +49,8 @@ public final class HubPools {
     this.tuning = seating.tuning();
     this.layout = seating.layout();
     this.tickets = new long[layout.nodes()];
-    this.setting = new Pool.Setting(seating, plans, conversations, pace, node -> tickets[node]++);
+    this.setting =
+        new Pool.Setting(seating, plans, conversations, pace, node -> tickets[node]++, MOST_HELD);
     this.subjects = new Subjects(plans);
   }
 

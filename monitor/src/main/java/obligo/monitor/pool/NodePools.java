@@ -105,9 +105,10 @@ public final class NodePools implements StandIns {
     }
   }
 
+  /** The new hub is told nothing: it gives the same numbers to tickets of its own. */
   public void restarted(int hub) {
     feeds.restarted(hub);
-    leave(patron -> patron.share.hub() == hub);
+    dissolve(patron -> patron.share.hub() == hub);
   }
 
   /** Time has passed, and epochs may have been saved. */
@@ -147,15 +148,21 @@ public final class NodePools implements StandIns {
   }
 
   private void leave(Predicate<Patron> ended) {
-    for (Patron patron : patrons.stream().filter(ended).toList()) {
-      Conversation conversation = conversations.with(patron.share.hub());
+    for (Patron patron : dissolve(ended)) {
+      conversations.with(patron.share.hub()).tell(new Note.End(patron.ticket).encode());
+    }
+  }
+
+  private List<Patron> dissolve(Predicate<Patron> ended) {
+    List<Patron> dissolved = patrons.stream().filter(ended).toList();
+    for (Patron patron : dissolved) {
       patrons.remove(patron);
       place(patron.share, null);
       patron.dissolve();
-      conversation.drop(patron);
-      conversation.tell(new Note.End(patron.ticket).encode());
+      conversations.with(patron.share.hub()).drop(patron);
       anyDissolved = true;
     }
+    return dissolved;
   }
 
   private void place(Share share, @Nullable Patron patron) {

@@ -29,20 +29,19 @@ final class Pool {
   /** The same: how far apart marks are owed, when a member that is catching up brings them. */
   private static final int BETWEEN_MARKS = 30;
 
-  /** Watches and events together. */
-  private static final int MOST_HELD = 6_000_000;
-
   /**
    * What all the pools of a hub share.
    *
    * @param tickets gives a new one for a node
+   * @param mostHeld watches and events together, beyond which a pool closes
    */
   record Setting(
       Seating seating,
       Plans plans,
       Conversations conversations,
       Pace pace,
-      IntToLongFunction tickets) {}
+      IntToLongFunction tickets,
+      int mostHeld) {}
 
   private final Setting setting;
   private final Share share;
@@ -133,6 +132,7 @@ final class Pool {
     if (nowMs >= retryAtMs && !over) {
       retryAtMs = nowMs + (long) RETRY_EPOCHS * setting.seating.tuning().epochMs();
       retry();
+      limitMemory();
     }
     boolean beaten = beat(nowMs);
     if (members.hasNews() && (beaten || nowMs >= markAtMs)) {
@@ -161,12 +161,16 @@ final class Pool {
         beatenLevel = level;
         beatAtMs = Long.MAX_VALUE;
         setting.pace.beat(level - 1);
-        customers.values().forEach(customer -> customer.answerer.limitBacklog());
-        over |= members.matcher.watches() + members.matcher.events() > MOST_HELD;
         return true;
       }
     }
     return false;
+  }
+
+  /** By the clock, as the level stands still while most members are away, and the rest feed on. */
+  private void limitMemory() {
+    customers.values().forEach(customer -> customer.answerer.limitBacklog());
+    over |= members.matcher.watches() + members.matcher.events() > setting.mostHeld;
   }
 
   private void review() {
