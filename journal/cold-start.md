@@ -51,7 +51,13 @@ In the last two rows the drivers had also prepared their first 80 epochs before 
 - That first try took its ports from the kernel, and 27 of 140 rehearsals lost one to another process. Free ports from our own ranges
   collided too. Each rehearsal now has a loopback address of its own, made from its pid.
 
-**What is left.** The first four seconds are late, on the slowest machines by up to 3 s. In the first row one driver's subscriber got nothing for 17 s, while its
+On another 34 machines, with later code, the slowest was ready after 60 to 120 s, and four runs began before it was. So a rehearsal now stops after 35 s. With that the slowest
+was ready after 122 s, the making of the cache included. **But the gain did not repeat:** verdicts were up to 6.4 s late, and some late until second 16, with the median machine 77% busy. Settlement nodes
+compiled with a whole core, against 16% above. Earlier on those machines, `unaddressed` and `scattered` were late for 5 s, and local journals for 2. We could not tell apart the
+machines' slowing, the later code, and one change of ours: in the row above, a busy process did the backtest as well, and now it sends more events through the real servers in its place.
+Forbidding the optimising compiler its speculation (`PerMethodTrapLimit=0`) was tried in one of those runs, and changed less than the runs differed.
+
+**What is left.** The first 2 to 16 seconds are late, by up to 6 s. In the first row one driver's subscriber got nothing for 17 s, while its
 machine was saturated and the other drivers got their verdicts; we did not find why, and did not see it again.
 
 **Not built.** Rehearsing on the deployment's own rules needs events that trigger them. Lower compiler thresholds were not tried: the

@@ -68,3 +68,27 @@ The other late verdicts of these runs met no silence. They came in bursts, from 
 
 **Clocks** were up to 44 ms from the first machine's. Drivers now measure that and keep to the first machine's time, and no verdict has seemed early since. They also run a probe
 like the one above, and watch the kernel's TCP timeouts, so that each report says which late verdicts met an outage. Its first version blamed the network for the pauses of its own JVM.
+
+## The variants, at a quarter of the size
+
+Larger clusters were not to be had, so these ran on 34 machines in two sites, with 100 nodes and 500,000 events a second: about the full size's load on each machine.
+`one-settler` had 48 nodes and 1,000,000 a second, half of it through one process on 8 cores. One run each, no verdict wrong. The machines' speeds vary, also
+from one run to the next.
+
+| run | commit | steady s | byte, message, total, lean share % | steady p50, p99, p99.9, max ms | over 500 ms | of which in an outage | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `journal: local` | 7b06c0f | 30 | 5.8, 0.83, 8.5, 12.4 | 164, 318, 374, 851 | 6,418 | 6,414 | 12.7 |
+| `unaddressed` | 7b06c0f | 30 | 14.4, 1.73, 123.0, 30.5 | 180, 385, 530, 1,253 | 65,932 | 7,278 | 21.6 |
+| `scattered` | 7b06c0f | 30 | 15.1, 1.85, 121.7, 31.8 | 163, 350, 426, 770 | 8,046 | 0 | 24.9 |
+| `one-settler` | 7b06c0f | 30 | 4.3, 0.44, 111.0, 9.3 | 278, 1,323, 1,439, 1,790 | 20.6 M | 9.0 M | 25.3 |
+| `one-settler` | 5175c0d | 30 | 4.4, 0.47, 112.3, 9.4 | 238, 844, 1,345, 2,259 | 4.4 M | 3.1 M | 32.2 |
+| `meridian` | 5175c0d | 300 | 5.9, 1.88, 114.5, 12.5 | 185, 395, 6,099, 13,375 | 2.5 M | 1.0 M | 18.3 |
+
+- In the first row, outages of up to 1,016 ms touched 11% of the epochs, and explain all but four late verdicts. In the others they explain little: where
+  late verdicts and outages both come from a saturated machine, meeting is no proof.
+- In `meridian`, some drivers began 4 s late, which took 22 s to make up. After that three quarters of the late verdicts were of one machine, which had five nodes and
+  was 87% busy, where it had been 60% ten minutes before. Its driver used 39% of a core and its nodes 89%. The worst then was 3.8 s. The separate probe lost nothing,
+  and saw one machine's ways to two others stand still for a second. The kernel's byte counts were 1.000 of the program's. The largest RSS stayed between 514 and 587 MiB.
+- Its message share had been 1.64% before datagrams and other changes; three short runs gave 1.87 to 1.91%. The settlement nodes sent 1,383 messages a second, against 718.
+- The one settler's monitor thread used 59% and then 52% of a core, so twice the rate would not fit. In the first run its driver paused for up to 1.1 s; in the second the driver had ZGC, and
+  the regions' machines were saturated by compiling for the first ten seconds.

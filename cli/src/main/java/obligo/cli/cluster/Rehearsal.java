@@ -43,6 +43,9 @@ final class Rehearsal {
   private static final int EPOCHS = 60;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
+  /** A machine that is too slow for the whole of it must still come to serve. */
+  private static final Duration LIMIT = Duration.ofSeconds(35);
+
   /** For each node and epoch. The optimising compiler needs the larger number. */
   private static final int BUSY_ASKS = 300;
 
@@ -67,8 +70,10 @@ final class Rehearsal {
       """;
 
   private final int asksAnEpoch;
+  private final long untilNanos;
 
-  Rehearsal(int asksAnEpoch) {
+  Rehearsal(int asksAnEpoch, Duration limit) {
+    this.untilNanos = System.nanoTime() + limit.toNanos();
     this.asksAnEpoch = asksAnEpoch;
   }
 
@@ -78,7 +83,7 @@ final class Rehearsal {
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     if (arguments.length == 0) {
-      var _ = new Rehearsal(QUIET_ASKS).run();
+      var _ = new Rehearsal(QUIET_ASKS, LIMIT).run();
       System.exit(0);
     }
     try {
@@ -99,7 +104,7 @@ final class Rehearsal {
     PrintStream log = System.err;
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
     try {
-      var _ = new Rehearsal(busy ? BUSY_ASKS : QUIET_ASKS).run();
+      var _ = new Rehearsal(busy ? BUSY_ASKS : QUIET_ASKS, LIMIT).run();
     } catch (IOException | RuntimeException e) {
       log.println("going on without a rehearsal: " + e);
     } finally {
@@ -162,18 +167,24 @@ final class Rehearsal {
             Ledger.open(connection.replicasOf(node).withPatience(PATIENCE), NAMES.get(node)));
       }
       Thread.startVirtualThread(() -> count(subscriber));
-      for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      for (int epoch = 0; epoch < EPOCHS && hasTime(); epoch++) {
         for (int node = 0; node < NODES; node++) {
           var _ = ledgers.get(node).send(batch(node, epoch));
         }
         ledgers.forEach(Ledger::flush);
       }
-      ledgers.forEach(ledger -> ledger.closeNode().join());
-      connection.awaitSettled(() -> {});
+      if (hasTime()) {
+        ledgers.forEach(ledger -> ledger.closeNode().join());
+        connection.awaitSettled(() -> {});
+      }
       var _ = connection.traffic();
     } finally {
       ledgers.forEach(Ledger::abort);
     }
+  }
+
+  private boolean hasTime() {
+    return untilNanos - System.nanoTime() > 0;
   }
 
   private static long count(Subscriber subscriber) {
