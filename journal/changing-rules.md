@@ -56,8 +56,51 @@ mid-run left all 2.7 million verdicts right, and cost no monitor its lease. The 
 In another run (6 nodes, 500 rules) four changes were made: one while a partition's leader was paused, and one while partition 0's was
 killed. That one got 503 three times and then its version, and the same answer when it was sent again. All 775,792 verdicts were right.
 
-The pause at a change is compiling, on the monitors' threads and the register's: in a new JVM, 308 ms of CPU for the rules, 211 for their plan and 232
-for the index of triggers. Doing it on another thread would remove the pause, and has not been built.
+That pause was compiling, on the monitors' threads and the register's: in a new JVM, 308 ms of CPU for the rules, 211 for their plan and 232
+for the index of triggers.
+
+## Compiling ahead
+
+| option | verdict |
+| --- | --- |
+| hold a version's message back until another thread has compiled it | not built. Owners would learn it at different times, and a letter waits until its reader knows its writer's newest version. On an idle cluster they would also pass the notice, and lose their leases |
+| **learn it at once, compile it when first needed, and have a spare thread need it first** | kept. No message and no state was added, and a spare thread that is late costs only the old pause |
+| send and parse only what changed | kept too. One new rule among 5,000 is 144 bytes rather than 59 KB, and about 50 ms rather than 500 |
+| reuse the plan and the index of triggers as well | not built: the second time in a JVM they take 40 ms each, and their numbering runs through all rules |
+
+A register can no longer refuse rules that do not compile, so the proposer applies its own patch and compares before it proposes.
+Settlers keep their history if the new plan needs the same, and open cases are woken only if some rule has no deadline.
+
+Runs of `tools/operator-cost DIR --nodes 40 --rate 200000 --rules 5000 --seconds 30 --change ...`, with 43 processes on a quiet machine of 32 cores. No verdict was
+wrong. With no change, three runs had a byte share of 5.01%, a p99 of 286 to 288 ms and a worst delay of 399 to 410 ([cost-of-watching.md](cost-of-watching.md)).
+
+| commit | change | byte / message / total / lean, % | p99, ms | worst, ms | cores, at most |
+| --- | --- | --- | --- | --- | --- |
+| `b89946d` | 4 rules, and later 4,500 rewritten | 5.85 / 1.56 / 110.9 / 12.5 | 531, 388, 595 | about 575 in each run at the first; 1,097, 772 and 1,227 at the second | |
+| `8727d60` | 4 rules | 5.04 / 1.49 / 109.9 / 10.8 | 291, 289, 305 | 402, 399, 442 | 15, 18, 19 |
+| `8727d60` | a group gains a member: 4,500 rules | 5.05 / 1.50 / 109.9 / 10.8 | 339, 302, 335 | 568, 474, 479 | 28, 28, 29 |
+
+**Another thread was not enough.** At `b89946d` the delay no longer rose at the start epoch, but did five seconds before it. Four rules cost a process
+130 ms on that thread and 480 with the JIT compiler's, and all 43 spent it in the same moment. Each now waits a random time of up to 2.5 s first.
+
+- **A few rules stay within a twentieth in two runs of three.** The third had 305 and 442 ms, with its worst second six after the start; its cores waited 60 s for the host's, against 4 and 9.
+- **Changing nearly all does not:** the worst delay rose by 18 to 41%, and in one run 181 verdicts took over 500 ms. Parsing in 43 processes takes all of this machine.
+  Putting a group's new members into the compiled rules, rather than parsing them again, would remove most of that, and is not built.
+- The two large changes differ, so their rows do not compare: the first rewrote every rule's text, which presumably is also its byte share.
+
+## Adding events
+
+Journals hold events by number and by layout, and a replica may take over before any of its monitors has heard of a version.
+
+| question | answer | rather than |
+| --- | --- | --- |
+| how does a replica read an event that it has no declaration for? | added types are stored with their own lengths. A monitor passes over them until it knows | logging declarations in every journal, and in its snapshots |
+| how does ingest tell a new type from a wrong one? | it asks partition 0, and says 503 until that answers | 400 from a node that has not heard yet, on which a ledger would give up |
+| what of ledgers that know fewer types? | numbers are only ever added, so any earlier schema's fingerprint is taken | restarting them all |
+| what if undeclared types are let through? | the change is refused, and that setting is now fixed at birth | letting a cut-off node save the new event as payload, which a rule would then report missing |
+
+`./obligo simulate --mode declaring --seed 61000 --seeds 300`: 3,353 faults, 440 changes, 303,828 verdicts, none wrong. The simulator has no ingest and no
+disks, so those rest on two tests with real servers.
 
 ## Resending
 

@@ -57,36 +57,41 @@ So we ran one more series, of `76849c6`, with `--seconds 20`.
 - **Not explained:** three of the twelve runs, two of them unwatched, had a byte share of 8.1 to 9.5% rather than 6.6 to 6.9%, together
   with a lower median delay. None of the six runs in [first-version.md](first-version.md), with the default warm-up, did.
 
-## The watcher
+## Why, and what we did
 
-It takes `DIR`, starts before the benchmark, and lists each request's status and seconds. Only the last round of requests, as the
-cluster stopped, went unanswered.
+A profile of the asked process and of a settlement node, a log of the collector, and reading the code showed these. We mended them
+together, so the table after shows their sum and not their parts.
 
-```bash
-dir=$1
-until [[ -f $dir/processes.json ]]; do sleep 0.2; done
-mapfile -t urls < <(jq -r '.processes[] | "http://\(.host):\(.ports.http)"' "$dir/deployment.json")
-api=${urls[0]}/v1
-ask() { curl -s -H "Authorization: Bearer $(<"$dir/secrets/operator.token")" "$@"; }
-timed() { ask -m 15 -w "$1 %{http_code} %{time_total} %{size_download}\n" -o /dev/null "${@:2}"; }
-every() { while [[ -f $dir/processes.json ]]; do "${@:2}" & sleep "$1"; done; wait; }
-broken() { grep '"broken".*"id".*}$' "$dir/followed" | tail -1 | jq -r "$1"; }
-follow() { ask -N "$api/verdicts?follow=true&only=broken,undecided" >"$dir/$1"; }
-scrape() { for url in "${urls[@]}"; do timed metrics "$url/metrics"; done; }
-inquire() {
-  local instance key
-  instance=$(broken '"rule=\(.rule)&node=\(.node)&epoch=\(.epoch)&index=\(.index)"')
-  key=$(broken '.trigger.id | @uri')
-  [[ $instance ]] || return
-  timed explain "$api/explain?$instance"
-  timed find "$api/instances?key=$key"
-}
-until ask -f -o /dev/null "$api/overview"; do sleep 0.2; done
-follow console &
-follow followed &
-timed catalog "$api/catalog"
-every 3 timed overview "$api/overview" &
-every 5 scrape &
-every 5 inquire &
-wait
+| cause | how we knew | now |
+| --- | --- | --- |
+| every scrape and every overview proved each journal's lead, with an entry that all three replicas sync | the message share rose in every pair; then the code | only `status` does. The others take the lead on trust |
+| `find` decoded every event of every journal, at all nodes at once | 15% of a settlement node's allocation, with one search in 5 s | it looks for the value's bytes first, and decodes only those epochs |
+| a monitor walked all its older cases to say that none was waiting | the code. With deadlines of hours that is millions, at each scrape | it walks them only if some mark is late |
+| a line of JSON with evidence made two generators and a map | as the closing sent every open instance to a follower, the heap grew from 536 to 1,532 MiB in a second, with 91 MiB alive | lines are written by hand |
+| requests shared two carriers with ingest, on virtual threads, which nothing preempts | the code only | requests have threads of the platform |
+| each scrape built thousands of series with the library, and read every rule again for the lean estimate | the code; a scrape took 50 ms | 10 ms, over all processes |
+
+I had expected the doubled memory to be something kept for each follower. Nothing was kept; it was garbage, and the collector grew the heap to keep pace.
+
+`tools/operator-cost` now plays the operator, with the real `./obligo alert` in place of the second follower, and scrapes spread over their interval as Prometheus does.
+These are all its runs of `b89946d`, in their order, on a quiet virtual machine of 32 cores:
+
+```sh
+tools/operator-cost DIR --nodes 40 --rate 200000 --rules 5000 --seconds 30 [--watch console metrics alerts explain find]
 ```
+
+| watched | wrong | byte / message / total / lean, % | steady delay, ms | ack p99 / max | cores | asked process's peak RSS, before / after the closing, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| no | 0 | 5.01 / 1.49 / 109.9 / 10.70 | 156 / 288 / 360 / 403 | 27 / 120 | 6.98 | 703 / 703 |
+| yes | 0 | 5.01 / 1.49 / 109.9 / 10.71 | 155 / 289 / 358 / 403 | 34 / 123 | 7.20 | 674 / 968 |
+| no | 0 | 5.01 / 1.48 / 109.9 / 10.70 | 155 / 288 / 358 / 410 | 28 / 119 | 6.73 | 818 / 818 |
+| yes | 0 | 5.01 / 1.49 / 109.9 / 10.70 | 154 / 286 / 358 / 398 | 37 / 121 | 6.91 | 603 / 881 |
+| no | 0 | 5.00 / 1.48 / 109.9 / 10.70 | 156 / 286 / 360 / 399 | 31 / 121 | 6.76 | 767 / 767 |
+| yes | 0 | 5.01 / 1.48 / 109.9 / 10.70 | 154 / 286 / 358 / 410 | 28 / 122 | 6.94 | 733 / 1,095 |
+| change of the median | | 0 / +1 / 0 / 0% | -1 / -1 / -1 / 0% | +21 / +2% | +3% | -12 / +26% |
+
+- **The shares and the delay stay within a twentieth,** the worst delay too.
+- The p99 of acknowledgements was 7 and 9 ms higher in two pairs, and 3 lower in the third.
+- Following a flood of undecided verdicts still grows the asked process, by a quarter rather than twofold.
+- The monitors themselves became faster between the two series, and the unwatched runs far more alike, so not all of the gain is from the mending above.
+- This is 40 nodes. An overview asks every process, and has not been timed at 400 real ones.
