@@ -83,7 +83,7 @@ wrong. With no change, three runs had a byte share of 5.01%, a p99 of 286 to 288
 **Another thread was not enough.** At `b89946d` the delay no longer rose at the start epoch, but did five seconds before it. Four rules cost a process
 130 ms on that thread and 480 with the JIT compiler's, and all 43 spent it in the same moment. Each now waits a random time of up to 2.5 s first.
 
-- **A few rules stay within a twentieth in two runs of three.** The third had 305 and 442 ms, with its worst second six after the start; its cores waited 60 s for the host's, against 4 and 9.
+- **A few rules stay within a twentieth in two runs of three.** The third had 305 and 442 ms, its worst six seconds after the start; its cores waited 60 s for the host's, against 4 and 9.
 - **Changing nearly all does not:** the worst delay rose by 18 to 41%, and in one run 181 verdicts took over 500 ms. Parsing in 43 processes takes all of this machine.
   Putting a group's new members into the compiled rules, rather than parsing them again, would remove most of that, and is not built.
 - The two large changes differ, so their rows do not compare: the first rewrote every rule's text, which presumably is also its byte share.

@@ -69,7 +69,7 @@ together, so the table after shows their sum and not their parts.
 | a monitor walked all its older cases to say that none was waiting | the code. With deadlines of hours that is millions, at each scrape | it walks them only if some mark is late |
 | a line of JSON with evidence made two generators and a map | as the closing sent every open instance to a follower, the heap grew from 536 to 1,532 MiB in a second, with 91 MiB alive | lines are written by hand |
 | requests shared two carriers with ingest, on virtual threads, which nothing preempts | the code only | requests have threads of the platform |
-| each scrape built thousands of series with the library, and read every rule again for the lean estimate | the code; a scrape took 50 ms | 10 ms, over all processes |
+| each scrape built thousands of series with the library, and read every rule again for the lean estimate | the code only | those series are written by hand, and the rules are read once |
 
 I had expected the doubled memory to be something kept for each follower. Nothing was kept; it was garbage, and the collector grew the heap to keep pace.
 
