@@ -11,6 +11,7 @@ from types import SimpleNamespace
 from faultcheck.checks import check
 from faultcheck.oracle import Oracle
 from faultcheck.record import Record
+from faultcheck.rules import Business
 from faultcheck.trace import position_after
 from faultcheck.workload import Workload, topology
 
@@ -27,7 +28,7 @@ class ChecksTest(unittest.TestCase):
             batches = [workload.batch(node, number) for number in range(60)]
             self.streams[f"batches-{node}"] = [{"at": n, "due": n, "batch": batch} for n, batch in enumerate(batches)]
             self.streams[f"exchanges-{node}"] = [self.exchange("send", n + 0.1, position_after(b)) for n, b in enumerate(batches)]
-        self.owed = Oracle(SHAPE["groups"], self.record()).judge()
+        self.owed = Oracle(Business(SHAPE["groups"]), self.record()).judge()
         self.lines = [{**instance._asdict(), "verdict": owed.allowed[0], "version": 1} for instance, owed in self.owed.items()]
         self.met = next(line for line in self.lines if line["verdict"] == "met")
 
@@ -79,6 +80,23 @@ class ChecksTest(unittest.TestCase):
         instance = [self.met[field] for field in ("rule", "node", "epoch", "index")]
         self.streams["stories"] = [{"at": 100, "instance": instance, "outcome": "broken", "logged": "met"}]
         self.assert_caught("stories-are-right")
+
+    def test_a_change_of_rules_that_overwrites_another(self):
+        self.streams["rivals"] = [{"dry_run": False, "status": 200}]
+        self.assert_caught("rules-change-once")
+
+    def test_only_an_instance_with_no_deadline_that_a_change_overtook_may_be_undecided(self):
+        self.streams["changes"] = [{"version": 2, "status": 200, "reply": json.dumps({"version": 2, "start": 20})}]
+        business = Business(SHAPE["groups"], orders=2000)
+        workload = business.workload(seed=1, rate=40)
+        for node in SHAPE["nodes"]:
+            self.streams[f"batches-{node}"] = [{"at": n, "due": n, "batch": workload.batch(node, n)} for n in range(60)]
+        owed = Oracle(business, self.record()).judge()
+        either = {instance for instance, o in owed.items() if len(set(o.allowed)) > 1}
+        self.assertTrue(either)
+        self.assertLessEqual({i.rule for i in either}, {"crew_ships_some_day", "crew_runs_some_day", "crew_never_runs_twice"})
+        self.assertTrue(all(i.epoch < 20 for i in either))
+        self.assertTrue(any(i.rule == "crew_ships_some_day" and i.epoch < 20 and i not in either for i in owed))
 
     def test_a_position_that_goes_back(self):
         self.streams["exchanges-r0"].append(self.exchange("position", 70, (3, 0)))

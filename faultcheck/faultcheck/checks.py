@@ -136,6 +136,9 @@ def check(deployment, record, owed):
     for change in record.read("changes"):
         if change["status"] not in (200, *TRY_AGAIN) or (change["status"] == 200 and json.loads(change["reply"])["version"] != change["version"]):
             violations.add("rules-change-once", str(change))
+    for rival in record.read("rivals"):
+        if rival["status"] not in (200 if rival["dry_run"] else 409, *TRY_AGAIN):
+            violations.add("rules-change-once", str(rival))
     for entry in record.read("stuck"):
         violations.add("recovers", entry["why"])
     if not complete and not record.read("stuck"):

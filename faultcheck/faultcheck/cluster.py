@@ -59,8 +59,8 @@ class Cluster:
     def _hosts(self, names):
         return [self._deployment.processes[name]["host"] for name in names]
 
-    def drop(self, senders, receivers, percent=100):
-        self._network.drop(self._hosts(senders), self._hosts(receivers), percent)
+    def drop(self, senders, receivers, percent=100, only=""):
+        self._network.drop(self._hosts(senders), self._hosts(receivers), percent, only)
 
     def cut(self, side, other_side):
         """Clients still reach both sides."""
@@ -70,7 +70,10 @@ class Cluster:
     def cut_copying(self, name, others):
         """The replicas cannot reach each other, but their monitors still can."""
         for sender, receiver in [pair for other in others for pair in ((name, other), (other, name))]:
-            self._network.drop(self._hosts([sender]), self._hosts([receiver]), port=self._deployment.processes[receiver]["ports"]["copy"])
+            self.drop([sender], [receiver], only=f"tcp dport {self._deployment.processes[receiver]['ports']['copy']}")
+
+    def echo_datagrams(self, seconds, seed):
+        return self._network.echo_datagrams(seconds, seed)
 
     def heal(self):
         self._network.heal()

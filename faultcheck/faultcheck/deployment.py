@@ -2,18 +2,17 @@
 import json
 import ssl
 import subprocess
+from dataclasses import asdict
 
-from .rules import rules_text
-from .workload import topology
+from .rules import Business
 
 
-def prepare(obligo, folder, nodes, journal, machines, retention, logins, pooling):
+def prepare(obligo, folder, business, journal, machines, retention, pooling):
     workload, cluster = folder / "workload", folder / "cluster"
     workload.mkdir(parents=True)
-    shape = topology(nodes)
-    (workload / "topology.json").write_text(json.dumps(shape))
-    (workload / "rules.obl").write_text(rules_text(1, logins))
-    (folder / "logins.json").write_text(json.dumps(logins))
+    (workload / "topology.json").write_text(json.dumps(business.topology(1)))
+    (workload / "rules.obl").write_text(business.text(1))
+    (folder / "business.json").write_text(json.dumps(asdict(business)))
 
     def run(*arguments):
         done = subprocess.run([obligo, *arguments], capture_output=True, text=True)
@@ -29,7 +28,7 @@ def prepare(obligo, folder, nodes, journal, machines, retention, logins, pooling
         plan["settings"]["journal_retention_epochs"] = retention
         plan["settings"]["tuning"]["checkpoint_epochs"] = max(1, retention // 2)
     (cluster / "deployment.json").write_text(json.dumps(plan, indent=1))
-    roles = ["reader", "operator", *(f"ledger:{node}" for node in shape["nodes"])]
+    roles = ["reader", "operator", *(f"ledger:{node}" for node in business.nodes)]
     tokens = {role: run("token", cluster / "deployment.json", role) for role in roles}
     (folder / "tokens.json").write_text(json.dumps(tokens))
 
@@ -37,9 +36,9 @@ def prepare(obligo, folder, nodes, journal, machines, retention, logins, pooling
 class Deployment:
     def __init__(self, folder):
         self.folder, self.file = folder, folder / "cluster" / "deployment.json"
-        self.groups = json.loads((folder / "workload" / "topology.json").read_text())["groups"]
+        self.business = Business(**json.loads((folder / "business.json").read_text()))
+        self.groups = self.business.groups
         self.tokens = json.loads((folder / "tokens.json").read_text())
-        self.logins = json.loads((folder / "logins.json").read_text())
         self.tls = ssl.create_default_context(cafile=folder / "cluster" / "secrets" / "ca.crt")
         self.reload()
 
@@ -50,6 +49,7 @@ class Deployment:
         self.seats = {node["name"]: node["seats"] for node in plan["nodes"]}
         self.partition_of = {node["name"]: node["partition"] for node in plan["nodes"]}
         self.partitions = [partition["seats"] for partition in plan["partitions"]]
+        self.log_processes = sorted({seat for seats in self.partitions for seat in seats})
 
     def address(self, name):
         return self.processes[name]["host"], self.processes[name]["ports"]["http"]

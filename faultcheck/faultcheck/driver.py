@@ -1,5 +1,6 @@
 """All the clients of a run. The driver needs only addresses: it neither starts processes nor injects faults."""
 import random
+import re
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,6 @@ from .ledger import Ledger
 from .prober import Prober
 from .subscriber import Subscriber
 from .web import NO_ANSWER, Caller
-from .workload import Workload
 
 # The only limit in time that can fail a run. It is there to tell 'never' from 'late', so it is far above every target.
 PATIENCE_S = 120
@@ -22,10 +22,11 @@ class Stuck(Exception):
 
 class Driver:
     def __init__(self, deployment, recorder, seed, rate, change_rules, explain):
-        self.deployment, self.recorder, self._seed, self._rate = deployment, recorder, seed, rate
+        self.deployment, self.recorder, self._seed = deployment, recorder, seed
+        self._workload = deployment.business.workload(seed, rate)
         self._caller, self._random = Caller(deployment), random.Random(seed)
         self.ledgers, self._subscribers, self._inquirers, self._explain = {}, [], [], explain
-        self._amenders = [Amender(deployment, recorder, seed)] if change_rules else []
+        self.amenders = [Amender(deployment, self._workload, recorder, seed)] if change_rules else []
 
     def say(self, text):
         print(f"{self.recorder.now():7.1f}  {text}", file=sys.stderr, flush=True)
@@ -61,11 +62,18 @@ class Driver:
     def caught_up(self):
         return all(ledger.closed or ledger.lag_s() < 2 for ledger in self.ledgers.values())
 
+    def note_datagrams(self, when):
+        """Shows whether datagrams were in use at all. Each process counts from its own start."""
+        pages = [self._caller.call(p, "/metrics", self.deployment.tokens["reader"]).text for p in self.deployment.processes]
+        self.recorder.write("datagrams", when=when, **{
+            name: round(sum(float(count) for page in pages for count in re.findall(rf"^obligo_{name}_total\S* (\S+)$", page, re.M)))
+            for name in ("sent_datagrams", "link_fallbacks")})
+
     def start(self):
         self.await_health()
         self.recorder.write("clock", unix=time.time())
-        workload, origin = Workload(self.deployment.groups, self._seed, self._rate, self.deployment.logins), self.recorder.now()
-        self.ledgers = {node: Ledger(node, self.deployment, workload, self.recorder, origin) for node in self.deployment.seats}
+        origin = self.recorder.now()
+        self.ledgers = {node: Ledger(node, self.deployment, self._workload, self.recorder, origin) for node in self.deployment.seats}
         self._subscribers = [
             *(self._subscriber(f"steady-{n}") for n in range(3)),
             self._subscriber("restless", stay_s=0.4),
@@ -74,7 +82,7 @@ class Driver:
         probers = [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
         if self._explain:
             self._inquirers = [Inquirer(list(self.ledgers.values()), self.deployment, self.recorder, self._seed)]
-        for client in [*self.ledgers.values(), *probers, *self._subscribers, *self._amenders, *self._inquirers]:
+        for client in [*self.ledgers.values(), *probers, *self._subscribers, *self.amenders, *self._inquirers]:
             client.start()
 
     def _subscriber(self, name, **habits):
@@ -83,9 +91,10 @@ class Driver:
     def finish(self):
         """Closes every node, so that each instance is owed its verdict, and lets the subscribers read to the end."""
         self.await_health()
-        for amender in self._amenders:
+        for amender in self.amenders:
             amender.stop()
             self.wait_for("the change of rules is answered", lambda: not amender.is_alive())
+        self.note_datagrams("the end")
         self.recorder.write("phases", phase="closing")
         for ledger in self.ledgers.values():
             ledger.closing = True

@@ -15,6 +15,8 @@ from .workload import EPOCH_S
 OUTAGE_S = 7  # longer than the 5 s within which another machine should have taken over
 CALM_S = 4
 KINDS = ("region", "settlement", "log")
+BLOWS = ("killed", "paused", "cut off")
+UDP = "meta l4proto udp"
 
 
 class Nemesis:
@@ -222,6 +224,85 @@ class Nemesis:
             time.sleep(OUTAGE_S)
             self._cluster.heal()
 
+    def lose_datagrams(self, name, percent=100, only=UDP):
+        with self._fault(name, self._everyone):
+            self._driver.note_datagrams(f"before {name}")
+            self._cluster.drop(self._everyone, self._everyone, percent, only)
+            time.sleep(OUTAGE_S)
+            self._cluster.heal()
+
+    def echo_datagrams(self, percent):
+        """Each datagram comes again up to 3 s later, some with a bit flipped. Where the first was lost, that reorders them."""
+        victim = self._group("log")[0]
+        with self._fault(f"datagrams are repeated and spoiled, {percent}% are lost, and a log leader restarts", self._everyone):
+            self._driver.note_datagrams("before datagrams are repeated")
+            self._cluster.drop(self._everyone, self._everyone, percent, UDP)
+            with ThreadPoolExecutor() as pool:
+                echoed = pool.submit(self._cluster.echo_datagrams, 2 * OUTAGE_S, self._random.random())
+                time.sleep(OUTAGE_S)
+                self._cluster.kill(victim)
+                self._cluster.start(victim)
+            self._driver.say(f"{echoed.result()} datagrams were repeated")
+            self._cluster.heal()
+
+    def mute_datagrams(self, kind):
+        victim = self._group(kind)[:1]
+        with self._fault(f"only the datagrams that a {kind} leader sends are lost", victim):
+            self._driver.note_datagrams(f"before a {kind} leader's are lost")
+            self._cluster.drop(victim, self._others(*victim), only=UDP)
+            time.sleep(OUTAGE_S)
+            self._cluster.heal()
+
+    def _hubs(self):
+        return sorted({p.get("led_by") or self._deployment.partitions[p["partition"]][0] for p in self._status()["partitions"]})
+
+    def _strike(self, victims, how, seconds):
+        cluster, others = self._cluster, self._others(*victims)
+        if how == "killed":
+            cluster.kill(*victims)
+        elif how == "paused":
+            cluster.pause(*victims)
+        else:
+            cluster.cut(victims, others)
+        time.sleep(seconds)
+        if how == "killed":
+            cluster.start(*victims)
+        cluster.resume(*victims)
+        cluster.heal()
+
+    def strike_hubs(self, how):
+        """The log's leaders gather what many nodes say, so some of them fail together with one who has just told them."""
+        with self._fault(f"log leaders and a node's leader are {how}, three times", self._everyone):
+            for _ in range(3):
+                hubs = self._hubs()
+                victims = [*self._random.sample(hubs, self._random.randint(1, len(hubs))), self._group(self._random.choice(KINDS[:2]))[0]]
+                self._strike(victims, how, self._random.uniform(0.8, 3))
+                time.sleep(self._random.uniform(1, 3))
+
+    def part_hubs(self):
+        """They keep their followers, and so their lead."""
+        hubs, members = self._hubs(), self._random.sample(list(self._deployment.seats), 3)
+        with self._fault("log leaders lose each other, and then three nodes", self._everyone):
+            for hub in hubs:
+                self._cluster.drop([hub], [other for other in hubs if other != hub])
+            time.sleep(OUTAGE_S)
+            self._cluster.heal()
+            self._cluster.cut(hubs, members)
+            time.sleep(OUTAGE_S)
+            self._cluster.heal()
+
+    def strike_change(self, how):
+        """Strikes within the moments that a change of rules takes to be agreed: first a log leader, then a node, which misses it."""
+        asking = self._driver.amenders[0].asking
+        for kind, outage_s in (("log", 2), ("log", 2), (self._random.choice(KINDS[:2]), OUTAGE_S)):
+            victim = self._group(kind)[:1]
+            with self._fault(f"a {kind} leader is {how} as the rules change", victim):
+                asking.clear()
+                self._driver.wait_for("the next change of rules", lambda: asking.wait(5))
+                time.sleep(self._random.uniform(0, 0.25))
+                self._strike(victim, how, outage_s)
+                self._driver.await_health()
+
     def _spoil(self, victim, how):
         self._cluster.kill(victim)
         if how == "empty":
@@ -378,6 +459,13 @@ SCENARIOS = {
     "storm": [N.storm],
     "flap": each(N.flap),
     "depose": each(N.depose),
+    "datagrams": [partial(N.echo_datagrams, percent=0), partial(N.echo_datagrams, percent=25), *each(N.mute_datagrams, KINDS[1:]),
+                  partial(N.lose_datagrams, name="30% of datagrams are lost", percent=30),
+                  partial(N.lose_datagrams, name="large datagrams are lost", only="udp length > 200"),
+                  partial(N.lose_datagrams, name="TCP is blocked", only="meta l4proto tcp"),
+                  partial(N.lose_datagrams, name="UDP is blocked")],
+    "hubs": [*(partial(N.strike_hubs, how=how) for how in BLOWS), N.part_hubs],
+    "amend": [partial(N.strike_change, how=how) for how in BLOWS],
     "closing": [N.closing_storm],
     "absence": [N.long_absence],
     "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],

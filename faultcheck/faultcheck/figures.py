@@ -83,6 +83,16 @@ def story_figures(record):
         yield f"stories by outcome, or status: {dict(Counter(story['outcome'] or story['status'] for story in stories))}"
 
 
+def change_figures(record):
+    if changes := record.read("changes"):
+        yield f"requests to change the rules, by status: {dict(Counter(change['status'] for change in changes))}"
+
+
+def datagram_figures(record):
+    for entry in record.read("datagrams"):
+        yield f"{entry['when']}: {entry['sent_datagrams']} datagrams sent, {entry['link_fallbacks']} fallbacks to TCP"
+
+
 def figures(deployment, record, owed, first_heard):
     return [*delay_figures(deployment, record, owed, first_heard), *status_figures(record), *story_figures(record),
-            *ingest_figures(deployment, record)]
+            *change_figures(record), *datagram_figures(record), *ingest_figures(deployment, record)]

@@ -4,7 +4,6 @@ import threading
 from urllib.parse import urlencode
 
 from .logic import COMPARE
-from .rules import rules_of
 from .trace import Instance
 from .web import Caller
 
@@ -19,7 +18,7 @@ class Inquirer(threading.Thread):
     def __init__(self, ledgers, deployment, recorder, seed):
         super().__init__(daemon=True)
         self._ledgers, self._deployment, self._recorder = ledgers, deployment, recorder
-        self._random, self._caller, self._rules = random.Random(seed), Caller(deployment), rules_of(1, deployment.logins)
+        self._random, self._caller, self._rules = random.Random(seed), Caller(deployment), deployment.business.lasting_rules()
         self._stopping = threading.Event()
 
     def stop(self):

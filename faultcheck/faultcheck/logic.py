@@ -52,6 +52,16 @@ class Field:
         return f"t.{self.name}"
 
 
+@dataclass(frozen=True)
+class Group:
+    """A group whose members change, with those that it has in one version."""
+    name: str
+    members: tuple
+
+    def __str__(self):
+        return self.name
+
+
 class Atom:
     """An event at a place. Tests are (field, sign, value)."""
 
@@ -67,7 +77,9 @@ class Atom:
             return [trigger.node]
         if isinstance(self.place, Field):
             return [trigger.fields[self.place.name]]
-        return trace.groups.get(self.place, [self.place])
+        if isinstance(self.place, Group):
+            return self.place.members
+        return list(trace.batches) if self.place == "all" else trace.groups.get(self.place, [self.place])
 
     def matches(self, trace, node, trigger):
         tests = [(f, sign, trigger.fields[v.name] if isinstance(v, Field) else v) for f, sign, v in self.tests]
@@ -219,6 +231,10 @@ class Rule:
     name: str
     trigger: object
     formula: object
+
+    def has_deadline(self):
+        """The check's rules leave a window out only at the top."""
+        return not isinstance(self.formula, Over) or self.formula.window is not None
 
     def __str__(self):
         trigger = self.trigger if isinstance(self.trigger, str) else f"t: {self.trigger}"

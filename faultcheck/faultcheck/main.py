@@ -20,8 +20,10 @@ from .faults import ONLY_WITH, SCENARIOS, Nemesis
 from .figures import figures
 from .oracle import Oracle
 from .record import Record, Recorder
+from .rules import Business
+from .workload import topology
 
-LOG_PROCESSES = 3
+LOG_PROCESSES_A_SITE = 3
 
 
 def parse_options():
@@ -35,6 +37,8 @@ def parse_options():
     option("--nodes", type=int, default=8)
     option("--rate", type=int, default=2000, help="events a second")
     option("--logins", type=int, default=0, metavar="RATE", help="add this many triggers a second that each ask a whole group")
+    option("--orders", type=int, default=0, metavar="RATE", help="add this many orders a second: serial keys, any node, changing groups")
+    option("--sites", type=int, default=1, help="each has a partition of the log")
     option("--retention", type=int, default=0, metavar="EPOCHS", help="shorten the journal's, so that a short run purges too")
     option("--change-rules", action="store_true", help="apply a new version of the rules every few seconds")
     option("--explain", action="store_true", help="keep asking for the stories of recent instances")
@@ -47,13 +51,15 @@ def parse_options():
         parser.error(f"{options.step} needs --folder")
     if options.journal and ONLY_WITH.get(options.scenario, options.journal) != options.journal:
         parser.error(f"{options.scenario} needs --journal {ONLY_WITH[options.scenario]}")
+    options.change_rules |= options.scenario == "amend"
+    options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders)
     return options
 
 
 def report(folder):
     """Checks a record, and says whether every promise held."""
     deployment, record = Deployment(folder), Record(folder / "record")
-    oracle = Oracle(deployment.groups, record, deployment.logins)
+    oracle = Oracle(deployment.business, record)
     owed = oracle.judge()
     violations, first_heard = check(deployment, record, owed)
     print(f"{oracle.events} events, {len(owed)} instances, heard {dict(Counter(r.verdict for r in first_heard.values()))}")
@@ -79,7 +85,7 @@ def drive(options):
             with contextlib.suppress(OSError, ValueError):  # someone may be writing it
                 deployment.reload()
         driver.finish()
-        driver.read_log("afresh", deployment.partitions[0])
+        driver.read_log("afresh", deployment.log_processes)
     except Stuck as stuck:
         driver.say(stuck)
     driver.halt()
@@ -89,11 +95,13 @@ def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
     print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
           f" --nodes {options.nodes} --rate {options.rate} --logins {options.logins} --retention {options.retention}"
+          f" --orders {options.orders} --sites {options.sites}"
           f"{' --change-rules' * options.change_rules}{' --explain' * options.explain}"
           f"{f' --pooling {options.pooling}' if options.pooling else ''}", flush=True)
     hosts = network.Network()
-    machines = [f"m{n},main,{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES)]
-    prepare(options.obligo, folder, options.nodes, journal, machines, options.retention, options.logins, options.pooling)
+    sites = ["main", *(f"site{n}" for n in range(1, options.sites))]
+    machines = [f"m{n},{sites[n % len(sites)]},{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES_A_SITE * len(sites))]
+    prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.pooling)
     deployment, recorder = Deployment(folder), Recorder(folder / "record")
     cluster = Cluster(options.obligo, deployment, hosts, recorder)
     driver = Driver(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain)
@@ -104,8 +112,8 @@ def run_here(options, folder):
         driver.finish()
         # The log must outlive a crash, and list every instance with no node's help.
         cluster.stop()
-        cluster.start(*deployment.partitions[0])
-        driver.read_log("afresh", deployment.partitions[0])
+        cluster.start(*deployment.log_processes)
+        driver.read_log("afresh", deployment.log_processes)
     except Stuck as stuck:
         driver.say(stuck)
     finally:
@@ -128,8 +136,8 @@ def run_all(options):
 def main():
     options = parse_options()
     if options.step == "prepare":
-        prepare(options.obligo, options.folder, options.nodes, options.journal or "replicated", options.machine, options.retention,
-                options.logins, options.pooling)
+        prepare(options.obligo, options.folder, options.business, options.journal or "replicated", options.machine, options.retention,
+                options.pooling)
         return True
     if options.step == "drive":
         drive(options)

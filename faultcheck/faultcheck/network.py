@@ -3,6 +3,8 @@ import os
 import subprocess
 import sys
 
+from . import echo
+
 SUBNET = "198.18.0"  # reserved for tests of networks
 INSIDE = "FAULTCHECK_ISOLATED"
 
@@ -39,14 +41,16 @@ class Network:
     def enter(self, address):
         return ["ip", "netns", "exec", address]
 
-    def drop(self, senders, receivers, percent=100, port=None):
-        """Loses packets at the receiver, so that the sender is told nothing."""
-        only = f"tcp dport {port}" if port else ""
+    def drop(self, senders, receivers, percent=100, only=""):
+        """Loses packets at the receiver, so that the sender is told nothing. `only` narrows them, in nft's words."""
         share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         for receiver in receivers:
             others = ", ".join(sender for sender in senders if sender != receiver)
             sh(f"ip netns exec {receiver} nft -f -",
                f"table ip faults {{ chain lose {{ type filter hook input priority 0; ip saddr {{ {others} }} {only} {share} drop; }}; }}\n")
+
+    def echo_datagrams(self, seconds, seed):
+        return int(subprocess.check_output([sys.executable, echo.__file__, str(seconds), str(seed)]))
 
     def heal(self):
         sh(" & ".join(f"ip netns exec {address} nft flush ruleset" for address in self._hosts) + "; wait")

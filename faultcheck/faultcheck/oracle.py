@@ -4,10 +4,10 @@ import multiprocessing
 from collections import namedtuple
 from math import inf
 
-from .rules import changing_rules, rules_of
-from .trace import Trace, View, last_epoch_of
+from .trace import EpochView, Trace, View, last_epoch_of
 
-# `allowed` has one verdict, unless a local disk was lost and a gap declared: then None, for no verdict at all, may be among them.
+# `allowed` has one verdict, unless a change of rules may have overtaken an instance with no deadline, or a local disk was lost and a
+# gap declared. None among them stands for no verdict at all.
 Owed = namedtuple("Owed", "allowed provable_at due_at spared")
 WORKERS = 4
 _oracle = None  # for forked workers
@@ -21,11 +21,12 @@ def version_starts(record):
     return {change["version"]: json.loads(change["reply"])["start"] for change in record.read("changes") if change["status"] == 200}
 
 
-def reigns(record, logins):
+def reigns(record, business):
     """Each rule, with the epochs from which and up to which it starts instances."""
-    starts = version_starts(record)
-    return [*((rule, 0, inf) for rule in rules_of(1, logins)),
-            *((rule, start, starts.get(version + 1, inf)) for version, start in starts.items() for rule in changing_rules(version))]
+    starts = {1: 0, **version_starts(record)}
+    return [*((rule, 0, inf) for rule in business.lasting_rules()),
+            *((rule, start, starts.get(version + 1, inf)) for version, start in starts.items()
+              for rule in business.changing_rules(version))]
 
 
 def without_lost(batches, gap):
@@ -34,14 +35,16 @@ def without_lost(batches, gap):
 
 
 class Oracle:
-    def __init__(self, groups, record, logins=0):
+    def __init__(self, business, record):
+        groups = business.groups
         sent = {stream.partition("-")[2]: record.read(stream) for stream in record.streams("batches-")}
         batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
         self._trace = Trace(groups, batches)
         self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
+        self._by_epoch = EpochView(self._trace)
         self._faults = [(fault, self._lacking(sent, fault)) for fault in record.read("faults")]
-        self.reigns, self._after_losses = reigns(record, logins), None
+        self.reigns, self._after_losses = reigns(record, business), None
         if gaps := record.read("gaps"):
             batches = dict(batches)
             for gap in (entry["gap"] for entry in gaps):
@@ -61,14 +64,18 @@ class Oracle:
             return {instance: owed for part in pool.imap(_judge_rule, range(len(self.reigns))) for instance, owed in part}
 
     def judge_rule(self, rule, start, end):
-        surviving = dict(self._after_losses.trace.instances(rule)) if self._after_losses else None
-        return [(instance, self._owed(rule, instance, trigger, surviving)) for instance, trigger in self._trace.instances(rule)
+        surviving = dict(self._after_losses.trace.instances(rule, start)) if self._after_losses else None
+        return [(instance, self._owed(rule, end, instance, trigger, surviving)) for instance, trigger in self._trace.instances(rule, start)
                 if start <= instance.epoch < end]
 
-    def _owed(self, rule, instance, trigger, surviving):
+    def _owed(self, rule, end, instance, trigger, surviving):
         verdict, provable_at = self._as_sent.judge(rule, instance, trigger)
         due_at = self._as_due.judge(rule, instance, trigger)[1]
         allowed = (verdict,)
+        if end < inf and not rule.has_deadline() and not self._by_epoch.decided_before(end, rule, instance, trigger):
+            allowed += ("undecided",)
+        if rule.trigger == "start" and instance.epoch > self._trace.last_epoch:  # every node had closed before its version began
+            allowed += (None,)
         if surviving is not None and instance in surviving:
             allowed += self._after_losses.judge(rule, instance, surviving[instance])[:1]
         elif surviving is not None:

@@ -1,7 +1,10 @@
 """The rules under which the check runs: one or two of each kind that the contract allows."""
-from .logic import Atom, Count, Field, Join, Nodes, Not, Over, Rule, Span, State
+from dataclasses import dataclass
 
-SHARDS = 4
+from . import orders
+from .logic import Atom, Count, Field, Join, Nodes, Not, Over, Rule, Span, State
+from .workload import SHARDS, Workload
+
 DECLARATIONS = """\
 event authorised(id: uuid)
 event hold(id: uuid, account: int, amount: int, ref: text, settle: node, payee: node)
@@ -87,9 +90,32 @@ def changing_rules(version):
         yield Rule(f"coming_and_going_{version % 3}", "epoch", Over("eventually", (0, 3 + version % 5), primary(version % SHARDS)))
 
 
-def rules_of(version, logins):
-    return [*payment_rules(), *global_rules(), *(login_rules() if logins else ()), *changing_rules(version)]
+@dataclass(frozen=True)
+class Business:
+    """What a run monitors: always payments, and perhaps so many logins and orders a second."""
+    groups: dict
+    logins: int = 0
+    orders: int = 0
 
+    @property
+    def nodes(self):
+        return self.groups["regions"] + self.groups["settlement"]
 
-def rules_text(version, logins):
-    return "\n".join([DECLARATIONS + (LOGIN_DECLARATIONS if logins else ""), *map(str, rules_of(version, logins))])
+    def lasting_rules(self):
+        return [*payment_rules(), *global_rules(), *(login_rules() if self.logins else ()), *(orders.order_rules() if self.orders else ())]
+
+    def changing_rules(self, version):
+        return [*changing_rules(version), *(orders.changing_rules(self.nodes, version) if self.orders else ())]
+
+    def topology(self, version):
+        crew = {"crew": orders.crew(self.nodes, version).members} if self.orders else {}
+        return {"nodes": self.nodes, "groups": {**self.groups, **crew}}
+
+    def text(self, version):
+        declared = DECLARATIONS + (LOGIN_DECLARATIONS if self.logins else "") + (orders.declarations(version) if self.orders else "")
+        return "\n".join([declared, *map(str, self.lasting_rules() + self.changing_rules(version))])
+
+    def workload(self, seed, rate):
+        if self.orders:
+            return orders.OrderWorkload(self.groups, seed, rate, self.logins, self.orders)
+        return Workload(self.groups, seed, rate, self.logins)

@@ -69,10 +69,10 @@ class Trace:
             self._states[node, on, key] = history
         return self._states[node, on, key]
 
-    def instances(self, rule):
-        """Each instance of a rule, with the event that triggered it, if any."""
+    def instances(self, rule, start):
+        """Each instance of a rule whose first epoch is `start`, with the event that triggered it, if any."""
         if rule.trigger == "start":
-            return [(Instance(rule.name, None, 0, None), None)]
+            return [(Instance(rule.name, None, start, None), None)]
         if rule.trigger == "epoch":
             return [(Instance(rule.name, None, epoch, None), None) for epoch in self.ends]
         return [(Instance(rule.name, node, event.epoch, event.index), event)
@@ -102,3 +102,16 @@ class View:
         else:
             born = -NEVER
         return "met" if true_at < NEVER else "broken", max(born, min(true_at, false_at))
+
+
+class EpochView(View):
+    """Each thing counts as known in its own epoch, so the moment of a verdict is the epoch at which it is decidable."""
+
+    def __init__(self, trace):
+        self.trace, self.sealed = trace, {node: {epoch: epoch for epoch in seals} for node, seals in trace.seals.items()}
+
+    def moment(self, event):
+        return event.epoch
+
+    def decided_before(self, epoch, rule, instance, trigger):
+        return min(rule.formula.bind(self, trigger)(instance.epoch)) < epoch

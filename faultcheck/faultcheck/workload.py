@@ -4,9 +4,8 @@ import threading
 import uuid
 from collections import defaultdict
 
-from .rules import SHARDS
-
 EPOCH_S = 0.1
+SHARDS = 4
 EVENTS_PER_PAYMENT = 4
 USERS = 1000
 BLOCKS_AN_EPOCH = 2
@@ -36,6 +35,9 @@ class Workload:
             while len(self._batches[node]) <= number:
                 self._next_epoch()
             return self._batches[node][number]
+
+    def declare(self, version):
+        """Learns of a new version of the rules, which makes no difference to payments."""
 
     def _chance(self, p):
         return self._random.random() < p
