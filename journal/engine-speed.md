@@ -3,7 +3,88 @@
 **The aim** is 500,000 events a second on one core with Meridian's 5,000 rules, and at most twice the time an event
 with ten times the rules, a hundred times the shapes, or deadlines a thousand times longer.
 
-**The rate is missed; the three ratios hold.** On a quiet 32-core AMD EPYC machine, three runs of each commit in turn, of
+**The rate is missed, at about 350,000; the three ratios hold.** A 32-core AMD EPYC virtual machine that ran nothing else, though
+its host did. Three runs of each commit in turn, in thousands of events a second, the log's register included:
+
+    taskset -c 0 ./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 30 --strain NAME
+
+| as written | before (b403abd) | after (d5293f5) |
+| --- | --- | --- |
+| **one core**, collector and compiler included, both with the launcher's new heap | 233, 258, 269 | **341, 349, 367** |
+| of that, the monitors alone | 277, 309, 322 | 411, 424, 445 |
+| eight cores for the collector (G1) and the compiler, each with its own launcher | 179, 240, 330 | 303, 417, 430 |
+
+Six runs side by side, five of them on one core each and the eight-core one above:
+
+| strain, after | runs | time an event against none, run by run |
+| --- | --- | --- |
+| none | 296, 405, 389 | |
+| none, without huge pages | 361, 377, 353 | |
+| ten times the rules | 344, 322, 360 | 0.86, 1.26, 1.08 |
+| a hundred times the shapes | 297, 305, 297 | 1.00, 1.33, 1.31 |
+| deadlines 1,000 times longer | 219, 229, 216 | 1.36, 1.77, 1.80 |
+
+No verdict was wrong; with the longer deadlines they are not checked. Runs of the same thing differ by a third, so only the
+large differences mean anything. The last row has 90 seconds of open instances, over two million cases, and grows with the
+run: it does not show hours of them.
+
+**Some of the gain is the benchmark's own,** and we did not measure how much. It now warms up for 60 seconds of events within
+the run that is timed. Its journals keep old epochs as bytes, packed outside the timed part, as real ones keep them on disk;
+before, the collector copied every event. The first row leaves out what the heap's settings gave: with the old ones, one core did 150,000.
+
+## The second round
+
+On one core the compiler took 21 of a short run's 54 seconds, so much of the old figure was warm-up. With that over, an event
+took 3.5 microseconds, 0.3 of them in the collector. The profile was still flat.
+
+The machine was shared, and its speed swung by half. So steps were compared by wall-clock samples (async-profiler, 0.5 ms,
+1.4 million events, single runs), part by part, against parts that had not changed.
+
+| design | commit | samples in that part, before and after |
+| --- | --- | --- |
+| **A glance** at flat terms with one witness, in place of progression. Instances are met a word at a time, and a case has no residuals until one is rewritten. Forecasts are rows of numbers, keyed by shape | 20f52e5 | progressing cases 2,260 to 1,700 |
+| **The history in columns** of tested fields, with half a hash and a link in one word | 3470bad | with the packed journals, young pauses of 350-640 ms became 170-290 |
+| **One bit for an entry's usual verdicts,** with the custom learnt for each mix of kinds | 3470bad | coding decisions 1,230 to 970 |
+| The same in **one pass** over the slots, which are fetched ahead | cf014e4 | from 2.55 to 1.88 times the cost of coding entries |
+| **A cell in one step** of the coder, from counts, in place of a step for each bit; the register remembers its lookups | f054c66 | coding entries from 0.83 to 0.39 times the cost of coding decisions |
+| **Fetching ahead,** in short loops | 49c8252 | side by side: the history 529 to 115 (and 83 for the loop), cases 1,599 to 1,223, answers 1,110 to 744; in all 11% |
+| Watches chained by number, no counters for a first match, letters sorted as numbers | 49c8252 | not measured apart; they are meant for G1's cards at a busy settler |
+| **Rewriting alike instances once** at a checkpoint | f88906d | long deadlines from 2.25 times (one run) to 1.77, with the new heap |
+
+Records did not grow. Bytes a payment, by `RecordsBenchmark`: 2.538 to 2.532 for every tenth node, 2.935 to 2.930 for every
+37th, and 1.970 to 1.966 for `holds-only`. The first round's try at one bit had cost up to 3.5%. It had one custom for all, so
+every wire was an exception.
+
+Memory fell. A remembered hold is 24 bytes of a column, where it was three objects. A case lost its 54 bytes of residuals, and
+an obligation went from 88 bytes to 72. An entry of a page gained 4, and a watch's place in its table 24.
+
+### What failed, or gave little
+
+- **The glance gave a quarter, where we reckoned on two thirds.** A case has four turns in its life, and what a turn costs
+  whatever it decides (its page, its agenda, its obligations) is as much as the terms were.
+- **Remembering an event's rules by its cells** missed about seven times in ten at the owner, by the time left in the sieves, and
+  cost more than it saved. Amounts have many cells. The register sees their floors, which repeat, so it alone keeps this.
+- **Fetching the rules of all open entries** in the decisions' codec cost 236 samples and saved about 160. Now it fetches only those that are touched.
+- **Several short runs as a warm-up.** Each begins and closes a cluster, and the compiler was still at work in the fourth.
+- **Huge pages** gave 411,000 against 356,000 in one pair of runs, and nothing clear in the three above. The benchmark has them
+  on, and the nodes do not. A young space of 4 GB, deeper inlining and no unrolling gave nothing.
+- **The first round's "deadlines cost 0.94"** was of a run too short to reach a checkpoint. That rewrites every old case, and was
+  a quarter of the time before alike ones shared the work.
+
+### What is left
+
+By the last profile: progressing cases 20%, coding decisions 14%, matching events and the history 9%, triggers 8%, coding entries 7%,
+reading answers 7%, writing letters 6%, local questions 5%, global rules 5%, opening cases 4%. The collector comes on top.
+The aim needs 30% less, and we know of no one change that gives over 5%.
+
+- Whole cases by table. Merchants, currencies, channels and amounts make too many sets of rules: see the owner's misses above.
+- Local questions about the past with no obligation and no watch. We reckon 4%, for a third way to judge an instance.
+- Nested operators with no deadline at a group are still slow: `./obligo simulate --seed 605` takes over 30 seconds. Three fifths
+  of that is the search for forecasts, each step of which tallies all the members' sightings anew.
+
+## The first round
+
+On a quiet 32-core AMD EPYC machine, three runs of each commit in turn, of
 `./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 10 --strain NAME`, the four strains side by side. The
 engine has one thread, but **the collector and the compiler had other cores**. Thousands of events a second:
 
@@ -21,7 +102,7 @@ With **everything on one core** (`taskset`, one run each, after only), it is 150
 with `-Xms3g -Xmn1g`. On one core the JVM picks the serial collector, whose young space stayed at about 17 MB under the
 launcher's `-Xms64m`, so every case is promoted. That core also compiles the engine, and collects the generator's garbage.
 
-## The problem, and how we knew
+### The problem, and how we knew
 
 `./obligo bench-engine --nodes 8 --rate 100000 --rules 5000` gave 160,000 events a second on a busy machine. The profile
 was flat: no method had over 5% to itself. By part: progressing cases 32% (nested claims 13%), admitting watches 11%, the
@@ -43,7 +124,7 @@ runs of 1.4 million events, warm-up included; differences under 5% mean nothing.
 With C1 alone, as small processes run (24 nodes, 60,000 events a second), two runs side by side took 9,719 samples before
 and 7,310 after. Bytes did not move: 7.0% at 40 nodes and 200,000 events a second.
 
-## What was kept
+### What was kept
 
 - **Forecasts in place of remembered steps.** A step depended on the progress mark, so each claim met the memo anew at
   every epoch of its life. A forecast ("if nothing more is sighted, false at +35") depends only on the sightings. Knowledge
@@ -59,7 +140,7 @@ and 7,310 after. Bytes did not move: 7.0% at 40 nodes and 200,000 events a secon
 - **Questions are made with plain loops.** With many shapes nearly every event has a question of its own, and the streams
   in that constructor were 7.6% of the time. Now 2.2%.
 
-## What failed
+### What failed
 
 - **Our own hash.** It added the claim's hash to the sighting's epoch before mixing, so "deadline 29, sighted at 5" fell on
   "deadline 30, sighted at 4". We put the misses down to a cold memo for three rounds, and made them cheaper, before the
@@ -75,16 +156,3 @@ and 7,310 after. Bytes did not move: 7.0% at 40 nodes and 200,000 events a secon
 - **Splitting a repeated reason once** was meant for the flood of undecided verdicts at a close. With C1 the close took
   1,546 samples before all this work and 1,481 after. Two thirds of a close is the arithmetic coding of evidence, bit by
   bit, and that is untouched.
-
-## Not tried
-
-By the last profile, progressing cases is 21% of the time, the register 15%, admitting watches 10%, matching events 10%,
-writing records 9%, reading answers 8%, triggers 8%, writing letters 7% and opening cases 6%. No one change can close the
-distance that is left.
-
-- Progressing each distinct residual of a case once, and skipping those that are not due. A hold's ten instances are
-  progressed about 22 times in all, and we reckoned that these would spare the cheapest third. That is arithmetic, not a measurement.
-- Answering local questions about the past with no obligation and no watch. All of local settling is 6%, and most of it is the
-  search, which would stay.
-- Cases, obligations and watches as rows of primitive arrays. This is where the cache misses are, and the likeliest way to
-  the aim. It means rewriting the owner and the settler into something much harder to read.

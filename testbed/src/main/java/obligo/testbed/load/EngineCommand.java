@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     footer = {
       "",
       "Example, with the collector and the compiler on that core too:",
-      "  taskset -c 0 ./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 10"
+      "  taskset -c 0 ./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 30"
     })
 public final class EngineCommand implements Subcommand {
   /** What every load has. */
