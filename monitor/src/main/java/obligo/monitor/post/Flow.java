@@ -16,6 +16,9 @@ final class Flow {
   /** A node's link with a far hub may save no hop: its own hub may deliver the parcel itself. */
   private static final double WARY_FACTOR = 4;
 
+  /** In bytes. Messages are counted too, and each wakes a thread at either end. */
+  private static final int PRICE_OF_A_MESSAGE = 60;
+
   private static final int CALLED_MS = 2_000;
 
   private final int overheadBytes;
@@ -26,7 +29,7 @@ final class Flow {
   private boolean heavy;
 
   Flow(int overheadBytes, boolean wary) {
-    this.overheadBytes = overheadBytes;
+    this.overheadBytes = overheadBytes + PRICE_OF_A_MESSAGE;
     this.wary = wary;
   }
 

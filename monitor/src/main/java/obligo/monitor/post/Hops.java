@@ -18,7 +18,7 @@ final class Hops {
   /** How long a hub holds a parcel for company, in hundredths of an epoch. */
   private static final int HOLD_FOR_HUB = 10;
 
-  private static final int HOLD_FOR_NODE = 45;
+  static final int HOLD_FOR_NODE = 45;
   private static final int HOLD_FOR_TURN = 90;
 
   private final Layout layout;

@@ -50,6 +50,7 @@ final class Peer {
   private int timeouts;
   private long responsiveUntilMs = Long.MIN_VALUE;
   private boolean greeted;
+  private boolean mayLinger;
 
   Peer(int participant, int incarnation, Correspondent correspondent, Pace pace) {
     this.participant = participant;
@@ -98,8 +99,19 @@ final class Peer {
   /** True if the deadline is sooner than the one that it had. */
   boolean hurry(long deadlineMs) {
     boolean sooner = deadlineMs < letterDueMs;
-    letterDueMs = Math.min(letterDueMs, deadlineMs);
+    if (sooner) {
+      letterDueMs = deadlineMs;
+      mayLinger = deadlineMs > pace.soonMs();
+    }
     return sooner;
+  }
+
+  /** Puts off a letter that has fallen due, once, unless it was late from the start. */
+  void linger(long forMs) {
+    if (mayLinger && letterDueMs <= pace.nowMs()) {
+      mayLinger = false;
+      letterDueMs += forMs;
+    }
   }
 
   void restart(int newIncarnation) {
@@ -176,6 +188,7 @@ final class Peer {
     greeted = false;
     stream.rewind();
     letterDueMs = pace.nowMs();
+    mayLinger = false;
   }
 
   /**

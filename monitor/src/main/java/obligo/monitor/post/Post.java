@@ -182,6 +182,9 @@ public final class Post {
     List<Peer> soonDue = new ArrayList<>();
     for (Peer peer : busyPeers) {
       peer.checkResend();
+      if (peer.dueMs() <= horizonMs && pace.awaitsTurn() && goesDirect(peer)) {
+        peer.linger(pace.patientMs(Hops.HOLD_FOR_NODE));
+      }
       if (peer.dueMs() <= horizonMs + Hop.LONGEST_INTERVAL_MS) {
         soonDue.add(peer);
       }
@@ -202,6 +205,13 @@ public final class Post {
     peersDueMs = Peer.NEVER;
     busyPeers.removeIf(Peer::isIdle);
     busyPeers.forEach(this::noteTimers);
+  }
+
+  /** Such a letter has the time in hand that a hub would have held it for. */
+  private boolean goesDirect(Peer peer) {
+    return !layout.isHub(self)
+        && !layout.isHub(peer.participant)
+        && hops.towards(peer.participant, peer.route()).participant == peer.participant;
   }
 
   private void deliver(Address from, Packet packet) {

@@ -130,6 +130,11 @@ public final class Pace {
     return epochEndMs + (isOwnTurn() ? 2L : 1L) * epochMs;
   }
 
+  /** Whether its turn should have come by now, and so is likely to come at any moment. */
+  public boolean awaitsTurn() {
+    return !onBeat && nowMs >= nextTurnMs() && nowMs < nextTurnMs() + epochMs;
+  }
+
   public int epochMs() {
     return epochMs;
   }
