@@ -58,7 +58,7 @@ Repeated ids break a hundred times as many instances, and it is their evidence t
   next turn would save about a point by arithmetic, and move the p99 delay from 320 to 410 ms. Neither was taken.
 - **The message share** is over 2% in three of the four. Packets go by the number of pairs that talk, not by the events.
 - **A state at a group, keyed by the trigger**, asks every member, with whole keys, and cannot be pooled. With all of `scheduler`'s
-  7,000 tasks a second at 32 workers, 20 s of trace did not finish in 70 s on a busy machine. Fingerprints for states need an index of every key by its hash, and were not built.
+  7,000 tasks a second at 32 workers, that is 224,000 obligations a second; its run timed out before it reported. Fingerprints for states need an index of every key by its hash, and were not built.
 - **Hot keys under long windows** cost the square of their rate. A local count over an hour took 217 ms a second at the busiest gateway, and
   31 once the triggers of one epoch shared it. Comparing each tick of a hot symbol with every open order's size still takes 171. `always[0,100] (tick implies
   once[0,5] trade)` for every trade got through 10 s of trace in 70 s: it **cannot keep up**, since each open instance is judged anew in each epoch.
