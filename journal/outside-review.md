@@ -67,8 +67,8 @@ All on two cores of a machine that others kept busy, so CPU time says more than 
 - The optimising compiler costs these short runs more than it returns. Without it the whole took 528 s and 566 s of CPU;
   with it in the tests' JVMs, 601 s and 758 s. A few tests of pure computing take twice as long, and are outweighed.
 - The node's tests shared nothing, for the sake of one fuzzer. They now share a JVM, and the fuzzer has its own.
-- The whole took 543 s before, on a quiet machine, and 561 s after, on an overloaded one and with more tests. So the gain
-  in the whole is not shown by the clock; only the parts above were measured side by side.
+- The whole took 543 s before, on a quiet machine, and 561 s after, on an overloaded one and with more tests
+  (717 s at `03f8010`, with yet more of both). So the gain in the whole is not shown by the clock; only the parts above were measured side by side.
 - What is left is mostly waiting for elections and for real processes to start. Running those tests side by side would
   save minutes, but on two cores they would starve each other's heartbeats, so we did not try it.
 
