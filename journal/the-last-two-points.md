@@ -72,3 +72,11 @@ those runs' logs, so that this was their cause is an inference.
 | the settler spots an event that meets two fingerprints | 0.2 | a repeated key looks the same |
 | a second digest, to find the one false match without asking again | a round trip for 1 letter in 300 | costs 0.4 |
 | hubs add up the digests for one owner | 0.1 | hubs would have to read letters |
+
+## Messages count too
+
+Cheaper packets made more flows go direct. On 34 machines with 100 nodes the message share rose from 1.63% to 1.88%
+(`5175c0d`), and full size had been at 1.89% before, against a limit of 2. Settlers sent 1,380 messages a second where they
+had sent 720. So a flow now reckons 60 bytes for a message besides its overhead, which doubles the traffic that it takes to go
+direct; and a direct letter whose node's turn is late waits for it, for as long as a hub would have held it (`2e2cc01`).
+The two were not measured apart.

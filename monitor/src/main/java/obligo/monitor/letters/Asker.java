@@ -17,25 +17,10 @@ import obligo.monitor.owner.Source;
 import obligo.monitor.time.Pace.Leg;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The owner's half of a conversation. Most obligations end with a sighting, long before their
- * deadline, so it wishes for progress marks only when a deadline draws near.
- */
+/** The owner's half of a conversation. */
 public final class Asker extends Source {
-  private static final int WISH_AHEAD_EPOCHS = 3;
-  private static final int WISH_LENGTH_EPOCHS = 32;
-
-  /** From a mark that is still on its way to a deadline that is just coming near. */
-  private static final int NEAR_DUES_EPOCHS = 8;
-
-  /**
-   * However far off its deadlines, an obligation hears this often, so that journals can be trimmed.
-   */
-  private static final int REFRESH_EPOCHS = 256;
-
   private static final int SIGHTINGS_OF_A_REPEATED_KEY = 4;
   private static final int MOST_UNSENT = 50_000;
-  private static final Asks.Wish NO_WISH = new Asks.Wish(FOREVER, -1);
 
   /** What the two monitors at the ends of one stream have said to each other. */
   private static final class Session {
@@ -51,8 +36,6 @@ public final class Asker extends Source {
     long serialsHeard;
     long mark = -1;
     int rateBits = Answers.UNKNOWN_RATE;
-    Asks.Wish wished = NO_WISH;
-    long wishedIn = -1;
     long sightings;
 
     /** Whether answers far outnumber obligations. A broad probe would make that worse. */
@@ -76,17 +59,15 @@ public final class Asker extends Source {
 
   private final Line line;
   private final UnsentSlips unsent;
+  private final Wishes wishes;
   private Session session = new Session();
   private EpochSet gaps = EpochSet.NONE;
   private long ended = -1;
-  private long quietSince;
-
-  /** How many open obligations need a progress mark in every epoch. */
-  private int markHungry;
 
   Asker(Line line, int fingerprintSetting) {
     super(line.peer());
     this.line = line;
+    this.wishes = new Wishes(this, line.pace());
     this.unsent = new UnsentSlips(fingerprintSetting);
   }
 
@@ -112,13 +93,13 @@ public final class Asker extends Source {
 
   @Override
   public void ask(Obligation obligation) {
-    markHungry += obligation.question().needsEveryMark() ? 1 : 0;
+    wishes.count(obligation.question(), 1);
     ask(obligation, false);
   }
 
   @Override
   public void withdraw(Obligation obligation) {
-    markHungry -= obligation.question().needsEveryMark() ? 1 : 0;
+    wishes.count(obligation.question(), -1);
     if (obligation.ticket() instanceof Slip slip) {
       retire(slip);
     }
@@ -127,7 +108,7 @@ public final class Asker extends Source {
   @Override
   protected void awaited(long epoch) {
     line.rouse().run();
-    if (isNear(epoch) && !isWishedFor(epoch)) {
+    if (wishes.lacks(epoch)) {
       review();
     }
   }
@@ -136,13 +117,16 @@ public final class Asker extends Source {
     return session.heard;
   }
 
+  /** Whether the settler may still answer anything. */
+  boolean hasAsked() {
+    return !session.sent.isEmpty();
+  }
+
   /** Looks whether a progress mark must be wished for by now. */
   public void review() {
-    Asks.Wish wish = wish(false);
+    Asks.Wish wish = wishes.next(false);
     if (wish != null) {
-      long unwished = markHungry == 0 ? firstUnwished() : FOREVER;
-      long needed = unwished < FOREVER ? unwished : wish.from();
-      hurry(Math.max(needed, unsent.size() > 0 ? line.pace().epoch() : 0));
+      hurry(Math.max(wishes.neededFor(wish), unsent.size() > 0 ? line.pace().epoch() : 0));
     } else if (!session.withdrawn.isEmpty() && session.sent.isEmpty()) {
       hurry(line.pace().epoch());
     }
@@ -152,12 +136,12 @@ public final class Asker extends Source {
     return unsent.size() == 0
         && session.sent.isEmpty()
         && session.withdrawn.isEmpty()
-        && markHungry == 0
+        && !wishes.needsEveryMark()
         && firstDue() > FOREVER;
   }
 
   public boolean hasLetter() {
-    return !isDissolved() && (unsent.size() > 0 || mustWithdraw() || wish(false) != null);
+    return !isDissolved() && (unsent.size() > 0 || mustWithdraw() || wishes.next(false) != null);
   }
 
   /** The settler is a new monitor, so all that is open must be asked again. */
@@ -166,6 +150,7 @@ public final class Asker extends Source {
         session.sent.live().stream().map(slip -> Objects.requireNonNull(slip.obligation)).toList();
     open.forEach(Obligation::suspend);
     session = new Session();
+    wishes.restart();
     open.stream()
         .filter(obligation -> obligation.through() < FOREVER)
         .forEach(obligation -> ask(obligation, false));
@@ -180,15 +165,13 @@ public final class Asker extends Source {
     for (Slip slip : slips) {
       slip.askedIn = session.written();
       Obligation obligation = Objects.requireNonNull(slip.obligation);
-      dueSoon |= isNear(obligation.due()) || obligation.question().needsEveryMark();
+      dueSoon |= wishes.isNear(obligation.due()) || obligation.question().needsEveryMark();
     }
-    Asks.Wish wish = wish(dueSoon);
+    Asks.Wish wish = wishes.next(dueSoon);
     if (wish != null) {
-      session.wished = wish;
-      session.wishedIn = session.written();
-    }
-    if (wish != null || session.sent.isEmpty()) {
-      quietSince = line.pace().epoch();
+      wishes.noteSent(wish, session.written());
+    } else if (!hasAsked()) {
+      wishes.noteContact();
     }
     long[] withdrawn = mustWithdraw() ? session.withdrawn.take(session.written()) : new long[0];
     session.askCodec.write(new Asks(groups, withdrawn, wish), out);
@@ -220,7 +203,7 @@ public final class Asker extends Source {
     answers.runs().forEach(run -> session.sightings += run.ages().length);
     session.keysRepeat |=
         session.sightings > SIGHTINGS_OF_A_REPEATED_KEY * (answers.serials() + 16);
-    quietSince = line.pace().epoch();
+    wishes.noteContact();
     for (Obligation obligation : again) {
       if (obligation.through() < FOREVER) {
         ask(obligation, !answers.forgotten());
@@ -330,56 +313,13 @@ public final class Asker extends Source {
     line.hurry(Leg.ASK, newsEpoch);
   }
 
-  /**
-   * The wish that the next letter should carry.
-   *
-   * @param dueSoon whether that letter has obligations that are about to fall due, so that a mark
-   *     which is already on its way may not speak for them
-   */
-  private Asks.@Nullable Wish wish(boolean dueSoon) {
-    long due = firstDue();
-    long epoch = Math.max(line.pace().epoch(), session.mark);
-    if (markHungry > 0 && session.mark < FOREVER) {
-      long from =
-          Math.min(due, Math.max(session.mark + 1, line.pace().epoch() - WISH_LENGTH_EPOCHS));
-      boolean wished = isWishedFor(from) && session.wished.through() > epoch + WISH_AHEAD_EPOCHS;
-      return wished && !dueSoon
-          ? null
-          : new Asks.Wish(dueSoon ? Math.min(from, epoch) : from, epoch + WISH_LENGTH_EPOCHS);
-    }
-    if (isNear(due) && (dueSoon || firstUnwished() < FOREVER)) {
-      return Asks.Wish.of(due, duesWithin(WISH_LENGTH_EPOCHS));
-    }
-    boolean longQuiet = line.pace().epoch() - quietSince > REFRESH_EPOCHS;
-    return longQuiet && !session.sent.isEmpty()
-        ? new Asks.Wish(line.pace().epoch(), line.pace().epoch())
-        : null;
+  /** The first epoch for which a mark is awaited. */
+  long firstAwaited() {
+    return firstDue();
   }
 
-  /** The first epoch that is nearly due and has no mark coming, or {@code FOREVER}. */
-  private long firstUnwished() {
-    long first = firstDue();
-    for (long left = isNear(first) ? duesWithin(NEAR_DUES_EPOCHS) : 0;
-        left != 0;
-        left &= left - 1) {
-      long due = first + Long.numberOfTrailingZeros(left);
-      if (isNear(due) && !isWishedFor(due)) {
-        return due;
-      }
-    }
-    return FOREVER;
-  }
-
-  private boolean isNear(long due) {
-    return due < FOREVER
-        && (due <= line.pace().epoch() + WISH_AHEAD_EPOCHS || line.pace().stalled());
-  }
-
-  private boolean isWishedFor(long due) {
-    Asks.Wish wished = session.wished;
-    if (due <= session.mark) {
-      return session.wishedIn >= session.heard && wished.from() <= session.mark;
-    }
-    return wished.contains(due);
+  /** A bit for each epoch, from that one on, for which a mark is awaited. */
+  long awaitedWithin(int epochs) {
+    return duesWithin(epochs);
   }
 }
