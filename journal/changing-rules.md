@@ -107,3 +107,10 @@ disks, so those rest on two tests with real servers.
 An overloaded run had one log process send 96 MB. The code showed two likely causes. Every 700 ms an owner sent its whole window again, to all three seats, and a
 recovering one was sent its docket again, serialised anew. A timer that doubles would have slowed the finding of a new hub. So the pace
 stays, and the repeats are made small: an owner sends a 1 KiB probe, and it is the hub that backs off, since a new hub remembers nothing.
+
+## Open: a change just as the ledgers begin
+
+`./obligo simulate --seed -8311724 --mode changing_healthy` fails: a right verdict comes after 569 ms. It was one of 600 fresh seeds of that mode. The
+change is made 7 ms after the cluster's first epoch has ended, and the version starts at epoch 1. Our reading, which we have not traced: no record has
+reached the log yet, so the partitions count as idle and ask for no margin, and the new rule of `on epoch` must place its standing orders after its first
+epoch is over. A few epochs' margin on an idle cluster should mend it, but then a change there would no longer start with the next epoch. Not tried.
