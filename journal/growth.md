@@ -40,7 +40,7 @@ A hub keeps its nodes' diaries back to the floor. Otherwise one owner's restart 
 | found | at 4,000 nodes | done |
 | --- | --- | --- |
 | every lease made a peer and a conversation in every monitor | 4,079 in each, about 0.6 kB apiece | five bytes until the two write (`0aa405b`, `b89946d`) |
-| every conversation was reviewed in every epoch | 380 after seven seconds, and rising | only those with something open (`06c8e8c`) |
+| every conversation was reviewed in every epoch | about 300 after seven seconds, and rising | only those with something open (`06c8e8c`) |
 | every monitor compiled the rules | 30.9 MiB of rules and plan | once for a process, and once for the whole simulator (`0aa405b`) |
 | each rule had its own copy of its formula | an idle process held 54 MiB, against 16 at 400 nodes | equal ones are shared: 42 against 15 (`ed88354`) |
 | the checker searched lists of rules | 29% of the simulator's time | indexed by amount |
@@ -58,7 +58,11 @@ key, a wish, a sighting and some marks, each in a letter of its own, over three 
 | --- | --- |
 | first run, at 136 bytes a packet | 12.2% |
 | datagrams, hubs that deliver before a node's turn, and wishes that skip epochs | 10.0% |
-| a hub delivers to a far node as soon as that pays | FINAL% |
+| **a hub delivers to a far node when that pays, at a price of 60 bytes on each message** (`65494dc`) | **9.8%** |
+| the same, with no price on messages to or from a hub | 9.4% |
+
+The last was a change of one line of logic, and was not kept. It raises the message share from 1.32% to 1.66%, doubles a settler's packets
+and links (50 to 105), and needs a special case for large clusters. It is the first thing to try if real machines come out over 10%.
 
 A run takes a quarter of an hour, so designs were tried on smaller clusters whose *pairs* have the same rates: 400 nodes at 200,000
 events a second for pairs of nodes, and 1,200 at 1,800,000 for a settler and a hub.
@@ -80,5 +84,6 @@ Not built: larger partitions for larger clusters. That would quarter the packets
   about 12 MB at 4,000 nodes, which the short runs do not show. Forgetting needs a farewell that both ends agree on.
 - **Every process holds every rule**, with its text.
 - **The status and the console** ask every process from one.
-- **The busiest region** has 266,000 events a second of its own. Its monitor took 1.6 to 2 s of CPU a second in the simulator, with cold caches, and
-  it is one thread. In the first run 581 of its verdicts came at up to 505 ms, when all ledgers closed.
+- **The busiest region** has 266,000 events a second of its own. Its monitor took 1.2 to 2.1 s of CPU a second in the simulator, with cold caches, and
+  it is one thread. In three runs of four, about 500 verdicts took up to 518 ms. The slowest was always of its last epoch, when
+  all ledgers close; I did not find the cause.
