@@ -55,7 +55,7 @@ So we ran one more series, of `76849c6`, with `--seconds 20`.
   as the closing sends every open instance to its two followers.
 - An `explain` took 0.2 s on average, a `find` 0.4 s, an overview 0.25 s, and a scrape 0.05 s.
 - **Not explained:** three of the twelve runs, two of them unwatched, had a byte share of 8.1 to 9.5% rather than 6.6 to 6.9%, together
-  with a lower median delay. None of the six runs in [first-version.md](first-version.md), with the default warm-up, did.
+  with a lower median delay. None of the six 60 s runs in [first-version.md](first-version.md), with the default warm-up, did.
 
 ## Why, and what we did
 

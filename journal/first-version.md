@@ -1,33 +1,49 @@
-# The first version, and a later one against it
+# The first version, and later ones against it
 
 `first-version` is `a1461b4a72179ef98f1a78416e97fa732928ef49`. It is the first commit at which everything of the first milestone
 held, the test command included. That came late: it already had fingerprints, relays and compact records. So their gains are not
 here, but in [keys-routes-and-flushing.md](keys-routes-and-flushing.md) and [verdict-records.md](verdict-records.md).
-The later commit is `76849c6`, 18 commits on. Those are mostly fixes, tests and documents.
+
+## Against `0ac0ee1`
 
 ```sh
-./obligo bench --nodes 40 --rate 200000 --rules 5000 --seconds 60 --seed SEED --report report.json
+./obligo bench --nodes 40 --rate 200000 --rules 5000 --seconds 40 --seed SEED --report report.json
 ```
 
 The machine was virtual, with 32 AMD EPYC cores, and ran nothing else, though its host has other tenants. The 43 processes and the
-driver shared it. Journals were replicated, and the warm-up was the default. These are all the runs, in the order that they ran.
-Each checked 33 million verdicts. Delays are in ms, as p50 / p99 / p99.9 / max.
+driver shared it. Journals were replicated, and the warm-up was the default. These are all the runs, in the order that they ran, with seeds
+not used before. Each checked 23 million verdicts. Delays are in ms, as p50 / p99 / p99.9 / max. Start-up runs from the command until epoch 0.
 
-| commit | seed | wrong | byte share | lean | message | total | delay, with warm-up | delay, steady | ack p99, all / steady | cores | RSS MiB, median / max |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| first | 1 | 0 | 6.56% | 14.02% | 1.49% | 111.5% | 165 / 995 / 1614 / 1987 | 164 / 322 / 375 / 459 | 778 / 53 | 9.17 | 251 / 1499 |
-| later | 1 | 0 | 6.55% | 13.99% | 1.47% | 111.4% | 157 / 502 / 935 / 1247 | 157 / 291 / 362 / 460 | 433 / 42 | 7.95 | 236 / 702 |
-| first | 2 | 0 | 6.66% | 14.23% | 1.49% | 111.6% | 156 / 546 / 973 / 1476 | 155 / 288 / 361 / 399 | 460 / 41 | 7.86 | 234 / 773 |
-| later | 2 | 0 | 6.65% | 14.22% | 1.49% | 111.7% | 159 / 1045 / 1675 / 2036 | 158 / 291 / 364 / 429 | 707 / 41 | 8.18 | 233 / 773 |
-| first | 3 | 0 | 6.60% | 14.11% | 1.49% | 111.5% | 157 / 384 / 759 / 1242 | 156 / 285 / 361 / 402 | 383 / 43 | 7.82 | 231 / 789 |
-| later | 3 | 0 | 6.61% | 14.12% | 1.49% | 111.5% | 157 / 783 / 1389 / 1719 | 156 / 294 / 365 / 418 | 599 / 48 | 8.01 | 233 / 861 |
-| **first** | median | 0 | 6.60% | 14.11% | 1.49% | 111.5% | 157 / 546 / 973 / 1476 | 156 / 288 / 361 / 402 | 460 / 43 | 7.86 | 234 / 789 |
-| **later** | median | 0 | 6.61% | 14.12% | 1.49% | 111.5% | 157 / 783 / 1389 / 1719 | 157 / 291 / 364 / 429 | 599 / 42 | 8.01 | 233 / 773 |
+| commit | seed | wrong | byte share | lean | message | total | delay, with warm-up | delay, steady | ack p99, all / steady | cores | RSS MiB, median / max | start-up, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 259281 | 0 | 6.66% | 14.22% | 1.52% | 111.7% | 178 / 1874 / 2541 / 3377 | 174 / 357 / 398 / 507 | 1299 / 86 | 11.54 | 253 / 1415 | 24 |
+| later | 259281 | 0 | 5.23% | 11.16% | 1.46% | 110.2% | 165 / 320 / 371 / 443 | 165 / 312 / 370 / 443 | 46 / 39 | 8.54 | 307 / 834 | 65 |
+| first | 259282 | 0 | 6.81% | 14.54% | 1.54% | 113.0% | 175 / 3619 / 4251 / 4699 | 170 / 1845 / 2293 / 2613 | 1683 / 581 | 10.72 | 235 / 1175 | 29 |
+| later | 259282 | 0 | 5.23% | 11.17% | 1.48% | 110.2% | 176 / 336 / 382 / 473 | 176 / 330 / 381 / 445 | 63 / 47 | 10.10 | 322 / 706 | 49 |
+| first | 259283 | 0 | 6.61% | 14.12% | 1.51% | 111.6% | 174 / 1887 / 2569 / 3051 | 171 / 340 / 393 / 473 | 1368 / 64 | 10.47 | 237 / 1080 | 22 |
+| later | 259283 | 0 | 5.22% | 11.15% | 1.47% | 110.2% | 163 / 304 / 367 / 435 | 162 / 303 / 366 / 423 | 53 / 37 | 8.40 | 318 / 602 | 49 |
+| **first** | median | 0 | 6.66% | 14.22% | 1.52% | 111.7% | 175 / 1887 / 2569 / 3377 | 171 / 357 / 398 / 507 | 1368 / 86 | 10.72 | 237 / 1175 | 24 |
+| **later** | median | 0 | 5.23% | 11.16% | 1.47% | 110.2% | 165 / 320 / 371 / 443 | 165 / 312 / 370 / 443 | 53 / 39 | 8.54 | 318 / 706 | 49 |
 
-- **The first version keeps up, with no wrong verdict.** In no run of either commit did a steady verdict take over 500 ms.
-- **The later commit is no faster, and no slower that three runs can show.** Its median delays, cores and memory all lie within the
-  first's range. In the first run the cores waited 30 s in all for the host, and in the others 1 to 10 s, which may be why that run
-  is the dearest.
-- **Both miss 500 ms in the first two or three seconds**, while the JVMs are cold, with delays of up to 2 s. The later commit was the
-  worse there in two pairs of three.
-- The kernel's byte counts agreed with the program's within 0.02% in every run.
+- **No verdict of the later commit took over 500 ms, from epoch 0 on.** The first version was late for its first four to eight seconds,
+  by up to 4.7 s. Its driver was cold too, and up to 1.3 s of that is the driver's own lag.
+- **It sends a fifth fewer monitoring bytes.** Messages and the total barely moved.
+- **It pays at start-up**, which takes twice as long, since processes rehearse first. A build's first start also makes a cache.
+  So over so short a run it uses more CPU in all: 1,565 to 1,691 s against 970 to 1,085.
+- **The median process is a third larger**, and the largest is smaller.
+- Steady cores are a fifth fewer, but do not lean on that. The first version's include the end of its compiling, and the host was busy: the cores
+  waited 12 to 70 s for it in each run, and the first version needed 7.9 cores in the comparison below.
+- The kernel's byte counts agreed with the program's within 0.1% for the later commit, and within 1% for the first.
+
+## Against `76849c6`
+
+That commit is 18 after the first version, mostly fixes, tests and documents. The same command ran for 60 s, with seeds 1 to 3, on the same kind of
+machine on a quieter host. No verdict was wrong. These are the medians.
+
+| commit | byte share | lean | message | total | delay, with warm-up | delay, steady | ack p99, all / steady | cores | RSS MiB, median / max |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 6.60% | 14.11% | 1.49% | 111.5% | 157 / 546 / 973 / 1476 | 156 / 288 / 361 / 402 | 460 / 43 | 7.86 | 234 / 789 |
+| `76849c6` | 6.61% | 14.12% | 1.49% | 111.5% | 157 / 783 / 1389 / 1719 | 157 / 291 / 364 / 429 | 599 / 42 | 8.01 | 233 / 773 |
+
+It was no faster, and no slower that three runs can show. No steady verdict of either took over 500 ms, and both were up to 2 s late
+in the first three seconds.

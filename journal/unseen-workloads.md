@@ -69,9 +69,18 @@ Repeated ids break a hundred times as many instances, and it is their evidence t
 ## Real processes
 
 The first `replay --pace --report` of `exchange` said 13.8% where the simulator said 6.7%. It was counting the start and the close, which
-leaves 208,000 instances undecided, each with its evidence. The report now has the steady part as well. For `exchange` that matches the simulator, and for the
-others it is 0.6 to 2.4 points higher. One machine has one hub, not four, and real links have handshakes; how much is due to which was not found out.
+leaves 208,000 instances undecided, each with its evidence. The report now has the steady part as well. At `e053bdc` that matched the simulator for `exchange`, and for the
+others it was 0.6 to 2.4 points higher. One machine has one hub, not four, and real links have handshakes; how much is due to which was not found out.
 
-**The delay on real processes is not established.** The machine's 32 cores had a load of 66 to 570 from other work. Timing one broad response rule at a
-subscriber, `exchange` kept the promise (p50 323, p99 448, max 492 ms), and `shop` missed it in all three runs (max 1,773, 5,560 and 1,750 ms). In
-virtual time no sampled verdict took over 423 ms, and no monitor of the four needed over 0.13 of a core, so I suspect the load. That is a guess.
+**The delay** was first taken on a machine whose 32 cores had a load of 66 to 570 from other work. There `shop` missed the promise in all three runs
+(max 1,773, 5,560 and 1,750 ms), and we guessed that the load was to blame. On a quiet machine the delays are gone. `tools/businesses/Timed.java` plays a folder
+in real time, and has the oracle check and time a random sample of what one subscriber gets. One run each, at `0ac0ee1`, with no node marked busy:
+
+| | verdicts | sampled, none wrong | steady p50 / p99 / p99.9 / max, ms | late in the warm-up | max there, ms |
+| --- | --- | --- | --- | --- | --- |
+| `shop` | 779,503 | 88,431 | 86 / 254 / 337 / 386 | 38 of 8,671 | 866 |
+| `exchange` | 1,627,875 | 100,000 | 235 / 371 / 399 / 404 | 211 of 20,619 | 725 |
+| `telecom` | 646,759 | 100,000 | 82 / 293 / 349 / 388 | 60 of 15,208 | 819 |
+| `scheduler` | 1,087,686 | 100,000 | 144 / 353 / 384 / 402 | 0 of 11,444 | |
+
+The slowest of a warm-up became decidable in epoch 0 or 1; a cluster with no busy node does not rehearse. A sample can miss a rare late verdict, and cannot show a missing one.
