@@ -84,3 +84,15 @@ in real time, and has the oracle check and time a random sample of what one subs
 | `scheduler` | 1,087,686 | 100,000 | 144 / 353 / 384 / 402 | 0 of 11,444 | |
 
 The slowest of a warm-up became decidable in epoch 0 or 1; a cluster with no busy node does not rehearse. A sample can miss a rare late verdict, and cannot show a missing one.
+
+**Over a longer run the bytes agree with the simulator's.** Here are 60 s of the same trace in both, at `0ac0ee1`:
+
+| | run | byte | message | total | lean | steady p99 / max, ms | sampled, none wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `shop` | real | 9.8% | 2.15% | 14.2% | 58.0% | 241 / 473 | 34,820 |
+| | simulator | 10.2% | 3.02% | 16.7% | 60.6% | | 4,100 |
+| `scheduler` | real | 12.2% | 2.23% | 16.1% | 53.4% | 352 / 423 | 26,846 |
+| | simulator | 12.1% | 2.76% | 17.5% | 53.0% | | 4,086 |
+
+Both gave the same number of met and broken verdicts together. The real byte shares over 20 s were 11.0% and 13.8%. That fits links that are still
+shaking hands early in a run, but the businesses are also still filling up then, and the two causes were not told apart.
