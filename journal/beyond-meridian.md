@@ -1,6 +1,6 @@
 # 1,200 processes on separate machines
 
-**This has not been run.** It needs about 300 machines. On the day, requests for 124 and for 76 were refused, and 34 were the most to be had.
+**This has not been run.** It needs about 300 machines. On the day, four requests for 36 to 132 machines were refused, and 132 were then granted once, which went to the full-size runs.
 
 What is known:
 

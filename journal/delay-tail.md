@@ -92,3 +92,18 @@ from one run to the next.
 - Its message share had been 1.64% before datagrams and other changes; three short runs gave 1.87 to 1.91%. The settlement nodes sent 1,383 messages a second, against 718.
 - The one settler's monitor thread used 59% and then 52% of a core, so twice the rate would not fit. In the first run its driver paused for up to 1.1 s; in the second the driver had ZGC, and
   the regions' machines were saturated by compiling for the first ten seconds.
+
+## At full size again (0ac0ee1)
+
+132 machines; the figures are in [docs/results.md](../docs/results.md). This time the network was calm: twelve silences in five minutes, none over
+119 ms, and no late verdict met one. **The maximum was missed all the same, and by more: 3,301 ms.** So the network had hidden a cause of our own.
+
+- *A burst at the busiest region.* In second 51 it had at least 13,800 events in an epoch, against about 5,800. On two cores shared with its driver, two other
+  journals' replicas and the tunnel, it fell 3.3 s behind. A million of the 2.1 million late verdicts, in two seconds alone, were its own. Others wait for it too: captures
+  whose origin it is, wires that it is paid, and every rule over all regions. The run with local journals met the same at second 11, for 1.2 s.
+  The engine does 350,000 events a second on a fast core, so this is far slower than it should be. We had no profile of those seconds. My guesses are a heap that is now
+  kept small and has to grow, and the driver's own burst. A run with four cores for that region would tell.
+- *Compiling.* Busy processes still spend 60% of a core on it in the first 8 s. The rehearsal's rules are not the deployment's, and in
+  `unaddressed` and `scattered` the log's machines were 94 to 99% busy at the start, with compiling among their hottest threads. Those runs were late for 15 and 17 s.
+
+Between them, from second 71 to the end, the slowest verdict of each second took at most about 510 ms.

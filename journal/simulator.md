@@ -86,3 +86,8 @@ The engine at 30120fd, on one thread, with 8 nodes, 50,000 events a second and 5
 deadlines of 30, and the run was stopped. Starting it showed that planning hashed every member of a
 group for every rule, which is now fixed. A run of 1,200 nodes at 6,000,000 with 15,000 rules was
 cut off unfinished after 330 s. So there are no figures above 400 nodes yet.
+
+## At 0ac0ee1
+
+10,000 fresh seeds of the usual mix and 2,000 of `pooled` held every invariant. Of 1,500 extreme ones, one was right but late, and is **open**:
+`--seed -273000520 --mode healthy` has an `until` between two of 66 nodes, with a repeated key, and takes 502 ms, or 552 once shrunk. It has not been traced.

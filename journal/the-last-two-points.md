@@ -80,3 +80,10 @@ Cheaper packets made more flows go direct. On 34 machines with 100 nodes the mes
 had sent 720. So a flow now reckons 60 bytes for a message besides its overhead, which doubles the traffic that it takes to go
 direct; and a direct letter whose node's turn is late waits for it, for as long as a hub would have held it (`2e2cc01`).
 The two were not measured apart.
+They brought 100 nodes back to 1.61% (`0ac0ee1`), at a byte share of 6.0%.
+
+## On real machines
+
+At full size on 132 machines (`0ac0ee1`), the byte share is 6.9% where it was 9.6%, and the message share 1.61% where it was 1.89%. With
+`journal: local` the total is 9.4% where it was 12.3%. The simulator had said 6.8% and 9.3%. The price is 52.6 cores where it was 49.1, on other
+machines and with many other changes, and a median delay of 170 ms where it was 157.
