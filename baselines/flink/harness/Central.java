@@ -14,8 +14,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import obligo.node.baseline.Baseline;
 import obligo.node.baseline.Collector.Form;
-import obligo.testbed.bench.Plan;
-import obligo.testbed.bench.Schedule;
+import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Schedule;
 import obligo.testbed.workload.Meridian;
 
 /** Flink's side of a run: the forwarders, the job and the subscriber. */

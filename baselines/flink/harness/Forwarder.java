@@ -5,8 +5,8 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import obligo.node.baseline.Baseline;
 import obligo.node.baseline.Collector;
-import obligo.testbed.bench.Plan;
-import obligo.testbed.bench.Schedule;
+import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Schedule;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sheet;
 

@@ -5,6 +5,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.cli.cluster.LocalCluster;
+import obligo.testbed.bench.drive.Assignment;
+import obligo.testbed.bench.drive.Driver;
+import obligo.testbed.bench.drive.Progress;
+import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Schedule;
+import obligo.testbed.bench.results.Results;
 import obligo.testbed.workload.Meridian;
 
 /** A run with one driver, against a cluster on this machine. */

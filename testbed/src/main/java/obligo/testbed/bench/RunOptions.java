@@ -4,6 +4,7 @@ import obligo.model.BadInput;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
+import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.workload.SizingOptions;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -10,7 +10,7 @@ import obligo.node.deployment.Machine;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
-import obligo.testbed.bench.Homes;
+import obligo.testbed.bench.plan.Homes;
 import obligo.testbed.workload.Meridian;
 
 /** The partitions and the sites that a real deployment of a workload would get. */

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import obligo.language.RuleSet;
 import obligo.model.Verdict;
 import obligo.node.baseline.Collector;
-import obligo.testbed.bench.Scorecard;
+import obligo.testbed.bench.check.Scorecard;
 import obligo.testbed.workload.Ledger;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sheet;

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.Position;
-import obligo.testbed.bench.Scorecard;
+import obligo.testbed.bench.check.Scorecard;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Reign;

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import obligo.cli.Obligo;
 import obligo.cli.cluster.DataFolder;
 import obligo.formats.Json;
+import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.results.Documents;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,0 +1,80 @@
+package obligo.testbed.bench.check;
+
+import obligo.model.Verdict;
+import obligo.testbed.bench.plan.Plan;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Records how long things took. A verdict's delay is filed twice under the epoch that made it
+ * decidable: finely by period, and coarsely by step. Safe for many threads.
+ */
+public final class Delays {
+  /** What a histogram measures. */
+  public enum Measure {
+    DELAY,
+    DELAY_IN_STEP,
+    /** From the end of an epoch until a node acknowledged its batch. */
+    ACKNOWLEDGEMENT,
+    /** From the end of an epoch until the driver had handed its batch to the client. */
+    SENDING
+  }
+
+  /** Whether an instance reads one of the nodes that were named for the run. */
+  public enum Need {
+    INDEPENDENT,
+    DEPENDENT
+  }
+
+  private static final int KINDS = 4;
+
+  private final Plan plan;
+  private final Histograms histograms = new Histograms();
+
+  // The histograms again, by number: looking one up by label is too slow for every verdict.
+  private final Histogram[] byPeriod = new Histogram[Plan.Period.values().length * KINDS];
+  private final Histogram[] byStep;
+
+  private long worst;
+
+  public Delays(Plan plan) {
+    this.plan = plan;
+    byStep = new Histogram[plan.steps() * KINDS];
+  }
+
+  public static String stepLabel(int step) {
+    return "step" + step;
+  }
+
+  /** Takes a verdict that is met or broken. */
+  synchronized void verdict(long decidable, Verdict verdict, Need need, long millis) {
+    Plan.Period period = plan.periodOf(decidable);
+    int step = plan.stepOf(decidable);
+    int kind = 2 * verdict.ordinal() + need.ordinal();
+    int fine = period.ordinal() * KINDS + kind;
+    int coarse = step * KINDS + kind;
+    if (byPeriod[fine] == null) {
+      byPeriod[fine] = histograms.at(Histograms.FINE, Measure.DELAY, period, verdict, need);
+    }
+    if (byStep[coarse] == null) {
+      byStep[coarse] =
+          histograms.at(Histograms.COARSE, Measure.DELAY_IN_STEP, stepLabel(step), verdict, need);
+    }
+    byPeriod[fine].recordValue(millis);
+    byStep[coarse].recordValue(millis);
+    worst = Math.max(worst, millis);
+  }
+
+  public synchronized long takeWorst() {
+    long taken = worst;
+    worst = 0;
+    return taken;
+  }
+
+  public synchronized void batch(Measure measure, long epoch, long millis) {
+    histograms.at(Histograms.FINE, measure, plan.periodOf(epoch)).recordValue(Math.max(0, millis));
+  }
+
+  public synchronized void addTo(Histograms total) {
+    total.add(histograms);
+  }
+}

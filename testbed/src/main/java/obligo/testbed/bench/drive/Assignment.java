@@ -1,0 +1,155 @@
+package obligo.testbed.bench.drive;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.cli.cluster.Connection;
+import obligo.client.Ledger;
+import obligo.client.Subscriber;
+import obligo.formats.VerdictQuery;
+import obligo.language.Trigger;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.model.Position;
+import obligo.model.VerdictSink;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.ProcessSpec;
+import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.workload.Meridian;
+
+/** One driver's share of a cluster: some machines, with a ledger open to each of their nodes. */
+public final class Assignment implements AutoCloseable {
+  /** Processes may still be starting when a driver does. */
+  private static final Duration OPENING_PATIENCE = Duration.ofMinutes(3);
+
+  private final Meridian workload;
+  private final Connection connection;
+  private final Deployment deployment;
+  private final List<String> machines;
+  private final Map<Integer, Ledger> ledgers = new TreeMap<>();
+
+  private Assignment(Meridian workload, Connection connection, List<String> machines) {
+    this.workload = workload;
+    this.connection = connection;
+    this.deployment = connection.deployment();
+    this.machines = machines;
+  }
+
+  /** Returns once each of the nodes has a leader, and is known to be new. */
+  public static Assignment open(Meridian workload, Connection connection, List<String> machines) {
+    for (String machine : machines) {
+      if (connection.deployment().processesOn(machine).isEmpty()) {
+        throw new BadInput("the deployment puts no process on a machine called " + machine);
+      }
+    }
+    Assignment assignment = new Assignment(workload, connection, machines);
+    try {
+      IntStream.range(0, workload.sizing().nodes())
+          .filter(assignment::includes)
+          .forEach(assignment::openLedger);
+      return assignment;
+    } catch (RuntimeException e) {
+      assignment.close();
+      throw e;
+    }
+  }
+
+  public static List<String> allMachines(Deployment deployment) {
+    return deployment.processes().stream().map(ProcessSpec::machine).distinct().toList();
+  }
+
+  public Part.Run run(Plan plan, Instant start, List<String> named) {
+    return new Part.Run(
+        plan, deployment.settings(), start.toEpochMilli(), allMachines(deployment), named);
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  List<String> machines() {
+    return machines;
+  }
+
+  Map<Integer, Ledger> ledgers() {
+    return ledgers;
+  }
+
+  List<String> processes() {
+    return machines.stream()
+        .flatMap(machine -> deployment.processesOn(machine).stream())
+        .map(ProcessSpec::name)
+        .toList();
+  }
+
+  /** Its nodes, and {@link VerdictSink#NONE} if it checks the rules that no event triggers. */
+  List<Integer> owners() {
+    List<Integer> owners = new ArrayList<>(ledgers.keySet());
+    if (takesGlobalRules()) {
+      owners.add(VerdictSink.NONE);
+    }
+    return owners;
+  }
+
+  /** One for each partition that holds any of its verdicts. */
+  List<Subscriber> subscribers() {
+    Layout layout = deployment.layout();
+    Set<Integer> globalHubs = takesGlobalRules() ? globalHubs(layout) : Set.of();
+    List<Subscriber> subscribers = new ArrayList<>();
+    for (int partition = 0; partition < layout.partitions(); partition++) {
+      int hub = layout.hub(partition);
+      String[] nodes =
+          Stream.concat(
+                  ledgers.keySet().stream()
+                      .filter(node -> layout.hubOf(node) == hub)
+                      .map(workload.topology().nodes()::get),
+                  Stream.of(VerdictQuery.NO_NODE).filter(_ -> globalHubs.contains(hub)))
+              .toArray(String[]::new);
+      VerdictQuery all = VerdictQuery.ALL.following().withPartition(partition);
+      var replicas = connection.replicasOf(hub).withPatience(OPENING_PATIENCE);
+      if (ledgers.size() == layout.nodes()) {
+        subscribers.add(new Subscriber(replicas, all));
+      } else if (nodes.length > 0) {
+        subscribers.add(new Subscriber(replicas, all.withNodes(nodes)));
+      }
+    }
+    return subscribers;
+  }
+
+  @Override
+  public void close() {
+    ledgers.values().forEach(Ledger::abort);
+  }
+
+  private Set<Integer> globalHubs(Layout layout) {
+    return workload.rules().rules().stream()
+        .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
+        .map(rule -> layout.ownerOfGlobalRule(rule.name()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Those go with the quietest region. */
+  private boolean takesGlobalRules() {
+    return includes(workload.topology().members("regions").orElseThrow().getLast());
+  }
+
+  private boolean includes(int node) {
+    return machines.contains(deployment.process(workload.topology().nodes().get(node)).machine());
+  }
+
+  private void openLedger(int node) {
+    String name = workload.topology().nodes().get(node);
+    Ledger ledger = Ledger.open(connection.replicasOf(node).withPatience(OPENING_PATIENCE), name);
+    ledgers.put(node, ledger);
+    if (!ledger.position().equals(Position.START)) {
+      throw new BadInput(name + " has events already; a run needs a cluster with no data");
+    }
+  }
+}

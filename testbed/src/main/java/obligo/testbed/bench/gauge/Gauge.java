@@ -1,0 +1,136 @@
+package obligo.testbed.bench.gauge;
+
+import static obligo.testbed.workload.Sizing.EPOCHS_PER_SECOND;
+
+import java.time.Duration;
+import java.util.Optional;
+import obligo.cli.cluster.Connection;
+import obligo.cli.report.Traffic;
+import obligo.client.Operator;
+import obligo.client.Refused;
+import obligo.client.Unavailable;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.ReportJson;
+import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Schedule;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one process's counters every second, and carries them over its restarts. */
+public final class Gauge {
+  /** Counters are read this far into an epoch, just before the next batches go out. */
+  static final double MOMENT = 0.9;
+
+  private static final Duration PATIENCE = Duration.ofMillis(800);
+
+  private record Counters(double cpuS, Traffic traffic) {
+    static final Counters ZERO = new Counters(0, Traffic.ZERO);
+
+    static Counters of(ProcessReport report) {
+      long messages = report.monitoring().messages() + report.copy().messages();
+      return new Counters(
+          report.cpuS(), new Traffic(messages, report.monitoring().bytes(), report.copy().bytes()));
+    }
+
+    Counters plus(Counters other) {
+      return new Counters(cpuS + other.cpuS, traffic.plus(other.traffic));
+    }
+  }
+
+  private final String name;
+  private final Operator process;
+  private final Plan plan;
+  private final int[] rssMib;
+  private final int[] cpuMs;
+  private long pid;
+  private int sampledAt = -1;
+  private Counters ofEarlierLives = Counters.ZERO;
+  private Counters latest = Counters.ZERO;
+  private Counters atSteadyStart = Counters.ZERO;
+  private @Nullable Counters atSteadyEnd;
+  private int maxRssMib;
+  private int restarts;
+  private int missedSamples;
+
+  public Gauge(String name, Connection connection, Plan plan) {
+    this.name = name;
+    this.process =
+        new Operator(connection.only(connection.deployment().process(name)).withPatience(PATIENCE));
+    this.plan = plan;
+    rssMib = new int[plan.steps()];
+    cpuMs = new int[plan.steps()];
+  }
+
+  /** Runs until it is interrupted. */
+  public void watch(Schedule schedule) throws InterruptedException {
+    for (int second = 0; !Thread.currentThread().isInterrupted(); second++) {
+      long epoch = (long) second * EPOCHS_PER_SECOND - 1;
+      schedule.await(epoch, MOMENT);
+      boolean overtaken = schedule.millisSinceEnd(epoch + EPOCHS_PER_SECOND) > 0;
+      record(second, overtaken ? Optional.empty() : read());
+    }
+  }
+
+  synchronized long pid() {
+    return pid;
+  }
+
+  /** A missed sample widens the steady part at either end, so it never flatters a share. */
+  public synchronized Usage usage() {
+    Counters end = atSteadyEnd == null ? latest : atSteadyEnd;
+    return new Usage(
+        name,
+        latest.cpuS(),
+        end.cpuS() - atSteadyStart.cpuS(),
+        maxRssMib,
+        latest.traffic(),
+        end.traffic().minus(atSteadyStart.traffic()),
+        restarts,
+        missedSamples,
+        rssMib.clone(),
+        cpuMs.clone());
+  }
+
+  private synchronized void record(int second, Optional<ProcessReport> sample) {
+    sample.ifPresentOrElse(it -> take(second, it), () -> missedSamples++);
+    if (second <= plan.warmupSeconds()) {
+      atSteadyStart = latest;
+    }
+    if (second >= plan.sizing().seconds() && atSteadyEnd == null && sample.isPresent()) {
+      atSteadyEnd = latest;
+    }
+  }
+
+  private void take(int second, ProcessReport sample) {
+    Counters before = latest;
+    if (pid != 0 && sample.pid() != pid) {
+      ofEarlierLives = latest;
+      restarts++;
+    }
+    pid = sample.pid();
+    latest = ofEarlierLives.plus(Counters.of(sample));
+    maxRssMib = Math.max(maxRssMib, (int) sample.maxRssMib());
+    if (second > 0 && second <= plan.sizing().seconds()) {
+      rssMib[(second - 1) / plan.stepSeconds()] = (int) sample.rssMib();
+    }
+    spread(latest.cpuS() - before.cpuS(), second);
+  }
+
+  /** Shares CPU time out evenly over the seconds since the last sample. */
+  private void spread(double cpuS, int until) {
+    if (sampledAt >= 0) {
+      for (int second = sampledAt; second < Math.min(until, plan.sizing().seconds()); second++) {
+        cpuMs[second / plan.stepSeconds()] += (int) Math.round(1000 * cpuS / (until - sampledAt));
+      }
+    }
+    sampledAt = until;
+  }
+
+  private Optional<ProcessReport> read() {
+    try {
+      return Optional.of(
+          ReportJson.read(process.get("/v1/process?counters=true"), ProcessReport.class));
+    } catch (Unavailable | Refused _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package obligo.testbed.bench.gauge;
+
+import obligo.cli.report.Traffic;
+
+/**
+ * What one process used, summed over its restarts.
+ *
+ * @param cpuS since it first started
+ * @param missedSamples the seconds in which it did not answer
+ * @param rssMib at the end of each step; 0 where it did not answer
+ * @param cpuMs during each step
+ */
+public record Usage(
+    String name,
+    double cpuS,
+    double steadyCpuS,
+    int maxRssMib,
+    Traffic whole,
+    Traffic steady,
+    int restarts,
+    int missedSamples,
+    int[] rssMib,
+    int[] cpuMs) {}

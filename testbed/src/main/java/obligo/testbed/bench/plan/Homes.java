@@ -1,0 +1,55 @@
+package obligo.testbed.bench.plan;
+
+import static java.util.Comparator.comparingDouble;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.Placement.Home;
+import obligo.testbed.workload.Meridian;
+
+/** Decides where a workload's nodes run, as an operator who knew their rates would. */
+public final class Homes {
+  private static final double BUSY_EVENTS_PER_SECOND = 10_000;
+
+  /** What a process costs when idle, as the rate of events that would cost as much. */
+  private static final double IDLE_EVENTS_PER_SECOND = 5_000;
+
+  private Homes() {}
+
+  public static Set<String> busy(Meridian workload) {
+    return IntStream.range(0, workload.sizing().nodes())
+        .filter(node -> workload.rateAt(node) >= BUSY_EVENTS_PER_SECOND)
+        .mapToObj(workload.topology().nodes()::get)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Gives each node, from the busiest down, the machine with the least load.
+   *
+   * @param forSettlement if it is empty, settlement nodes share the general machines
+   */
+  public static List<Home> spread(
+      Meridian workload, List<Machine> general, List<Machine> forSettlement) {
+    int nodes = workload.sizing().nodes();
+    double[] rates = IntStream.range(0, nodes).mapToDouble(workload::rateAt).toArray();
+    Home[] homes = new Home[nodes];
+    Map<Machine, Double> load = new HashMap<>();
+    for (int node :
+        IntStream.range(0, nodes).boxed().sorted(comparingDouble(n -> -rates[n])).toList()) {
+      boolean apart = workload.isSettlementNode(node) && !forSettlement.isEmpty();
+      Machine machine =
+          Collections.min(
+              apart ? forSettlement : general, comparingDouble(m -> load.getOrDefault(m, 0.0)));
+      load.merge(machine, rates[node] + IDLE_EVENTS_PER_SECOND, Double::sum);
+      String name = workload.topology().nodes().get(node);
+      homes[node] = new Home(name, machine, rates[node] >= BUSY_EVENTS_PER_SECOND);
+    }
+    return List.of(homes);
+  }
+}

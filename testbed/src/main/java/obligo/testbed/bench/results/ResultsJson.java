@@ -1,0 +1,156 @@
+package obligo.testbed.bench.results;
+
+import static obligo.testbed.bench.check.Delays.Measure.ACKNOWLEDGEMENT;
+import static obligo.testbed.bench.check.Delays.Measure.DELAY;
+import static obligo.testbed.bench.check.Delays.Measure.DELAY_IN_STEP;
+import static obligo.testbed.bench.check.Delays.Measure.SENDING;
+import static obligo.testbed.bench.plan.Plan.Period.STEADY;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import obligo.cli.report.Report;
+import obligo.formats.Json;
+import obligo.model.Verdict;
+import obligo.testbed.bench.check.Delays;
+import obligo.testbed.bench.check.Delays.Need;
+import obligo.testbed.bench.check.Histograms;
+import obligo.testbed.bench.gauge.Usage;
+import obligo.testbed.bench.plan.Plan;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A benchmark's report. {@code docs/benchmarks.md} says what each member means. */
+public final class ResultsJson {
+  private static final int MOST_SLOWEST = 100;
+
+  private final Results results;
+  private final Plan plan;
+
+  private ResultsJson(Results results) {
+    this.results = results;
+    this.plan = results.run().plan();
+  }
+
+  public static void save(Results results, Path file) throws IOException {
+    Files.writeString(file, new ResultsJson(results).report().toPrettyString() + "\n");
+  }
+
+  private ObjectNode report() {
+    ObjectNode report = object().put("workload", plan.sizing().variant().toString());
+    report.put("nodes", plan.sizing().nodes()).put("rate", plan.sizing().rate());
+    report.put("rules", plan.sizing().rules()).put("seconds", plan.steadySeconds());
+    report.put("seed", plan.sizing().seed()).put("warmup_epochs", plan.warmupEpochs());
+    report.put("machines", results.run().machines().size());
+    report.put("start_unix_ms", results.run().startUnixMs());
+    report.setAll(shares(results.steady()));
+    report.put("wrong", results.findings().wrong());
+    report.set("delay_ms", delays(labels -> results.overall(DELAY, labels)));
+    report.set("steady_delay_ms", delays(labels -> results.during(STEADY, DELAY, labels)));
+    report.put("late", results.lateVerdicts());
+    report.set("ack_ms", percentiles(results.overall(ACKNOWLEDGEMENT)));
+    report.set("steady_ack_ms", percentiles(results.during(STEADY, ACKNOWLEDGEMENT)));
+    report.set("driver_lag_ms", percentiles(results.overall(SENDING)));
+    report.put("cpu_s", round(results.cpuS())).put("steady_cores", round(results.steadyCores()));
+    report.put("max_rss_mib", results.maxRssMib()).put("median_rss_mib", results.medianRssMib());
+    report.put("driver_cpu_s", round(results.driverCpuS()));
+    report.set("verdicts", Documents.JSON.valueToTree(results.findings()));
+    report.set("failures", Documents.JSON.valueToTree(results.failures()));
+    report.set("kernel_check", Documents.JSON.valueToTree(results.kernel()));
+    report.set("weather", Documents.JSON.valueToTree(results.weather()));
+    report.set("whole_run", shares(results.whole()));
+    report.set("settings", Documents.JSON.valueToTree(results.run().settings()));
+    report.set("split", Documents.JSON.valueToTree(results.run().named()));
+    report.set(
+        "slowest",
+        Documents.JSON.valueToTree(results.late().stream().limit(MOST_SLOWEST).toList()));
+    addProcesses(report.putArray("processes"));
+    addCourse(report.putArray("course"));
+    return report;
+  }
+
+  /** Of all verdicts, with those of each kind inside. */
+  private ObjectNode delays(Function<Object, Histogram> labelled) {
+    ObjectNode delays = percentiles(labelled.apply(DELAY));
+    List.of(Verdict.MET, Verdict.BROKEN)
+        .forEach(verdict -> delays.set(name(verdict), percentiles(labelled.apply(verdict))));
+    needs().forEach(need -> delays.set(name(need), percentiles(labelled.apply(need))));
+    return delays;
+  }
+
+  private void addProcesses(ArrayNode list) {
+    for (Usage usage : results.processes()) {
+      list.addObject()
+          .put("name", usage.name())
+          .put("steady_cores", round(usage.steadyCpuS() / plan.steadySeconds()))
+          .put("max_rss_mib", usage.maxRssMib())
+          .put("messages", usage.steady().messages())
+          .put("monitoring_bytes", usage.steady().monitoringBytes())
+          .put("copy_bytes", usage.steady().copyBytes())
+          .put("restarts", usage.restarts())
+          .put("missed_samples", usage.missedSamples());
+    }
+  }
+
+  private void addCourse(ArrayNode course) {
+    for (int step = 0; step < plan.steps(); step++) {
+      String label = Delays.stepLabel(step);
+      Histograms histograms = results.histograms();
+      ObjectNode point = course.addObject().put("second", step * plan.stepSeconds());
+      point.set("delay_ms", percentiles(histograms.sum(DELAY_IN_STEP, label)));
+      point.put("broken", histograms.sum(DELAY_IN_STEP, label, Verdict.BROKEN).getTotalCount());
+      needs().forEach(need -> point.set(name(need), percentiles(histograms.sum(label, need))));
+      addUsage(point, step);
+    }
+  }
+
+  private void addUsage(ObjectNode point, int step) {
+    List<Usage> processes = results.processes();
+    int seconds = Math.min(plan.stepSeconds(), plan.sizing().seconds() - step * plan.stepSeconds());
+    long cpuMs = processes.stream().mapToLong(usage -> usage.cpuMs()[step]).sum();
+    int[] rss =
+        processes.stream()
+            .mapToInt(it -> it.rssMib()[step])
+            .filter(it -> it > 0)
+            .sorted()
+            .toArray();
+    point.put("cores", round(cpuMs / 1000.0 / seconds));
+    if (rss.length > 0) {
+      point.put("max_rss_mib", rss[rss.length - 1]).put("median_rss_mib", rss[rss.length / 2]);
+    }
+  }
+
+  private List<Need> needs() {
+    return results.run().named().isEmpty() ? List.of() : List.of(Need.values());
+  }
+
+  private static ObjectNode percentiles(Histogram millis) {
+    return object()
+        .put("count", millis.getTotalCount())
+        .put("p50", millis.getValueAtPercentile(50))
+        .put("p99", millis.getValueAtPercentile(99))
+        .put("p999", millis.getValueAtPercentile(99.9))
+        .put("max", millis.getMaxValue());
+  }
+
+  private static ObjectNode shares(Report report) {
+    String text = Json.write(out -> report.writeMembers(out.writeStartObject()).writeEndObject());
+    return Documents.JSON.readValue(text, ObjectNode.class);
+  }
+
+  private static ObjectNode object() {
+    return Documents.JSON.createObjectNode();
+  }
+
+  private static String name(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static double round(double value) {
+    return Math.round(value * 100) / 100.0;
+  }
+}
