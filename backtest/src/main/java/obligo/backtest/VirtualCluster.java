@@ -13,6 +13,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.Hands;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
 import obligo.monitor.Address;
@@ -261,7 +262,9 @@ public final class VirtualCluster {
             known,
             sharedPlannings == null ? new Plannings() : sharedPlannings,
             plan.tuning(),
-            task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)));
+            task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
+            // So that every run tries settlers of one shard and of several.
+            Hands.inTurn(1 + participant % 3));
     if (layout.isHub(participant)) {
       return new HubMonitor(
           seating,

@@ -65,7 +65,7 @@ public final class NodeMonitor implements Monitor {
     pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
     plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
     reporter = Reports.open(seating);
-    settler = new Settler(journal, plans, tuning.segmentEpochs());
+    settler = new Settler(journal, plans, tuning.segmentEpochs(), seating.hands());
     post =
         new Post(seating.layout(), seating.self().participant(), tuning.relay(), wire, pace, desk);
     conversations = new Conversations(seating, plans, settler, post, pace, desk);
@@ -102,6 +102,7 @@ public final class NodeMonitor implements Monitor {
   public long step(long nowMs) {
     pace.tick(nowMs);
     post.deliver();
+    settler.runTasks();
     Reports.requireStanding(reporter);
     if (owner == null && reporter.leased()) {
       owner = recover();
@@ -111,6 +112,7 @@ public final class NodeMonitor implements Monitor {
     if (reporter.retryAtMs() <= nowMs) {
       post.hurryEnclosure(hub, nowMs, reporter.seeksHub(nowMs));
     }
+    settler.runTasks();
     long postAtMs = post.flush();
     if (workIsLeft) {
       return nowMs;

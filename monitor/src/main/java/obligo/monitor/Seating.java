@@ -2,6 +2,7 @@ package obligo.monitor;
 
 import java.util.function.Consumer;
 import obligo.language.Rulebook;
+import obligo.model.Hands;
 import obligo.model.Layout;
 import obligo.monitor.plan.Plannings;
 
@@ -24,4 +25,5 @@ public record Seating(
     Rulebook rulebook,
     Plannings plannings,
     Tuning tuning,
-    Consumer<Runnable> spare) {}
+    Consumer<Runnable> spare,
+    Hands hands) {}

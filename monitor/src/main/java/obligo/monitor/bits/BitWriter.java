@@ -73,6 +73,39 @@ public final class BitWriter {
     }
   }
 
+  /** Writes to another the bits from one place up to another of those that this has written. */
+  public void copy(long from, long to, BitWriter out) {
+    for (long at = from; at < to; at += Integer.SIZE) {
+      int count = (int) Math.min(Integer.SIZE, to - at);
+      out.write(written(at, count), count);
+    }
+  }
+
+  /** Whether so many of the bits that it has written are the same from both places on. */
+  public boolean repeats(long first, long second, long bits) {
+    boolean same = true;
+    for (long done = 0; same && done < bits; done += Integer.SIZE) {
+      int count = (int) Math.min(Integer.SIZE, bits - done);
+      same = written(first + done, count) == written(second + done, count);
+    }
+    return same;
+  }
+
+  /** Takes back all that it has written from this place on. */
+  public void rewind(long to) {
+    size = (int) (to / Byte.SIZE);
+    pendingBits = (int) (to % Byte.SIZE);
+    pending = pendingBits == 0 ? 0 : written(to - pendingBits, pendingBits);
+    write(0, 0);
+  }
+
+  private long written(long at, int count) {
+    int start = Math.min((int) (at / Byte.SIZE), bytes.length - Long.BYTES);
+    return (long) WORDS.get(bytes, start)
+        << (at - (long) Byte.SIZE * start)
+        >>> (Long.SIZE - count);
+  }
+
   public long bits() {
     return (long) Byte.SIZE * size + pendingBits;
   }

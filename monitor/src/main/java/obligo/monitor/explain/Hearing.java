@@ -9,6 +9,7 @@ import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.Hands;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Tuning;
 import obligo.monitor.explain.Testimony.Rest;
@@ -123,7 +124,11 @@ public final class Hearing {
     }
     // The plan of a rule with no event atoms makes the settler keep no events.
     Settler settler =
-        new Settler(journal, watches.getFirst().watched.rule.plans, Tuning.DEFAULT.segmentEpochs());
+        new Settler(
+            journal,
+            watches.getFirst().watched.rule.plans,
+            Tuning.DEFAULT.segmentEpochs(),
+            Hands.ONE);
     journal.checkpoint().map(ByteReader::new).ifPresent(settler::load);
     settler.admit(watches);
     while (settler.next() <= last) {

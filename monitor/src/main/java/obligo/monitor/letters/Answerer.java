@@ -5,13 +5,11 @@ import static obligo.model.Epochs.FOREVER;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import obligo.model.Event;
 import obligo.model.Field;
-import obligo.model.Prefetch;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.logic.EpochSet;
@@ -21,7 +19,6 @@ import obligo.monitor.plan.Probe;
 import obligo.monitor.settler.Settling;
 import obligo.monitor.settler.Watch;
 import obligo.monitor.time.Pace.Leg;
-import org.jspecify.annotations.Nullable;
 
 /** The settler's half of a conversation with one incarnation of an owner. */
 public final class Answerer {
@@ -30,49 +27,13 @@ public final class Answerer {
    */
   private static final int MOST_UNSENT_SIGHTINGS = 1 << 20;
 
-  private static final class Sighting {
-    final RemoteWatch watch;
-    final long serial;
-    final long epoch;
-    final int slot;
-    final Event event;
-    final int cell;
-    int amount;
-
-    Sighting(RemoteWatch watch, long epoch, int slot, Event event, int cell) {
-      this.watch = watch;
-      this.cell = cell;
-      this.serial = watch.serial;
-      this.epoch = epoch;
-      this.slot = slot;
-      this.event = event;
-    }
-
-    boolean sharesRunWith(Sighting other) {
-      return epoch == other.epoch && slot == other.slot && amount == other.amount;
-    }
-
-    List<Field> key() {
-      return ((Probe.Events) watch.asked().question().probes().get(slot).target()).index().fields();
-    }
-  }
-
-  private static final Comparator<Sighting> IN_RUNS =
-      (left, right) -> {
-        if (left.sharesRunWith(right)) {
-          return Long.compare(right.serial, left.serial);
-        }
-        int order = Long.compare(left.epoch, right.epoch);
-        order = order != 0 ? order : Integer.compare(left.slot, right.slot);
-        return order != 0 ? order : Integer.compare(left.amount, right.amount);
-      };
-
   private final Line line;
   private final Settling settler;
   private final AskCodec askCodec = new AskCodec();
   private final AnswerCodec answerCodec = new AnswerCodec();
   private final Long2ObjectMap<RemoteWatch> withdrawable = new Long2ObjectOpenHashMap<>(0);
-  private List<Sighting> unsent = new ArrayList<>();
+  private UnsentSightings unsent = new UnsentSightings(0);
+  private int waiting;
   private long heard;
   private long serials;
   private long forgottenBelow;
@@ -104,13 +65,29 @@ public final class Answerer {
     if (!asks.groups().stream().map(Asks.Group::asked).allMatch(acceptable)) {
       return false;
     }
-    beforehand.accept(asks.groups().stream().mapToInt(group -> group.items().size()).sum());
+    beforehand.accept(asks.size());
     admit(asks);
     return true;
   }
 
-  /** Hands a letter's obligations to the settler. Returns the work that it took. */
-  long admit(Asks asks) {
+  /** Until then the letter does not count as heard, so no mark speaks for its obligations. */
+  void admitSoon(Asks asks) {
+    waiting++;
+    settler.soon(
+        () -> {
+          waiting--;
+          admit(asks);
+        },
+        asks.size());
+  }
+
+  /** Returns the work that it took. */
+  long admitNow(Asks asks) {
+    settler.runTasks();
+    return admit(asks);
+  }
+
+  private long admit(Asks asks) {
     List<RemoteWatch> watches = new ArrayList<>();
     long firstAnchor = asks.groups().isEmpty() ? 0 : FOREVER;
     for (Asks.Group group : asks.groups()) {
@@ -156,7 +133,7 @@ public final class Answerer {
   }
 
   boolean isAtRest() {
-    return !hasLetter() && wished.ceiling(marked + 1) >= FOREVER;
+    return waiting == 0 && !hasLetter() && wished.ceiling(marked + 1) >= FOREVER;
   }
 
   public boolean hasLetter() {
@@ -165,43 +142,16 @@ public final class Answerer {
 
   /** Drops every obligation. The short ones run out unheard. */
   public void forget() {
+    settler.runTasks();
     withdrawable.values().forEach(settler::withdraw);
     withdrawable.clear();
-    unsent = new ArrayList<>();
+    unsent = new UnsentSightings(0);
     forgottenBelow = serials;
     forgotten = true;
   }
 
   public void write(BitWriter out) {
-    long sum = 0;
-    for (Sighting sighting : unsent) {
-      sum += sighting.watch.serial + sighting.event.words().length;
-    }
-    Prefetch.keep(sum);
-    Sorting.sort(unsent, this::roughOrder, IN_RUNS);
-    BitWriter keys = new BitWriter();
-    boolean fingerprints = false;
-    List<Answers.Run> runs = new ArrayList<>();
-    for (int from = 0, to = 0; from < unsent.size(); from = to) {
-      Sighting first = unsent.get(from);
-      while (to < unsent.size() && unsent.get(to).sharesRunWith(first)) {
-        to++;
-      }
-      long[] ages = new long[to - from];
-      int[] cells = new int[to - from];
-      for (int i = from; i < to; i++) {
-        Sighting sighting = unsent.get(i);
-        sighting.watch.latest = null;
-        ages[i - from] = serials - 1 - sighting.serial;
-        cells[i - from] = sighting.cell;
-        if (!sighting.watch.hasWholeKey()) {
-          Values.write(sighting.event, sighting.key(), keys);
-          fingerprints = true;
-        }
-      }
-      runs.add(new Answers.Run(first.epoch, first.slot, first.amount, ages, cells));
-    }
-    byte[] digest = fingerprints ? Values.digest(keys) : new byte[0];
+    UnsentSightings.Told told = unsent.tell(serials, marked);
     answerCodec.write(
         new Answers(
             heard,
@@ -211,19 +161,13 @@ public final class Answerer {
             forgotten,
             rateBits(),
             takeNewGaps(),
-            runs,
-            digest),
+            told.runs(),
+            told.digest()),
         out);
     marked = settler.through();
-    unsent.clear();
+    unsent = new UnsentSightings(unsent.size());
     forgotten = false;
     owedFor = Long.MAX_VALUE;
-  }
-
-  private long roughOrder(Sighting sighting) {
-    return Math.clamp(sighting.epoch - marked, -128, 127) * (1L << 56)
-        + Math.min(sighting.slot, 255) * (1L << 48)
-        + Math.min(serials - sighting.serial, 1L << 27) * (1L << 20);
   }
 
   private EpochSet takeNewGaps() {
@@ -246,14 +190,19 @@ public final class Answerer {
   public void owe(long newsEpoch) {
     if (newsEpoch < owedFor) {
       owedFor = newsEpoch;
-      line.rouse().run();
-      line.hurry(Leg.ANSWER, newsEpoch);
+      settler.whenAlone(
+          () -> {
+            line.rouse().run();
+            line.hurry(Leg.ANSWER, newsEpoch);
+          });
     }
   }
 
   private final class RemoteWatch extends Watch {
     final long serial;
-    @Nullable Sighting latest;
+
+    /** The row of its last sighting, if that is still unsent. */
+    int latest;
 
     RemoteWatch(Asked asked, Asks.Item item, long serial) {
       super(asked, item.keyHash(), item.trigger());
@@ -262,26 +211,25 @@ public final class Answerer {
 
     @Override
     protected void sighted(long epoch, int slot, Event event) {
-      Sighting last = latest;
-      int cell = (int) asked().question().probes().get(slot).cells().of(event);
-      boolean again =
-          last != null
-              && last.epoch == epoch
-              && last.slot == slot
-              && last.cell == cell
-              && hasSameKey(last, event);
-      Sighting sighting = last != null && again ? last : start(epoch, slot, event, cell);
-      sighting.amount++;
+      Probe probe = asked().question().probes().get(slot);
+      List<Field> key =
+          hasWholeKey() ? List.of() : ((Probe.Events) probe.target()).index().fields();
+      if (serial >= forgottenBelow) {
+        latest =
+            unsent.count(latest, serial, epoch, slot, (int) probe.cells().of(event), event, key);
+        owe(Math.max(epoch, asked().anchor()));
+      }
       if (!hasWholeKey()) {
-        lockOn(Keys.hash(event, sighting.key()));
+        lockOn(Keys.hash(event, key));
       }
     }
 
     @Override
     protected void changed(long epoch, int value) {
-      Sighting last = latest;
-      (last != null && last.epoch == epoch ? last : start(epoch, 0, Event.UNDECLARED, 0)).amount =
-          value;
+      if (serial >= forgottenBelow) {
+        latest = unsent.set(latest, serial, epoch, value);
+        owe(Math.max(epoch, asked().anchor()));
+      }
     }
 
     @Override
@@ -289,21 +237,6 @@ public final class Answerer {
       if (Asks.isWithdrawable(asked())) {
         withdrawable.remove(serial);
       }
-    }
-
-    private boolean hasSameKey(Sighting sighting, Event event) {
-      return sighting.key().stream()
-          .allMatch(field -> Keys.equal(event, field, sighting.event, field));
-    }
-
-    private Sighting start(long epoch, int slot, Event event, int cell) {
-      Sighting sighting = new Sighting(this, epoch, slot, event, cell);
-      if (serial >= forgottenBelow) {
-        latest = sighting;
-        unsent.add(sighting);
-        owe(Math.max(epoch, asked().anchor()));
-      }
-      return sighting;
     }
   }
 

@@ -65,6 +65,10 @@ record Asks(List<Group> groups, long[] withdrawn, @Nullable Wish wish) {
     }
   }
 
+  int size() {
+    return groups.stream().mapToInt(group -> group.items().size()).sum();
+  }
+
   static boolean isWithdrawable(Watch.Asked asked) {
     return asked.question().last() > SHORT_EPOCHS;
   }

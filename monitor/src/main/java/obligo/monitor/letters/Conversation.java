@@ -257,7 +257,7 @@ public final class Conversation implements Correspondent {
   /** Returns the work that it took. */
   long admitHeld() {
     heldIsAdmitted = true;
-    return held == null || answerer == null ? 0 : answerer.admit(held);
+    return held == null || answerer == null ? 0 : answerer.admitNow(held);
   }
 
   private boolean take(Asks asks, BitReader in) {
@@ -269,7 +269,7 @@ public final class Conversation implements Correspondent {
     if (settler == null
         || asks.groups().isEmpty()
         || settler.isAtHand(asks.groups().getFirst().asked())) {
-      answerer(in).admit(asks);
+      answerer(in).admitSoon(asks);
       return true;
     }
     held = asks;
@@ -282,7 +282,7 @@ public final class Conversation implements Correspondent {
     if (answerer == null) {
       Settler settler = all.settler();
       in.require(settler != null);
-      answerer = new Answerer(line, Objects.requireNonNull(settler));
+      answerer = new Answerer(line, Objects.requireNonNull(settler).shardOf(line.peer()));
       all.addAnswerer(this);
     }
     return answerer;

@@ -11,6 +11,10 @@ import obligo.model.Field;
 public record KeyIndex(int id, int eventType, List<Field> fields) {
   /** Stands for it in a small set, which may so seem to hold others too. */
   public int bit() {
+    return bit(id);
+  }
+
+  public static int bit(int id) {
     return 1 << id;
   }
 }

@@ -118,8 +118,11 @@ final class Column {
     return firstRows.getInt(found >= 0 ? found : -found - 1);
   }
 
-  /** An index is built when it is first used, and brought up to date whenever it is. */
-  private Chains chains(KeyIndex index) {
+  /**
+   * An index is built when it is first used, and brought up to date whenever it is. It then stays
+   * as it is until the next epoch, so shards can search it with no lock.
+   */
+  private synchronized Chains chains(KeyIndex index) {
     for (int i = 0; i < indexes.size(); i++) {
       Chains chains = indexes.get(i);
       if (chains.index.id() == index.id()) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This node's past events, in segments of epochs. Those that a punctual owner can ask about stay in
- * memory; for an owner that is catching up, older ones are read back from the journal.
+ * memory; for an owner that is catching up, older ones are read back from the journal. Between
+ * epochs, several shards may search it at once.
  */
 final class History {
   private static final int SEGMENTS_IN_LOOK_BACK = 4;
@@ -189,9 +190,10 @@ final class History {
 
   /** Null if the segment has no event of this type. */
   @Nullable Column column(int type, long segment) {
-    if (isWarm(type, segment)) {
-      return warm.get(type).get(segment);
-    }
+    return isWarm(type, segment) ? warm.get(type).get(segment) : coldColumn(type, segment);
+  }
+
+  private synchronized @Nullable Column coldColumn(int type, long segment) {
     @Nullable Column[] columns = cold.getAndMoveToLast(segment);
     if (columns == null) {
       columns = readBack(segment);
@@ -204,7 +206,7 @@ final class History {
   }
 
   /** How many events have been read from the journal since the last call. */
-  long takeEventsReadBack() {
+  synchronized long takeEventsReadBack() {
     long events = eventsReadBack;
     eventsReadBack = 0;
     return events;

@@ -2,44 +2,37 @@ package obligo.monitor.settler;
 
 import static obligo.model.Epochs.FOREVER;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Batch;
 import obligo.model.Event;
-import obligo.model.Prefetch;
+import obligo.model.Hands;
 import obligo.model.SavedEpochs;
 import obligo.monitor.logic.EpochSet;
-import obligo.monitor.plan.KeyIndex;
 import obligo.monitor.plan.KeyOfState;
-import obligo.monitor.plan.Keys;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.plan.Probe;
-import obligo.monitor.plan.Question;
-import obligo.monitor.settler.WatchTable.Lookup;
-import obligo.monitor.time.Agenda;
 
 /**
  * Settles obligations against one node's journal. After any call, every watch has been told all
  * that it needs of the epochs up to {@link #through}: that is what makes silence about them a
  * proof.
+ *
+ * <p>It has a {@link Shard} of watches for each of its hands, and one history for them all. Its own
+ * node's watches are in the first.
  */
-public final class Settler implements Settling {
+public final class Settler {
   private final SavedEpochs journal;
   private final Plans plans;
   private final int segmentEpochs;
   private final States states;
-  private final StateWatches stateWatches;
-  private final WatchTable eventWatches = new WatchTable();
-  private final Agenda<Watch> expiries = new Agenda<>();
-  private final List<Lookup> lookups = new ArrayList<>();
-  private final List<Watch> candidates = new ArrayList<>();
-
-  /** For each event type, the indexes that some watch has used. */
-  private final List<List<KeyIndex>> watchedIndexes = new ArrayList<>();
-
+  private final Hands hands;
+  private final List<Shard> shards;
+  private final Lookups lookups = new Lookups();
+  private Set<KeyOfState> touched = Set.of();
   private List<History> histories;
   private int plansInHistory;
   private EpochSet gaps = EpochSet.NONE;
@@ -49,26 +42,31 @@ public final class Settler implements Settling {
   private double eventsAnEpoch;
   private int epochsInMean;
 
-  public Settler(SavedEpochs journal, Plans plans, int segmentEpochs) {
+  public Settler(SavedEpochs journal, Plans plans, int segmentEpochs, Hands hands) {
+    this.hands = hands;
     this.journal = journal;
     this.plans = plans;
     this.segmentEpochs = segmentEpochs;
     this.states = new States(plans.rulebook().versions().getFirst().ruleSet().states());
-    this.stateWatches = new StateWatches(states);
+    this.shards = Stream.generate(() -> new Shard(this, states)).limit(hands.count()).toList();
     this.histories = newHistories(List.of());
   }
 
-  @Override
+  /** Where the watches of this participant go. */
+  public Settling shardOf(int owner) {
+    return shards.get(owner % shards.size());
+  }
+
+  /** The last epoch that a batch has ended, or -1. */
   public long ended() {
     return ended;
   }
 
-  @Override
   public boolean closed() {
     return closed;
   }
 
-  @Override
+  /** The progress mark. */
   public long through() {
     return closed ? FOREVER : next - 1;
   }
@@ -78,12 +76,10 @@ public final class Settler implements Settling {
     return next;
   }
 
-  @Override
   public EpochSet gaps() {
     return gaps;
   }
 
-  @Override
   public double eventsAnEpoch() {
     return eventsAnEpoch;
   }
@@ -92,6 +88,7 @@ public final class Settler implements Settling {
    * Takes the next epoch from the journal, or the close. Returns its work, or 0 if there was none.
    */
   public long advance() {
+    runTasks();
     boolean closing = journal.closed();
     if (next < journal.next()) {
       Batch epoch = journal.read(next);
@@ -101,7 +98,7 @@ public final class Settler implements Settling {
     if (closing && !closed) {
       closed = true;
       declareGap(next, FOREVER);
-      expiries.forEachDueBy(FOREVER, this::finish);
+      shards.forEach(shard -> shard.close(next));
       return 1;
     }
     return 0;
@@ -112,48 +109,24 @@ public final class Settler implements Settling {
     return asked.anchor() >= next - segmentEpochs || asked.resume() >= next - segmentEpochs;
   }
 
-  @Override
+  /** Takes watches of this node's own: see {@link Settling#admit}. */
   public long admit(List<? extends Watch> watches) {
-    if (plansInHistory != plans.compiled().size()) {
-      histories = newHistories(histories);
-    }
-    long work = watches.size();
-    for (History history : histories) {
-      new Recall(history).recall(watches, journal.first(), next - 1);
-      work += history.takeEventsReadBack();
-    }
-    Question noted = null;
-    for (Watch watch : watches) {
-      boolean over = watch.asked.last() <= through() || watch.satisfied();
-      if (watch.asked.question().ofState()) {
-        stateWatches.add(watch, closed ? next : next - 1);
-      } else if (over) {
-        watch.finished();
-        continue;
-      } else {
-        if (noted == null || !watch.asked.question().equals(noted)) {
-          noted = watch.asked.question();
-          noteIndexes(noted);
-        }
-        eventWatches.add(watch);
-      }
-      expiries.schedule(watch, watch.asked.last());
-      if (over) {
-        finish(watch);
-      }
-    }
-    return work;
+    return shards.getFirst().admit(watches);
   }
 
-  @Override
   public void withdraw(Watch watch) {
-    if (watch.isScheduled()) {
-      expiries.cancel(watch);
-      if (watch.asked.question().ofState()) {
-        stateWatches.remove(watch);
-      } else {
-        eventWatches.remove(watch);
-      }
+    shards.getFirst().withdraw(watch);
+  }
+
+  /** Does all that was left for {@linkplain Settling#soon soon}. */
+  public void runTasks() {
+    long work = 0;
+    for (Shard shard : shards) {
+      work += shard.workWaiting();
+    }
+    if (work > 0) {
+      followPlans();
+      inEachShard(Shard::runTasks, work);
     }
   }
 
@@ -185,96 +158,64 @@ public final class Settler implements Settling {
     histories = newHistories(List.of());
   }
 
+  /** Answers new watches for the past. Returns how many events it had to read back. */
+  long recall(List<? extends Watch> watches) {
+    followPlans();
+    long readBack = 0;
+    for (History history : histories) {
+      new Recall(history).recall(watches, journal.first(), next - 1);
+      readBack += history.takeEventsReadBack();
+    }
+    return readBack;
+  }
+
+  private void followPlans() {
+    if (plansInHistory != plans.compiled().size()) {
+      histories = newHistories(histories);
+    }
+  }
+
   private List<History> newHistories(List<History> before) {
     plansInHistory = plans.compiled().size();
     return History.allFor(journal, plans.compiled(), segmentEpochs, next, before);
   }
 
   private void take(Batch epoch) {
-    histories.forEach(history -> history.append(epoch));
-    for (int from = 0;
-        from < epoch.events().size() && !eventWatches.isEmpty();
-        from += Prefetch.BUNCH) {
-      Prefetch.events(epoch.events(), from);
-      match(
-          epoch.events().subList(from, Math.min(from + Prefetch.BUNCH, epoch.events().size())),
-          epoch.epoch());
+    boolean watched = false;
+    for (Shard shard : shards) {
+      watched |= shard.order(lookups);
     }
-    if (epoch.end() == Batch.End.SEAL) {
-      Set<KeyOfState> touched = states.apply(epoch);
-      stateWatches.review(epoch.restate() ? stateWatches.keys() : touched, epoch.epoch());
-    } else {
-      declareGap(epoch.epoch(), epoch.through() + 1);
-    }
+    List<Event> toMatch = watched ? epoch.events() : List.of();
+    hands.run(
+        List.of(
+            () -> lookups.fill(toMatch),
+            () -> histories.forEach(history -> history.append(epoch)),
+            () -> takeStates(epoch)),
+        epoch.events().size());
+    inEachShard(shard -> shard.take(epoch, lookups, touched), lookups.size());
+    lookups.clear();
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
     epochsInMean = Math.min(epochsInMean + 1, 8);
     eventsAnEpoch += (epoch.events().size() - eventsAnEpoch) / epochsInMean;
-    expiries.forEachDueBy(next - 1, this::finish);
+  }
+
+  private void takeStates(Batch epoch) {
+    if (epoch.end() == Batch.End.SEAL) {
+      touched = states.apply(epoch);
+    } else {
+      declareGap(epoch.epoch(), epoch.through() + 1);
+    }
   }
 
   private void declareGap(long start, long end) {
     states.addGap(start, end);
     gaps = states.gaps();
-    stateWatches.review(stateWatches.keys(), start);
   }
 
-  private void match(List<Event> bunch, long epoch) {
-    for (Event event : bunch) {
-      List<KeyIndex> indexes =
-          event.type() < 0 || event.type() >= watchedIndexes.size()
-              ? List.of()
-              : watchedIndexes.get(event.type());
-      for (int i = 0; i < indexes.size(); i++) {
-        KeyIndex index = indexes.get(i);
-        lookups.add(new Lookup(event, index, Keys.hash(event, index.fields())));
-      }
-    }
-    eventWatches.dropFruitless(lookups);
-    for (Lookup lookup : lookups) {
-      eventWatches.find(lookup.hash(), candidates);
-      for (int j = 0; j < candidates.size(); j++) {
-        offer(candidates.get(j), lookup.index(), lookup.event(), epoch);
-      }
-      candidates.clear();
-    }
-    lookups.clear();
-  }
-
-  private void offer(Watch watch, KeyIndex index, Event event, long epoch) {
-    List<Probe> probes = watch.asked.question().probes();
-    for (int slot = 0; slot < probes.size(); slot++) {
-      Probe probe = probes.get(slot);
-      if (probe.target() instanceof Probe.Events target
-          && target.index().id() == index.id()
-          && watch.first(probe) <= epoch
-          && epoch <= watch.last(probe)
-          && watch.matches(target, event)
-          && watch.take(slot, epoch, false)) {
-        watch.sighted(epoch, slot, event);
-      }
-    }
-    if (watch.satisfied()) {
-      finish(watch);
-    }
-  }
-
-  private void noteIndexes(Question question) {
-    List<Probe> probes = question.probes();
-    for (int slot = 0; slot < probes.size(); slot++) {
-      KeyIndex index = ((Probe.Events) probes.get(slot).target()).index();
-      while (watchedIndexes.size() <= index.eventType()) {
-        watchedIndexes.add(new ArrayList<>());
-      }
-      List<KeyIndex> ofType = watchedIndexes.get(index.eventType());
-      if (!ofType.contains(index)) {
-        ofType.add(index);
-      }
-    }
-  }
-
-  private void finish(Watch watch) {
-    withdraw(watch);
-    watch.finished();
+  private void inEachShard(Consumer<Shard> task, long work) {
+    shards.forEach(Shard::part);
+    hands.run(shards.stream().<Runnable>map(shard -> () -> task.accept(shard)).toList(), work);
+    shards.forEach(Shard::rejoin);
   }
 }

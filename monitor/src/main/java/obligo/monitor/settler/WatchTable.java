@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import obligo.model.Event;
 import obligo.model.Prefetch;
 import obligo.monitor.plan.KeyIndex;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * and the collector has no old table to search for young objects, a card for each.
  */
 final class WatchTable {
-  /** An event, and the hash of its key in one index. */
-  record Lookup(Event event, KeyIndex index, long hash) {}
-
   // A place has a row: the leading half of its watch's hash, which of those bits are known, the
   // indexes that it uses, and its neighbours in the chain. Place 0 is empty, and ends a chain.
   private static final int HASH = 0;
@@ -78,33 +74,37 @@ final class WatchTable {
   }
 
   /**
-   * Drops the lookups that would find nothing, and {@linkplain Prefetch fetches} for the others.
+   * Of so many rows of the lookups, drops those that would find nothing, and {@linkplain Prefetch
+   * fetches} for the others. Returns how many are left.
    */
-  void dropFruitless(List<Lookup> lookups) {
+  int dropFruitless(Lookups lookups, int[] wanted, int count) {
     if (heads[heads.length - 1] != 0) {
-      return;
+      return count;
     }
-    int[] places = new int[lookups.size()];
-    for (int i = 0; i < places.length; i++) {
-      places[i] = heads[bucket(leadingHalf(lookups.get(i).hash))];
+    int[] places = new int[count];
+    for (int i = 0; i < count; i++) {
+      places[i] = heads[bucket(leadingHalf(lookups.hash(wanted[i])))];
     }
     long sum = 0;
     for (int place : places) {
       sum += rows[ROW * place + NEXT];
     }
     int kept = 0;
-    for (int i = 0; i < places.length; i++) {
-      Lookup lookup = lookups.get(i);
-      places[kept] = seek(places[i], lookup.hash, lookup.index.bit());
-      lookups.set(kept, lookup);
+    for (int i = 0; i < count; i++) {
+      int row = wanted[i];
+      places[kept] = seek(places[i], lookups.hash(row), KeyIndex.bit(lookups.index(row)));
+      wanted[kept] = row;
       kept += Math.min(places[kept], 1);
     }
-    lookups.subList(kept, lookups.size()).clear();
     for (int i = 0; i < kept; i++) {
       Watch watch = watchAt(places[i]);
       sum += watch.keyHash + watch.trigger.words().length;
     }
+    for (int i = 0; i < kept; i++) {
+      sum += lookups.event(wanted[i]).words().length;
+    }
     Prefetch.keep(sum);
+    return kept;
   }
 
   /** Adds to {@code found} the watches whose key may have this hash. */

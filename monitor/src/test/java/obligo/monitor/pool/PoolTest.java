@@ -12,6 +12,7 @@ import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.Hands;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.Topology;
@@ -57,7 +58,8 @@ class PoolTest {
           RULES,
           new Plannings(),
           Tuning.DEFAULT,
-          Runnable::run);
+          Runnable::run,
+          Hands.ONE);
   private final Conversations conversations =
       new Conversations(
           seating, plans, null, new Post(LAYOUT, HUB, true, (_, _) -> {}, pace, desk), pace, desk);

@@ -96,7 +96,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         rulebook,
         cluster.plannings(),
         tuning,
-        task -> Spare.compileSoon(rulesCompiled(), task));
+        task -> Spare.compileSoon(rulesCompiled(), task),
+        new Cores());
   }
 
   /** How many the last version that is compiled has. The next will seldom differ by much. */

@@ -20,6 +20,7 @@ import obligo.formats.VerdictJson;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
+import obligo.model.Hands;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
 import obligo.monitor.explain.Hearing;
@@ -183,7 +184,7 @@ class StoryTest {
         return whole;
       }
       long first = mayPurge ? random.nextLong(whole.next() / 2 + 1) : 0;
-      Settler settler = new Settler(whole, new Plans(Rulebook.of(rules)), 4);
+      Settler settler = new Settler(whole, new Plans(Rulebook.of(rules)), 4, Hands.ONE);
       for (long at = random.nextLong(first, whole.next() + 1); settler.next() < at; ) {
         settler.advance();
       }
