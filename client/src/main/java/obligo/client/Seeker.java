@@ -118,7 +118,12 @@ final class Seeker {
     Refused refusal = Refused.of(response.statusCode(), body);
     switch (response.statusCode()) {
       case 307 -> goTo(redirectOf(response));
-      case 429 -> {}
+      case 429 -> {
+        // Where only one process is the right one, there is nothing to do but wait for it.
+        if (call.probePath().isEmpty()) {
+          moveOn();
+        }
+      }
       case 408, 503 -> moveOn();
       case 500, 502, 504 -> {
         if (!call.repeatable()) {

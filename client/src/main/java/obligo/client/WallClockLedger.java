@@ -22,6 +22,9 @@ import obligo.model.Position;
 public final class WallClockLedger implements AutoCloseable {
   private static final int MAX_BATCH_EVENTS = 10_000;
 
+  /** A quarter of what a node takes in one request. */
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
   /** When epoch 0 begins, and how long each lasts. All ledgers of a deployment must agree. */
   public record Timetable(Instant origin, Duration epochLength) {
     public Timetable {
@@ -46,6 +49,7 @@ public final class WallClockLedger implements AutoCloseable {
 
   private List<Event> events = new ArrayList<>();
   private CompletableFuture<Position> saved = new CompletableFuture<>();
+  private long eventsBytes;
   private boolean restated;
   private boolean closed;
 
@@ -78,12 +82,8 @@ public final class WallClockLedger implements AutoCloseable {
       throw new Unavailable("the ledger was closed");
     }
     sealPastEpochs();
-    CompletableFuture<Position> result = saved.copy();
-    events.add(event);
-    if (events.size() >= MAX_BATCH_EVENTS) {
-      send(Batch.End.MORE);
-    }
-    return result;
+    add(event);
+    return saved.copy();
   }
 
   /**
@@ -93,8 +93,8 @@ public final class WallClockLedger implements AutoCloseable {
   public synchronized CompletableFuture<Position> restate(List<Event> turningOn) {
     sealPastEpochs();
     restated = true;
+    turningOn.forEach(this::add);
     CompletableFuture<Position> result = saved.copy();
-    events.addAll(turningOn);
     send(Batch.End.MORE);
     return result;
   }
@@ -123,6 +123,24 @@ public final class WallClockLedger implements AutoCloseable {
       }
     }
     return !closed;
+  }
+
+  private void add(Event event) {
+    long bytes = mostBytesOf(event);
+    if (!events.isEmpty()
+        && (events.size() >= MAX_BATCH_EVENTS || eventsBytes + bytes > MAX_BATCH_BYTES)) {
+      send(Batch.End.MORE);
+    }
+    events.add(event);
+    eventsBytes += bytes;
+  }
+
+  private static long mostBytesOf(Event event) {
+    long bytes = 10L * event.words().length;
+    for (String text : event.texts()) {
+      bytes += 3L * (text.length() + 1);
+    }
+    return bytes;
   }
 
   private void keepTime() {
@@ -169,6 +187,7 @@ public final class WallClockLedger implements AutoCloseable {
       throw e;
     }
     events = new ArrayList<>();
+    eventsBytes = 0;
     saved = new CompletableFuture<>();
     restated = false;
   }

@@ -24,6 +24,7 @@ final class StubJournal implements HttpHandler {
 
   private List<Batch> saved = List.of();
   private final List<Integer> requestSizes = new ArrayList<>();
+  private Vocabulary vocabulary = VOCABULARY;
 
   static Event paid(long amount) {
     return new Event(0, new long[] {amount}, Event.NO_TEXTS);
@@ -38,6 +39,12 @@ final class StubJournal implements HttpHandler {
     return List.copyOf(requestSizes);
   }
 
+  /** Makes the amount of a payment a text. */
+  synchronized Vocabulary takeTexts() {
+    vocabulary = SchemaJson.fromText(SchemaJson.toText(VOCABULARY).replace("\"int\"", "\"text\""));
+    return vocabulary;
+  }
+
   synchronized void loseDisk() {
     saved = List.of();
   }
@@ -45,7 +52,7 @@ final class StubJournal implements HttpHandler {
   @Override
   public synchronized void handle(HttpExchange exchange) throws IOException {
     switch (exchange.getRequestURI().getPath()) {
-      case "/v1/schema" -> StubProcess.answer(exchange, 200, SchemaJson.toText(VOCABULARY));
+      case "/v1/schema" -> StubProcess.answer(exchange, 200, SchemaJson.toText(vocabulary));
       case "/v1/nodes/r0/position" -> answer(exchange, 200);
       default -> answer(exchange, save(exchange) ? 200 : 409);
     }
@@ -53,7 +60,7 @@ final class StubJournal implements HttpHandler {
 
   /** Saves all of a request's batches or none. */
   synchronized boolean save(HttpExchange exchange) throws IOException {
-    var request = new BatchRequest(VOCABULARY).read(exchange.getRequestBody().readAllBytes());
+    var request = new BatchRequest(vocabulary).read(exchange.getRequestBody().readAllBytes());
     requestSizes.add(request.size());
     List<Batch> after = new ArrayList<>(saved);
     for (NodeBatch named : request) {

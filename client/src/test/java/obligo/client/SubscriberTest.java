@@ -76,6 +76,13 @@ class SubscriberTest {
   }
 
   @Test
+  void leavesAProcessThatHasNoRoomForAnotherSubscriber() {
+    first.behave(exchange -> StubProcess.answer(exchange, 429, "{}"));
+
+    assertThat(epochs(VerdictQuery.ALL)).containsExactlyInAnyOrderElementsOf(EVERY_EPOCH);
+  }
+
+  @Test
   void resumesFromTheCursorOfAnyFilteredVerdict() {
     VerdictQuery broken = VerdictQuery.ALL.withOnly(Verdict.BROKEN);
     List<LoggedVerdict> all = new ArrayList<>();

@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.client.WallClockLedger.Timetable;
+import obligo.formats.BatchBytes;
 import obligo.model.Batch;
+import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -75,6 +78,28 @@ class WallClockLedgerTest {
       recordAt(ledger, 20);
     }
     assertThat(saved()).containsExactly("0-4 GAP []", "5 GAP []", "6 GAP []", "7 GAP [20]");
+  }
+
+  @Test
+  void noBatchIsTooLargeForANodeHoweverLongTheTextsOrTheRestatement() {
+    var bytes = new BatchBytes(journal.takeTexts());
+    List<Event> notes =
+        IntStream.range(0, 20)
+            .mapToObj(n -> new Event(0, new long[0], new String[] {n + "x".repeat(1_000_000)}))
+            .toList();
+    try (WallClockLedger ledger = startAt(-1)) {
+      for (Event note : notes) {
+        var _ = ledger.record(note);
+      }
+      var _ = ledger.restate(notes);
+    }
+
+    assertThat(journal.saved())
+        .map(batch -> bytes.encode(batch).length)
+        .allMatch(n -> n < 16 << 20);
+    assertThat(journal.saved().stream().mapToInt(batch -> batch.events().size()).sum())
+        .isEqualTo(40);
+    assertThat(journal.saved()).anyMatch(Batch::restate);
   }
 
   @Test
