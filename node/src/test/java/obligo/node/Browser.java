@@ -59,7 +59,7 @@ final class Browser implements AutoCloseable {
   List<String> texts(String selector) {
     Object found =
         run(
-            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)",
+            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent.toWellFormed())",
             selector);
     return found instanceof List<?> list ? list.stream().map(String::valueOf).toList() : List.of();
   }

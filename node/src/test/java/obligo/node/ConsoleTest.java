@@ -22,6 +22,7 @@ class ConsoleTest {
   @AutoClose private Browser browser;
   @AutoClose private LocalServers cluster;
   private URI home;
+  private boolean revoked;
 
   @BeforeAll
   void start(@TempDir Path folder) throws IOException {
@@ -33,8 +34,15 @@ class ConsoleTest {
   @AfterEach
   void signOut() {
     try {
-      assertThat(browser.errors()).allMatch(error -> error.contains("status of 401"));
+      // Revoking a token also cuts its feed short.
+      assertThat(browser.errors())
+          .allMatch(
+              error ->
+                  error.contains("status of 401")
+                      || (revoked
+                          && error.matches(".*/v1/verdicts.*ERR_INCOMPLETE_CHUNKED_ENCODING")));
     } finally {
+      revoked = false;
       browser.click("#sign-out");
     }
   }
@@ -51,7 +59,7 @@ class ConsoleTest {
     browser.sees("#role", "reader");
     browser.sees(".feed li", "answered");
 
-    cluster.secrets.tokens().revoke(new Grant.Reader());
+    revoked = cluster.secrets.tokens().revoke(new Grant.Reader()) > 0;
     browser.sees(".complaint", "not known");
     assertThat(browser.texts(".feed")).isEmpty();
   }
@@ -107,6 +115,16 @@ class ConsoleTest {
     browser.click(".feed li:last-child .explain a");
     browser.sees(".lane .decided", "broken");
     assertThat(browser.texts(".lane .sighting")).isEmpty();
+  }
+
+  @Test
+  void aMalformedAddressStillShowsAPage() {
+    signIn(home);
+    browser.sees("#role", "operator");
+
+    browser.run("location.hash = '#/find/100%'");
+
+    browser.sees(".banner", "100%0 events");
   }
 
   @Test

@@ -24,7 +24,7 @@ import obligo.node.watch.RuleCounts;
 
 /**
  * The console's files over made-up answers: 400 nodes, of which all but n7 wait on n7, 5,000 rules,
- * and a burst of broken verdicts whose evidence is markup.
+ * and a burst of broken verdicts whose evidence is markup and half a character.
  */
 final class FullSizeFake implements AutoCloseable {
   static final int NODES = 400;
@@ -140,7 +140,7 @@ final class FullSizeFake implements AutoCloseable {
   private static String verdict(int rule, int epoch) {
     return """
     {"rule":"rule_%d","node":"n1","epoch":%d,"index":0,"verdict":"broken","version":1,\
-    "cursor":"c1_","reason":"no capture","trigger":{"type":"hold","id":%d,"memo":"%s"}}
+    "cursor":"c1_","reason":"no capture","trigger":{"type":"hold","id":%d,"memo":"%s","cut":"\\ud83d"}}
     """
         .formatted(rule, epoch, Long.MAX_VALUE, MARKUP);
   }

@@ -49,7 +49,7 @@ export async function poll(path, everyMs, signal, { onAnswer, onFailure }) {
   while (!signal.aborted) {
     if (!document.hidden) {
       const limited = AbortSignal.any([signal, AbortSignal.timeout(SILENCE_MS)]);
-      await get(path, limited).then(onAnswer, (error) => signal.aborted || onFailure(error));
+      await get(path, limited).then(onAnswer).catch((error) => signal.aborted || onFailure(error));
     }
     await sleep(document.hidden ? RETRY_MS : everyMs);
   }

@@ -37,8 +37,13 @@ export function card(title, aside, ...body) {
   return html("section.card", html("div.card-head", html("h2", title), aside), body);
 }
 
+/** Half of a surrogate pair, which a ledger may send, cannot be put in a URL. */
+export function address(page, name) {
+  return `#/${page}/${encodeURIComponent(String(name).toWellFormed())}`;
+}
+
 export function link(page, name, text = name) {
-  return html("a", { href: `#/${page}/${encodeURIComponent(name)}` }, text);
+  return html("a", { href: address(page, name) }, text);
 }
 
 export function pairs(object) {

@@ -1,7 +1,7 @@
 // Signs in, and shows the page that the address names.
 
 import { get, session } from "./api.js";
-import { html, show } from "./dom.js";
+import { address, html, show } from "./dom.js";
 import { findPage, instancePage } from "./instance.js";
 import { nodePage } from "./node.js";
 import { overviewPage } from "./overview.js";
@@ -24,6 +24,15 @@ function leave() {
   visit = new AbortController();
 }
 
+/** What was typed by hand may have a bare percent sign. */
+function decoded(part) {
+  try {
+    return decodeURIComponent(part);
+  } catch {
+    return part;
+  }
+}
+
 function route() {
   leave();
   const [, name = "", argument = ""] = location.hash.split("/");
@@ -31,7 +40,7 @@ function route() {
   for (const tab of nav.querySelectorAll("a")) {
     tab.ariaCurrent = tab.hash === `#/${name}` ? "page" : null;
   }
-  show(main, page(visit.signal, decodeURIComponent(argument)));
+  show(main, page(visit.signal, decoded(argument)));
 }
 
 function askForToken(complaint) {
@@ -78,7 +87,7 @@ function arrive() {
   // A browser never sends the fragment. It is taken out of the address bar all the same.
   const given = location.hash.match(/^#token=(.+)/);
   if (given) {
-    session.begin(decodeURIComponent(given[1]));
+    session.begin(decoded(given[1]));
     history.replaceState(null, "", "#/");
   }
   if (!session.token()) askForToken();
@@ -88,7 +97,7 @@ function arrive() {
 
 function find(event) {
   event.preventDefault();
-  location.hash = `#/find/${encodeURIComponent(document.getElementById("key").value.trim())}`;
+  location.hash = address("find", document.getElementById("key").value.trim());
 }
 
 nav.querySelector("form").addEventListener("submit", find);

@@ -23,7 +23,7 @@ function watchRules(signal, onRules, onFailure) {
     const without = answer.missing.length > 0 ? `, without ${listed(answer.missing)}` : "";
     onRules(rules, `counted since the log's processes started${without}`);
   }
-  poll("v1/counts", EVERY_MS, signal, { onAnswer: (a) => onAnswer(a).catch(onFailure), onFailure });
+  poll("v1/counts", EVERY_MS, signal, { onAnswer, onFailure });
 }
 
 const brokenShare = (rule) => rule.broken / (rule.met + rule.broken + rule.undecided);
