@@ -1,6 +1,7 @@
 package obligo.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import obligo.client.Endpoints;
 import obligo.client.Ledger;
 import obligo.formats.Json;
+import obligo.formats.VerdictFrame;
 import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
 import org.junit.jupiter.api.AfterAll;
@@ -127,6 +129,36 @@ class ApiTest {
         403);
     problem(cluster.post("a", "{'node':'a','epoch':99}", ledger), 409);
     assertThat(cluster.send(cluster.request("c", "/healthz", "guess")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aSubscriptionEndsWhenItsTokenIsRevoked() throws Exception {
+    String reader = cluster.secrets.tokens().issue(new Grant.Reader());
+    var request =
+        cluster
+            .request("c", "/v1/verdicts?follow=true", reader)
+            .header("Accept", VerdictFrame.CONTENT_TYPE);
+    var answer = cluster.http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    assertThat(answer.statusCode()).isEqualTo(200);
+
+    cluster.secrets.tokens().revoke(new Grant.Reader());
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              // Keep-alives come several times a second.
+              for (int frames = 0; frames < 100; frames++) {
+                var _ = VerdictFrame.read(answer.body());
+              }
+            });
+  }
+
+  @Test
+  void aWrongMethodIsToldAllTheRightOnes() {
+    var answer = cluster.send(cluster.request("c", "/v1/rules", cluster.token).DELETE());
+
+    problem(answer, 405);
+    assertThat(answer.headers().firstValue("Allow")).contains("GET, POST");
   }
 
   private static Json problem(HttpResponse<String> answer, int status) {

@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import obligo.formats.Json;
@@ -94,7 +95,6 @@ public final class Api implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     Request request = new Request(exchange, tokens);
     try {
-      refreshTokens();
       route(request);
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -118,17 +118,9 @@ public final class Api implements HttpHandler {
             out -> out.writeStartObject().writeStringProperty("role", role).writeEndObject()));
   }
 
-  private void refreshTokens() {
-    try {
-      tokens.refresh();
-    } catch (BadInput malformed) {
-      LOG.warn("Keeping the tokens as they were. {}", malformed.getMessage());
-    }
-  }
-
   private void route(Request request) throws IOException, InterruptedException {
     String method = request.method();
-    Problem problem = Problem.notFound("nothing is served at this path");
+    List<String> allowed = new ArrayList<>();
     for (Operation route : routes) {
       Matcher path = route.path().matcher(request.path());
       if (path.matches() && route.method().equals(method)) {
@@ -136,10 +128,12 @@ public final class Api implements HttpHandler {
         route.handler().handle(request, path);
         return;
       } else if (path.matches()) {
-        problem = Problem.wrongMethod(route.method());
+        allowed.add(route.method());
       }
     }
-    throw problem;
+    throw allowed.isEmpty()
+        ? Problem.notFound("nothing is served at this path")
+        : Problem.wrongMethod(allowed);
   }
 
   private static Problem problemOf(RuntimeException failure, Request request) {

@@ -1,6 +1,7 @@
 package obligo.node.http;
 
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import obligo.formats.Json;
 import obligo.model.Position;
@@ -49,8 +50,13 @@ final class Problem extends RuntimeException {
     return new Problem(404, "Not Found", detail, Map.of(), null);
   }
 
-  static Problem wrongMethod(String allowed) {
-    return new Problem(405, "Method Not Allowed", "use " + allowed, Map.of("Allow", allowed), null);
+  static Problem wrongMethod(List<String> allowed) {
+    return new Problem(
+        405,
+        "Method Not Allowed",
+        "use " + String.join(" or ", allowed),
+        Map.of("Allow", String.join(", ", allowed)),
+        null);
   }
 
   static Problem conflict(String detail, @Nullable Position next) {

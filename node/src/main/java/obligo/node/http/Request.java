@@ -3,23 +3,28 @@ package obligo.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLDecoder;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import obligo.node.security.Grant;
 import obligo.node.security.Tokens;
+import org.jspecify.annotations.Nullable;
 
 /** One request, and the means to answer it. */
 final class Request {
   private static final String BEARER = "Bearer ";
+  private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(1);
 
   private final HttpExchange exchange;
   private final Tokens tokens;
+  private @Nullable Grant grant;
 
   Request(HttpExchange exchange, Tokens tokens) {
     this.exchange = exchange;
@@ -77,6 +82,14 @@ final class Request {
   }
 
   Grant grant() {
+    if (grant == null) {
+      grant = checkToken();
+    }
+    return grant;
+  }
+
+  private Grant checkToken() {
+    tokens.refresh();
     return tokens.check(token()).orElseThrow(() -> Problem.unauthorized("this token is not known"));
   }
 
@@ -103,14 +116,39 @@ final class Request {
     }
   }
 
-  /** Begins an answer of unknown length. If its handler throws, the client sees it cut short. */
+  /**
+   * Begins an answer of unknown length. If its handler throws, or its token is revoked, the client
+   * sees it cut short.
+   */
   OutputStream stream(String contentType) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", contentType);
     exchange.sendResponseHeaders(200, 0);
-    return exchange.getResponseBody();
+    return new WhileGranted(exchange.getResponseBody());
   }
 
   boolean answered() {
     return exchange.getResponseCode() > 0;
+  }
+
+  private final class WhileGranted extends FilterOutputStream {
+    private long checkedNanos = System.nanoTime();
+
+    WhileGranted(OutputStream out) {
+      super(out);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (System.nanoTime() - checkedNanos > BETWEEN_CHECKS.toNanos()) {
+        var _ = checkToken();
+        checkedNanos = System.nanoTime();
+      }
+      out.write(bytes, offset, length);
+    }
+
+    @Override
+    public void write(int oneByte) throws IOException {
+      write(new byte[] {(byte) oneByte}, 0, 1);
+    }
   }
 }

@@ -1,40 +1,56 @@
 package obligo.node.security;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import obligo.formats.DurableFiles;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
 import obligo.node.deployment.WatchedFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The file of bearer tokens: one a line, as its SHA-256 and its role. A token is 256 random bits,
- * so a fast hash keeps it as safe as a slow one would.
+ * so a fast hash keeps it as safe as a slow one would, and the time that it takes to look a hash up
+ * tells nothing of any token.
  */
 public final class Tokens {
+  private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private record Entry(byte[] hash, Grant grant) {}
+  /** A copy empties the file before it fills it, and a ledger that is refused meanwhile stops. */
+  private static final Duration TIME_TO_COPY = Duration.ofSeconds(5);
 
   private final Path file;
   private final WatchedFile watched;
-  private volatile List<Entry> entries = List.of();
+  private volatile Map<String, Grant> byHash;
+  private boolean beingCopied;
 
   Tokens(Path file) {
     this.file = file;
     this.watched = new WatchedFile(file);
-    reload();
+    try {
+      byHash = parse(text());
+    } catch (IOException | BadInput e) {
+      throw new BadInput(file + ": " + e.getMessage(), e);
+    }
   }
 
   public Path file() {
@@ -43,24 +59,19 @@ public final class Tokens {
 
   /** Reads the file again if it has changed. If it is malformed, the tokens stay as they were. */
   public synchronized void refresh() {
-    if (watched.changed()) {
-      reload();
+    if (!watched.changed() && !beingCopied) {
+      return;
     }
-  }
-
-  private void reload() {
-    List<Entry> read = new ArrayList<>();
+    beingCopied = false;
     try {
-      for (String line : Files.exists(file) ? Files.readAllLines(file) : List.<String>of()) {
-        if (!line.isBlank()) {
-          String[] words = line.strip().split(" +", 2);
-          read.add(new Entry(words[0].getBytes(US_ASCII), Grant.parse(words[words.length - 1])));
-        }
+      String text = text();
+      beingCopied = !text.endsWith("\n") && isFresh();
+      if (!beingCopied) {
+        byHash = parse(text);
       }
     } catch (IOException | BadInput e) {
-      throw new BadInput(file + ": " + e.getMessage(), e);
+      LOG.warn("Keeping the tokens as they were. {}: {}", file, e.getMessage());
     }
-    entries = List.copyOf(read);
   }
 
   /** Makes a token. Only its hash is kept, so this is the one chance to see it. */
@@ -68,41 +79,58 @@ public final class Tokens {
     byte[] bits = new byte[32];
     RANDOM.nextBytes(bits);
     String token = Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
-    List<Entry> more = new ArrayList<>(entries);
-    more.add(new Entry(hash(token), grant));
-    save(more);
+    var _ = edit(all -> all.put(hash(token), grant));
     return token;
   }
 
   /** Withdraws every token of a role, and says how many there were. */
   public int revoke(Grant grant) throws IOException {
-    int before = entries.size();
-    save(entries.stream().filter(entry -> !entry.grant().equals(grant)).toList());
-    return before - entries.size();
+    return -edit(all -> all.values().removeIf(grant::equals));
   }
 
-  /** What a token grants. The time taken does not depend on how nearly it matches. */
   public Optional<Grant> check(String token) {
-    byte[] hash = hash(token);
-    Grant found = null;
-    for (Entry entry : entries) {
-      if (MessageDigest.isEqual(hash, entry.hash())) {
-        found = entry.grant();
-      }
+    return Optional.ofNullable(byHash.get(hash(token)));
+  }
+
+  /** Commands that run side by side take turns. Returns how many tokens it added. */
+  private int edit(Consumer<Map<String, Grant>> change) throws IOException {
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    Path turn = Files.createDirectories(file.resolveSibling("")).resolve("tokens.lock");
+    try (var lock = FileChannel.open(turn, Set.of(CREATE, WRITE), ownerOnly);
+        var _ = lock.lock()) {
+      Map<String, Grant> all = parse(text());
+      int before = all.size();
+      change.accept(all);
+      DurableFiles.replaceSecret(
+          file,
+          all.entrySet().stream()
+              .map(token -> token.getKey() + " " + token.getValue().text())
+              .collect(Collectors.joining("\n", "", "\n")));
+      byHash = all;
+      return all.size() - before;
     }
-    return Optional.ofNullable(found);
   }
 
-  private void save(List<Entry> all) throws IOException {
-    DurableFiles.replaceSecret(
-        file,
-        all.stream()
-            .map(entry -> new String(entry.hash(), US_ASCII) + " " + entry.grant().text() + "\n")
-            .collect(Collectors.joining()));
-    entries = List.copyOf(all);
+  private String text() throws IOException {
+    return Files.exists(file) ? Files.readString(file) : "\n";
   }
 
-  private static byte[] hash(String token) {
-    return HexFormat.of().formatHex(Sha256.of(token)).getBytes(US_ASCII);
+  private boolean isFresh() throws IOException {
+    Instant written = Files.getLastModifiedTime(file).toInstant();
+    return Duration.between(written, Instant.now()).abs().compareTo(TIME_TO_COPY) < 0;
+  }
+
+  private static Map<String, Grant> parse(String text) {
+    Map<String, Grant> all = new LinkedHashMap<>();
+    text.lines()
+        .filter(line -> !line.isBlank())
+        .map(line -> line.strip().split(" +", 2))
+        .forEach(words -> all.put(words[0], Grant.parse(words[words.length - 1])));
+    return all;
+  }
+
+  private static String hash(String token) {
+    return HexFormat.of().formatHex(Sha256.of(token));
   }
 }

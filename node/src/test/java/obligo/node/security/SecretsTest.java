@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +56,32 @@ class SecretsTest {
 
     assertThat(secrets.tokens().revoke(ledger)).isEqualTo(1);
     running.refresh();
+    assertThat(running.check(token)).isEmpty();
+  }
+
+  @Test
+  void tokensThatAreMadeAtOnceAreAllKept() throws IOException {
+    Tokens one = secrets.tokens();
+    Tokens other = secrets.tokens();
+
+    List<String> made = List.of(one.issue(new Grant.Reader()), other.issue(new Grant.Operator()));
+
+    assertThat(made).allMatch(token -> secrets.tokens().check(token).isPresent());
+  }
+
+  @Test
+  void aFileThatIsBeingCopiedInRevokesNothingButOneThatStaysEmptyDoes() throws IOException {
+    String token = secrets.tokens().issue(new Grant.Ledger("a"));
+    Tokens running = secrets.tokens();
+
+    for (String beginning : List.of(Files.readString(running.file()).substring(0, 72), "")) {
+      Files.writeString(running.file(), beginning);
+      running.refresh();
+      assertThat(running.check(token)).contains(new Grant.Ledger("a"));
+    }
+    Files.setLastModifiedTime(running.file(), FileTime.fromMillis(0));
+    running.refresh();
+
     assertThat(running.check(token)).isEmpty();
   }
 
