@@ -1,5 +1,11 @@
 package obligo.cli;
 
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +15,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -54,7 +61,21 @@ public final class Obligo {
           explain(failure, new PrintWriter(System.err, true, StandardCharsets.UTF_8));
           System.exit(ExitCode.SOFTWARE);
         });
-    System.exit(commandLine().execute(arguments));
+    System.exit(run(new FileOutputStream(FileDescriptor.out), arguments));
+  }
+
+  /**
+   * Makes that stream the standard output, in UTF-8 whatever the locale, and returns the status.
+   */
+  static int run(OutputStream results, String... arguments) {
+    var output = new StandardOutput(results);
+    System.setOut(new PrintStream(new BufferedOutputStream(output), true, StandardCharsets.UTF_8));
+    int status = commandLine().execute(arguments);
+    System.out.flush();
+    Optional<IOException> loss = output.loss();
+    loss.ifPresent(
+        cause -> System.err.println("obligo: cannot write the results: " + describe(cause)));
+    return loss.isPresent() && status == ExitCode.OK ? ExitCode.SOFTWARE : status;
   }
 
   /** Every command, ready to execute. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -115,6 +116,16 @@ class CommandsTest {
   }
 
   @Test
+  void resultsThatCannotBeWrittenAreAFailureUnlessTheirReaderHasLeft() {
+    Outcome full = runInto(failing("No space left on device"), "backtest", RESPONSE);
+
+    assertThat(full.status()).isEqualTo(1);
+    assertThat(full.err()).contains("No space left");
+    assertThat(runInto(failing("Broken pipe"), "backtest", RESPONSE))
+        .isEqualTo(new Outcome(0, "", ""));
+  }
+
+  @Test
   void everyCommandHasHelpWithAnExample() {
     for (String command : Obligo.commandLine().getSubcommands().keySet()) {
       assertThat(run(command, "--help").out()).as(command).contains("./obligo " + command);
@@ -191,17 +202,30 @@ class CommandsTest {
     Files.writeString(folder.resolve("rules.obl"), rules);
   }
 
+  private static OutputStream failing(String why) {
+    return new OutputStream() {
+      @Override
+      public void write(int oneByte) throws IOException {
+        throw new IOException(why);
+      }
+    };
+  }
+
   private static Outcome run(Object... arguments) {
+    var out = new ByteArrayOutputStream();
+    Outcome outcome = runInto(out, arguments);
+    return new Outcome(outcome.status(), out.toString(UTF_8), outcome.err());
+  }
+
+  private static Outcome runInto(OutputStream out, Object... arguments) {
     PrintStream realOut = System.out;
     PrintStream realErr = System.err;
-    var out = new ByteArrayOutputStream();
     var err = new ByteArrayOutputStream();
-    System.setOut(new PrintStream(out, true, UTF_8));
     System.setErr(new PrintStream(err, true, UTF_8));
     try {
       String[] words = Arrays.stream(arguments).map(Object::toString).toArray(String[]::new);
-      int status = Obligo.commandLine().execute(words);
-      return new Outcome(status, out.toString(UTF_8), err.toString(UTF_8));
+      int status = Obligo.run(out, words);
+      return new Outcome(status, "", err.toString(UTF_8));
     } finally {
       System.setOut(realOut);
       System.setErr(realErr);

@@ -51,6 +51,14 @@ final class SteadyPart {
    * @param baselines of each node's epochs
    */
   Optional<Report> report(JournalMode journal, List<Map<Long, Baseline>> baselines) {
+    return between(readings, savedByEpoch, journal, baselines);
+  }
+
+  static Optional<Report> between(
+      NavigableMap<Long, Traffic> readings,
+      long savedByEpoch,
+      JournalMode journal,
+      List<Map<Long, Baseline>> baselines) {
     long end =
         baselines.stream().flatMap(epochs -> epochs.keySet().stream()).reduce(0L, Math::max) - 1;
     NavigableMap<Long, Traffic> usable = readings.headMap(end - SLACK_EPOCHS, true);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import obligo.cli.ConnectionOptions;
+import obligo.cli.StandardOutput;
 import obligo.cli.Subcommand;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
@@ -52,7 +53,7 @@ public final class VerdictsCommand implements Subcommand {
       // System.out would hide that its reader has gone, and "--follow | head" would never end.
       subscriber.printTo(new FileOutputStream(FileDescriptor.out));
     } catch (UncheckedIOException e) {
-      if (!String.valueOf(e.getMessage()).contains("Broken pipe")) {
+      if (!StandardOutput.readerHasLeft(e)) {
         throw e;
       }
     }
