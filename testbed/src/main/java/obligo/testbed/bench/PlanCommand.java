@@ -15,6 +15,7 @@ import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.testbed.bench.drive.Assignment;
+import obligo.testbed.bench.plan.Fleet;
 import obligo.testbed.bench.plan.Homes;
 import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.bench.results.Documents;
@@ -56,6 +57,19 @@ final class PlanCommand implements Callable<Integer> {
   List<String> general = new ArrayList<>();
 
   @Option(
+      names = "--large-machines",
+      arity = "1..*",
+      paramLabel = MACHINE,
+      description = "More for the regions, of twice the size. They get the busiest.")
+  List<String> large = new ArrayList<>();
+
+  @Option(
+      names = "--most-nodes",
+      paramLabel = "N",
+      description = "For each of --machines. A large one takes twice as many. Default: any number.")
+  int mostNodes = Integer.MAX_VALUE;
+
+  @Option(
       names = "--settlement-machines",
       arity = "1..*",
       paramLabel = MACHINE,
@@ -78,12 +92,15 @@ final class PlanCommand implements Callable<Integer> {
       throw new BadInput(data + " holds a cluster already; name another folder");
     }
     List<Machine> all =
-        parse(Stream.of(forLog, general, forSettlement).flatMap(List::stream).toList());
+        parse(Stream.of(forLog, general, large, forSettlement).flatMap(List::stream).toList());
     if (all.stream().map(Machine::name).distinct().count() < all.size()) {
       throw new BadInput("two machines have the same name");
     }
     Meridian workload = plan.workload();
-    var homes = Homes.spread(workload, parse(general), parse(forSettlement));
+    Fleet forRegions = new Fleet(parse(general), parse(large), mostNodes);
+    int settlers = workload.topology().members("settlement").orElseThrow().size();
+    var homes =
+        Homes.spread(workload, forRegions, Fleet.sharingOut(settlers, parse(forSettlement)));
     Deployment placed =
         Placement.plan(DataFolder.WORKLOAD, homes, all, settings, PortPlan.counting());
     Deployment deployment = folder.create(workload.asFolder(), placed);

@@ -20,7 +20,7 @@ record Floorplan(Layout layout, Sites sites) {
 
   static Floorplan of(Meridian workload) {
     List<Machine> machines = machinesFor(workload.topology());
-    return of(Homes.spread(workload, machines, List.of()), machines);
+    return of(Homes.spread(workload, machines), machines);
   }
 
   static Floorplan of(Topology topology) {

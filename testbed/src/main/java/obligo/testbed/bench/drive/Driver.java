@@ -13,7 +13,6 @@ import obligo.cli.report.Traffic;
 import obligo.client.Ledger;
 import obligo.client.Subscriber;
 import obligo.node.baseline.Baseline;
-import obligo.node.baseline.Collector;
 import obligo.testbed.bench.check.Checker;
 import obligo.testbed.bench.check.Delays;
 import obligo.testbed.bench.check.Findings;
@@ -38,7 +37,7 @@ public final class Driver implements AutoCloseable {
   private final List<Gauge> gauges;
   private final KernelGauge kernel;
   private final List<Subscriber> subscribers;
-  private final ThreadLocal<Collector> collectors;
+  private final Weigher weigher;
   private final Crew crew = new Crew();
 
   public Driver(Meridian workload, Assignment assignment, Part.Run run, Schedule schedule) {
@@ -47,7 +46,7 @@ public final class Driver implements AutoCloseable {
     this.run = run;
     this.schedule = schedule;
     inspection = new Inspection(workload, run, assignment.owners(), schedule::millisSinceEnd);
-    collectors = ThreadLocal.withInitial(() -> new Collector(workload.rules()));
+    weigher = new Weigher(workload.rules());
     batchDelays = new Delays(run.plan());
     gauges =
         assignment.processes().stream()
@@ -106,7 +105,7 @@ public final class Driver implements AutoCloseable {
 
   private void feed(int node, Ledger ledger) {
     String name = workload.topology().nodes().get(node);
-    Feeder feeder = new Feeder(node, run.plan(), schedule, collectors);
+    Feeder feeder = new Feeder(node, run.plan(), schedule, weigher);
     feeders.add(feeder);
     Checker checker = inspection.checker(node);
     IntPredicate isNamed = inspection.dependence(node);

@@ -7,7 +7,6 @@ import java.util.function.IntPredicate;
 import obligo.client.Ledger;
 import obligo.model.Batch;
 import obligo.node.baseline.Baseline;
-import obligo.node.baseline.Collector;
 import obligo.testbed.bench.check.Checker;
 import obligo.testbed.bench.check.Delays;
 import obligo.testbed.bench.check.Delays.Measure;
@@ -38,16 +37,16 @@ final class Feeder {
   private final int node;
   private final Plan plan;
   private final Schedule schedule;
-  private final ThreadLocal<Collector> collectors;
+  private final Weigher weigher;
   private volatile Baseline whole = Baseline.ZERO;
   private volatile Baseline steady = Baseline.ZERO;
   private volatile boolean done;
 
-  Feeder(int node, Plan plan, Schedule schedule, ThreadLocal<Collector> collectors) {
+  Feeder(int node, Plan plan, Schedule schedule, Weigher weigher) {
     this.node = node;
     this.plan = plan;
     this.schedule = schedule;
-    this.collectors = collectors;
+    this.weigher = weigher;
   }
 
   /** Generates every epoch. */
@@ -68,7 +67,7 @@ final class Feeder {
     NodeOracle oracle = workload.oracle();
     for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
       Sheet sheet = generated.take();
-      var baseline = CompletableFuture.supplyAsync(() -> sheet.weigh(collectors.get()));
+      var baseline = weigher.weigh(sheet);
       Expectation expectation = new Expectation(epoch, isNamed);
       oracle.judge(sheet, expectation);
       checker.expect(expectation);

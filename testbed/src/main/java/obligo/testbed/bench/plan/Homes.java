@@ -2,10 +2,7 @@ package obligo.testbed.bench.plan;
 
 import static java.util.Comparator.comparingDouble;
 
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,24 +26,21 @@ public final class Homes {
         .collect(Collectors.toSet());
   }
 
-  /**
-   * Gives each node, from the busiest down, the machine with the least load.
-   *
-   * @param forSettlement if it is empty, settlement nodes share the general machines
-   */
-  public static List<Home> spread(
-      Meridian workload, List<Machine> general, List<Machine> forSettlement) {
+  /** Gives each node, from the busiest down, the machine with the least load. */
+  public static List<Home> spread(Meridian workload, List<Machine> machines) {
+    return spread(workload, Fleet.alike(machines), Fleet.alike(List.of()));
+  }
+
+  /** If there are no machines for settlement, those nodes share the general ones. */
+  public static List<Home> spread(Meridian workload, Fleet general, Fleet forSettlement) {
     int nodes = workload.sizing().nodes();
     double[] rates = IntStream.range(0, nodes).mapToDouble(workload::rateAt).toArray();
     Home[] homes = new Home[nodes];
-    Map<Machine, Double> load = new HashMap<>();
     for (int node :
         IntStream.range(0, nodes).boxed().sorted(comparingDouble(n -> -rates[n])).toList()) {
       boolean apart = workload.isSettlementNode(node) && !forSettlement.isEmpty();
       Machine machine =
-          Collections.min(
-              apart ? forSettlement : general, comparingDouble(m -> load.getOrDefault(m, 0.0)));
-      load.merge(machine, rates[node] + IDLE_EVENTS_PER_SECOND, Double::sum);
+          (apart ? forSettlement : general).house(rates[node] + IDLE_EVENTS_PER_SECOND);
       String name = workload.topology().nodes().get(node);
       homes[node] = new Home(name, machine, rates[node] >= BUSY_EVENTS_PER_SECOND);
     }
