@@ -177,7 +177,11 @@ public final class HubMonitor implements Monitor {
   }
 
   private void work(GlobalOwner owner) {
-    plans.follow(reporter.rulebook());
+    if (plans.latestVersion() < reporter.rulebook().version()) {
+      plans.follow(reporter.rulebook());
+      progressAtMs =
+          pace.nowMs(); // On an idle cluster it may start before the spare thread is done.
+    }
     boolean ready = plans.areReady();
     if (ready && versionReady != plans.latestVersion()) {
       versionReady = plans.latestVersion();

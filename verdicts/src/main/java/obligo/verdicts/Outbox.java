@@ -12,7 +12,11 @@ import obligo.formats.ByteWriter;
 final class Outbox {
   static final int RESEND_MS = 700;
   private static final int SEGMENT_BYTES = 1 << 18;
-  private static final int WINDOW_BYTES = 1 << 20;
+
+  /** Evidence with the longest text takes one round trip, and holds up later verdicts no longer. */
+  private static final int WINDOW_BYTES = 3 << 20;
+
+  private static final int CONGESTED_BYTES = 4 << 20;
   private static final int PROBE_BYTES = 1 << 10;
 
   /** Bounds the count of cuts too: a quiet owner's are only a few bytes each. */
@@ -48,7 +52,7 @@ final class Outbox {
   }
 
   boolean congested() {
-    return end - acknowledged > 4 * WINDOW_BYTES || waiting.size() > MAX_CUTS;
+    return end - acknowledged > CONGESTED_BYTES || waiting.size() > MAX_CUTS;
   }
 
   long dueMs() {

@@ -111,6 +111,12 @@ class SimulatorTest {
     assertThat(result.changes()).isOne();
   }
 
+  /** The ledgers begin while the change is being made, so its first epoch is over at once. */
+  @Test
+  void aVersionThatStartsWithNoMarginIsOnTime() {
+    assertThat(Simulation.run(-8311724, Mode.CHANGING_HEALTHY).violations()).isEmpty();
+  }
+
   @Test
   void aSeedFixesTheWholeRun() {
     for (long seed = firstSeed; seed < firstSeed + 10; seed++) {
