@@ -6,9 +6,9 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * The parcels that one hub has been given to relay, kept until its receipt says that it has passed
- * them on. One receipt serves a whole packet, and one missing receipt tells of a silent hub, so the
- * ends of a thin flow need not acknowledge each other often.
+ * The parcels that one neighbour has been given, kept until its receipt says that it has passed
+ * them on or read them. One receipt serves a whole packet, and one missing receipt tells of a
+ * silence, so the ends of a thin flow need not acknowledge each other often.
  */
 final class Custody {
   /** A receipt waits this long for a packet to ride on. */
@@ -18,6 +18,9 @@ final class Custody {
 
   /** A monitor that looks this late was held up itself, maybe before it had sent the packet. */
   private static final int HELD_UP_MS = 100;
+
+  /** By then the parcels' senders have missed their acknowledgements, and taken over. */
+  private static final int MOST_PROBES = 8;
 
   private static final class Entrusted {
     final int number;
@@ -34,6 +37,7 @@ final class Custody {
 
   private final Deque<Entrusted> packets = new ArrayDeque<>(2);
   private int nextNumber;
+  private int probes;
 
   /** Returns the number for their packet. */
   int entrust(List<Parcel> parcels, long nowMs) {
@@ -43,9 +47,10 @@ final class Custody {
     return number;
   }
 
-  /** Takes a receipt. Returns the parcels of earlier packets, which the hub cannot have had. */
+  /** Takes a receipt. Returns the parcels of earlier packets, which cannot have arrived. */
   List<Parcel> release(int number) {
     List<Parcel> lost = new ArrayList<>(0);
+    probes = 0;
     if (packets.stream().anyMatch(packet -> packet.number == number)) {
       for (Entrusted next = packets.remove(); next.number != number; next = packets.remove()) {
         lost.addAll(next.parcels);
@@ -65,6 +70,21 @@ final class Custody {
       oldest.overdueMs = nowMs + PATIENCE_MS;
     }
     return nowMs >= overdueMs();
+  }
+
+  /**
+   * Takes back only the oldest packet's parcels, since the neighbour may just be slow. If it is
+   * not, the receipt for them will show that the rest were lost.
+   */
+  List<Parcel> takeProbe(long nowMs) {
+    if (++probes > MOST_PROBES) {
+      probes = 0;
+      packets.clear();
+      return List.of();
+    }
+    List<Parcel> oldest = packets.remove().parcels;
+    packets.forEach(packet -> packet.overdueMs = nowMs + PATIENCE_MS);
+    return oldest;
   }
 
   List<Parcel> takeBack() {

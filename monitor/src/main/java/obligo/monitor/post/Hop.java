@@ -80,9 +80,11 @@ final class Hop {
     while (!receipts.isEmpty() && receipts.element().ripeMs <= nowMs) {
       ripe.add(receipts.remove().number);
     }
-    List<Parcel> relayed =
-        parcels.stream().filter(parcel -> parcel.destination() != participant).toList();
-    int number = relayed.isEmpty() ? Packet.UNNUMBERED : custody.entrust(relayed, nowMs);
+    List<Parcel> kept =
+        parcels.stream()
+            .filter(parcel -> parcel.destination() != participant || parcel.isVouchedFor())
+            .toList();
+    int number = kept.isEmpty() ? Packet.UNNUMBERED : custody.entrust(kept, nowMs);
     Packet packet = new Packet(number, ripe, turn, logMessages, parcels);
     logMessages = new ArrayList<>(0);
     parcels = new ArrayList<>(0);

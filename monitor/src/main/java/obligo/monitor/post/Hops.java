@@ -128,8 +128,7 @@ final class Hops {
   void flush(long horizonMs, BiConsumer<Integer, Consumer<byte[]>> enclosures) {
     for (Hop hop : List.copyOf(busy)) {
       if (hop.custody.isOverdue(pace.nowMs())) {
-        routes.avoid(hop.participant, pace.nowMs());
-        hop.custody.takeBack().forEach(this::sendAgain);
+        recover(hop);
       }
     }
     for (Hop hop : List.copyOf(busy)) {
@@ -164,6 +163,17 @@ final class Hops {
       return hop.beforeTurnMs;
     }
     return nowMs + pace.patientMs(layout.isHub(hop.participant) ? HOLD_FOR_HUB : HOLD_FOR_NODE);
+  }
+
+  /** There are ways round a silent hub. A silent node can only be tried again. */
+  private void recover(Hop hop) {
+    if (layout.isHub(hop.participant)) {
+      routes.avoid(hop.participant, pace.nowMs());
+      hop.custody.takeBack().forEach(this::sendAgain);
+    } else {
+      hop.custody.takeProbe(pace.nowMs()).forEach(hop::add);
+      hurry(hop, pace.nowMs());
+    }
   }
 
   /** If there is no other way, it is left for its sender to miss the acknowledgement. */

@@ -5,8 +5,8 @@ import java.util.List;
 /**
  * What one monitor sends to a neighbour at one time.
  *
- * @param number what a receipt for it must name, or {@link #UNNUMBERED} if it has nothing to relay
- * @param receipts the numbers of the neighbour's packets whose parcels have been passed on
+ * @param number what a receipt for it must name, or {@link #UNNUMBERED} if none is wanted
+ * @param receipts the numbers of the neighbour's packets whose parcels have been passed on, or read
  * @param turn from a node to its hub, see {@link Turn}; or else {@link Turn#UNTOLD} or {@link
  *     Turn#KEPT}
  * @param logMessages between an owner and its registrar

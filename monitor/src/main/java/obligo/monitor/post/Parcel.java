@@ -36,6 +36,11 @@ record Parcel(
     return 4 + (piece == null ? 0 : piece.bytes().length);
   }
 
+  /** Whether its sender will be slow to miss it, and relies on hubs to see that it arrives. */
+  boolean isVouchedFor() {
+    return piece != null && !handling.prompt;
+  }
+
   Parcel urgently() {
     Handling hurried = new Handling(true, handling.detour, handling.inKind, handling.prompt);
     return new Parcel(origin, destination, sender, receiver, hurried, acknowledged, piece);

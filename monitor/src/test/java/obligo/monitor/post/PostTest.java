@@ -91,13 +91,25 @@ class PostTest {
   }
 
   @Test
-  void aLetterLostOnItsLastHopIsSentAgainByItsWriter() {
+  void lettersLostOnTheirLastHopAreSentAgainByTheHub() {
     network.lose((_, to) -> to == 2);
     network.write(0, 2, "hello");
+    network.run(200);
+    network.write(1, 2, "again");
     network.run(1_000);
     network.lose((_, _) -> false);
-    network.run(4_000);
+    network.run(900);
+    assertThat(network.readBy(2)).containsExactlyInAnyOrder("hello", "again");
+  }
 
+  @Test
+  void aHubGivesUpOnANodeThatStaysAwayAndTheWriterTakesOver() {
+    network.lose((_, to) -> to == 2);
+    network.write(0, 2, "hello");
+    network.run(6_000);
+    assertThat(network.post(FAR_HUB).flush()).isEqualTo(Peer.NEVER);
+    network.lose((_, _) -> false);
+    network.run(1_000);
     assertThat(network.readBy(2)).containsExactly("hello");
   }
 
