@@ -37,6 +37,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private final Disk disk;
   private final Fetcher fetcher;
   private final Succession succession;
+  private final Vigil vigil;
   private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -50,6 +51,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     this.disk = disk;
     this.fetcher = new Fetcher(peers, disk, this::isClosing);
     this.succession = new Succession(peers, settings.electionTimeout());
+    this.vigil = new Vigil(peers, settings.electionTimeout());
   }
 
   /** Starts the thread. Each member that starts afresh gets a gate from {@code gates}. */
@@ -128,9 +130,16 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
         return fetched;
       }
       fetcher.scrub();
-      pause(settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT);
+      keepVigil(running, settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT);
     }
     return Optional.empty();
+  }
+
+  private void keepVigil(Member running, long nanos) {
+    long until = System.nanoTime() + nanos;
+    for (long left = nanos; left > 0 && !isClosing(); left = until - System.nanoTime()) {
+      pause(Math.min(left, vigil.review(running)));
+    }
   }
 
   private void measureRoom() {

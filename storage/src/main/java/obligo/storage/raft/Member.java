@@ -17,6 +17,7 @@ import obligo.storage.disk.Disk;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -50,6 +51,8 @@ public final class Member implements AutoCloseable {
   private final Object receiving = new Object();
   private volatile boolean closed;
   private volatile long atGateNanos = System.nanoTime();
+  private volatile long heardNanos = System.nanoTime();
+  private volatile boolean appending;
   private volatile @Nullable Tenure tenure;
   private boolean begun;
   private long lastTermLed;
@@ -115,11 +118,15 @@ public final class Member implements AutoCloseable {
     return applier.whenApplied(index);
   }
 
-  Standing standing(boolean roomy) {
+  TermIndex lastEntry() {
     TermIndex last = log().getLastEntryTermIndex();
+    return last == null ? snapshotEntry() : last;
+  }
+
+  Standing standing(boolean roomy) {
+    TermIndex last = lastEntry();
     // The term is read after the entry, so that it is never the older of the two.
-    return new Standing(
-        term(), last == null ? snapshotEntry() : last, phase(), applied().getIndex(), roomy);
+    return new Standing(term(), last, phase(), applied().getIndex(), roomy);
   }
 
   ReplicaStatus status() {
@@ -144,14 +151,39 @@ public final class Member implements AutoCloseable {
   }
 
   /** Whether this replica may ask for votes. After a start, seat 0 gets the first chance. */
-  boolean mayStand(long term, TermIndex last, boolean preVote) {
+  boolean mayStand(Ballot ballot) {
     if (!gate.isOpen()) {
       atGateNanos = System.nanoTime();
     }
     boolean waited =
         peers.seat() == 0
             || System.nanoTime() - atGateNanos > HEAD_START_IN_ELECTION_TIMEOUTS * timeoutNanos;
-    return isHealthy() && waited && gate.mayBack(term, last, preVote);
+    return isHealthy() && waited && gate.mayBack(ballot.term(), ballot.last(), ballot.preVote());
+  }
+
+  /** Stands at once in place of a leader, unless its log falls short of that entry. */
+  boolean succeed(int leader, TermIndex last) throws IOException {
+    var request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(peers.headerFrom(leader))
+            .setLeaderLastEntry(last.toProto())
+            .build();
+    return server.startLeaderElection(request).getServerReply().getSuccess();
+  }
+
+  /** How long it has heard from no leader, and backed no candidate. */
+  long silenceNanos() {
+    return appending ? 0 : System.nanoTime() - heardNanos;
+  }
+
+  void noteHeard() {
+    heardNanos = System.nanoTime();
+  }
+
+  /** A leader that waits for our disk is not silent. */
+  void noteAppending(boolean begins) {
+    noteHeard();
+    appending = begins;
   }
 
   Optional<Tenure> tenure() {

@@ -94,6 +94,11 @@ public final class Peers {
     return IntStream.range(0, group.seats().size()).filter(s -> s != seat).boxed().toList();
   }
 
+  /** The seat that is neither ours nor that one. */
+  int thirdSeat(int second) {
+    return others().stream().filter(other -> other != second).findAny().orElseThrow();
+  }
+
   RaftGroupId groupId() {
     return groupId;
   }

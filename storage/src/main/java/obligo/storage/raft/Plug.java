@@ -62,23 +62,16 @@ final class Plug implements ServerFactory, RaftServerRpc {
         request.getCandidateLastEntry().getTerm() == 0
             ? TermIndex.INITIAL_VALUE
             : TermIndex.valueOf(request.getCandidateLastEntry());
-    if (!member.mayStand(request.getCandidateTerm(), last, request.getPreVote())) {
+    Ballot ballot = new Ballot(request.getCandidateTerm(), last, request.getPreVote());
+    if (!member.mayStand(ballot)) {
       throw new IOException("this replica may not stand yet");
     }
-    return peers.ask(
-        addressee(request.getServerRequest()),
-        Peers.Call.VOTE,
-        out -> {
-          out.writeVarint(request.getCandidateTerm());
-          TermIndexes.write(last, out);
-          out.writeBool(request.getPreVote());
-        },
-        // With no last entry in it, Ratis counts the vote of an empty replica, as the gate allows.
-        in ->
-            RequestVoteReplyProto.newBuilder()
-                .setServerReply(reply(request.getServerRequest(), in.readBool()))
-                .setTerm(in.readVarint())
-                .build());
+    Ballot.Vote vote = ballot.putTo(peers, addressee(request.getServerRequest()));
+    // With no last entry in it, Ratis counts the vote of an empty replica, as the gate allows.
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(reply(request.getServerRequest(), vote.granted()))
+        .setTerm(vote.term())
+        .build();
   }
 
   @Override

@@ -11,7 +11,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -25,6 +24,7 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
     Append append = Append.read(in, peers);
     require(gate.mayFollow(append.term()));
     AppendEntriesReplyProto reply;
+    member.noteAppending(true);
     try {
       reply =
           member
@@ -34,6 +34,8 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
     } catch (ExecutionException | TimeoutException e) {
       member.fail(e);
       throw new IOException("could not append", e);
+    } finally {
+      member.noteAppending(false);
     }
     if (reply.getResult() == AppendResult.SUCCESS) {
       // Ratis also says yes to entries that it is still writing from its own time as leader.
@@ -49,36 +51,32 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
   }
 
   void vote(ByteReader in, ByteWriter out) throws IOException {
-    long term = in.readAtMost(Long.MAX_VALUE);
-    TermIndex last = TermIndexes.read(in);
-    boolean preVote = in.readBool();
-    if (!gate.mayBack(term, last, preVote)) {
-      out.writeBool(false);
-      out.writeVarint(member.term());
+    Ballot ballot = Ballot.read(in);
+    TermIndex last = ballot.last();
+    if (!gate.mayBack(ballot.term(), last, ballot.preVote())) {
+      new Ballot.Vote(false, member.term()).write(out);
       return;
     }
     var request =
         RequestVoteRequestProto.newBuilder()
             .setServerRequest(peers.headerFrom(sender))
-            .setCandidateTerm(term)
-            .setPreVote(preVote);
+            .setCandidateTerm(ballot.term())
+            .setPreVote(ballot.preVote());
     if (last.getIndex() >= 0) {
       request.setCandidateLastEntry(last.toProto());
     }
     RequestVoteReplyProto reply = member.server().requestVote(request.build());
-    out.writeBool(reply.getServerReply().getSuccess());
-    out.writeVarint(reply.getTerm());
+    boolean granted = reply.getServerReply().getSuccess();
+    if (granted) {
+      member.noteHeard();
+    }
+    new Ballot.Vote(granted, reply.getTerm()).write(out);
   }
 
   void takeOver(ByteReader in, ByteWriter out) throws IOException {
     TermIndex last = TermIndexes.read(in);
     require(gate.mayFollow(last.getTerm()));
-    var request =
-        StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(peers.headerFrom(sender))
-            .setLeaderLastEntry(last.toProto())
-            .build();
-    out.writeBool(member.server().startLeaderElection(request).getServerReply().getSuccess());
+    out.writeBool(member.succeed(sender, last));
   }
 
   private void require(boolean ready) throws IOException {
