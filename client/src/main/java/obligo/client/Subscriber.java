@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * or, if the query follows, once any thread calls {@link #close}.
  */
 public final class Subscriber implements AutoCloseable {
-  private static final Duration SILENCE = Duration.ofMillis(5L * VerdictFrame.KEEP_ALIVE_MILLIS);
 
   private final Endpoints endpoints;
   private final VerdictQuery query;
@@ -121,7 +120,9 @@ public final class Subscriber implements AutoCloseable {
     Duration patience =
         query.follow() && vocabulary != null ? Seeker.FOREVER : endpoints.patience();
     return seeker.call(
-        Call.repeatable(path, request, SILENCE), patience, stream -> readFrames(stream, consumer));
+        Call.repeatable(path, request, Duration.ofMillis(query.silenceMillis())),
+        patience,
+        stream -> readFrames(stream, consumer));
   }
 
   private boolean readFrames(InputStream stream, Consumer<Verdicts> consumer) throws IOException {

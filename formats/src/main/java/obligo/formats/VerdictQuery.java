@@ -89,6 +89,15 @@ public record VerdictQuery(
     };
   }
 
+  /**
+   * How long the process that answers may say nothing before another is tried. For a read that
+   * follows, that is about as long as the log takes to replace a lost leader. Any other first waits
+   * for a commit.
+   */
+  public int silenceMillis() {
+    return (follow ? 3 : 6) * VerdictFrame.KEEP_ALIVE_MILLIS;
+  }
+
   /** What follows the question mark in a URL. */
   public String toQueryString() {
     StringJoiner query = new StringJoiner("&").add("follow=" + follow);

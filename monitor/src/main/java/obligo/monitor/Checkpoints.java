@@ -21,6 +21,9 @@ final class Checkpoints {
   /** All that follows the last checkpoint is worked through again after a restart. */
   private static final int MOST_STRETCH = 4;
 
+  /** A successor works through this many in a few tenths of a second. */
+  private static final int MOST_EVENTS_TO_REPLAY = 250_000;
+
   private record Taken(byte[] bytes, long floor, long newsStamp) {}
 
   private final Tuning tuning;
@@ -33,6 +36,8 @@ final class Checkpoints {
   private boolean begun;
   private boolean preparing;
   private long stretch = 1;
+  private long lastBytes;
+  private double eventsAnEpoch;
 
   Checkpoints(Tuning tuning, Pace pace, Reporter reporter) {
     this.tuning = tuning;
@@ -82,12 +87,26 @@ final class Checkpoints {
 
   /** A checkpoint that outweighs the events since the last is not worth taking so often. */
   void weigh(long bytes, double events) {
+    lastBytes = bytes;
     stretch = Math.clamp((long) (bytes / (FREE_BYTES + BYTES_AN_EVENT * events)), 1, MOST_STRETCH);
+  }
+
+  /** For a node whose successor would have to work through all its events since the last. */
+  void noteRate(double rate) {
+    eventsAnEpoch = rate;
+  }
+
+  /** At a busy node one comes early, as long as it costs less than a byte an event. */
+  private boolean isWorthTakingEarly() {
+    long epochs = pace.epoch() - lastEpoch;
+    return epochs >= tuning.segmentEpochs()
+        && epochs * eventsAnEpoch >= Math.max(MOST_EVENTS_TO_REPLAY, lastBytes);
   }
 
   private boolean isDue() {
     long epochs = stretch * tuning.checkpointEpochs();
-    return pace.epoch() - lastEpoch >= epochs
+    return isWorthTakingEarly()
+        || pace.epoch() - lastEpoch >= epochs
         || pace.nowMs() - lastMs >= 2 * epochs * tuning.epochMs();
   }
 }

@@ -170,6 +170,7 @@ public final class NodeMonitor implements Monitor {
       owner.progress();
     }
     respondent.step();
+    checkpoints.noteRate(seating.alone() ? 0 : settler.eventsAnEpoch());
     isLeft |=
         plans.areReady()
             && checkpoints.step(

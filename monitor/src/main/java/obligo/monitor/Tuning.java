@@ -12,7 +12,7 @@ package obligo.monitor;
  * @param liveCases how many triggering events an owner works on in memory before it leaves those
  *     that wait for an absent node to the journal
  * @param segmentEpochs the least number of epochs that are indexed, and forgotten, together
- * @param checkpointEpochs how often a monitor saves a checkpoint, at most
+ * @param checkpointEpochs how often a monitor usually saves a checkpoint
  */
 public record Tuning(
     int epochMs,

@@ -18,6 +18,11 @@ public final class Plannings {
   private final Map<Integer, Deferred<Plan>> byVersion = new HashMap<>();
   private final Map<IndexKey, KeyIndex> indexes = new HashMap<>();
 
+  /** Compiles a version now, for a replica that may have to take over at any moment. */
+  public void prepare(Rulebook.Version version) {
+    var _ = of(version).get();
+  }
+
   synchronized Deferred<Plan> of(Rulebook.Version version) {
     return byVersion.computeIfAbsent(version.number(), _ -> new Deferred<>(() -> plan(version)));
   }

@@ -29,7 +29,7 @@ public final class PartitionReplica extends Replica {
   private static final Duration AMENDING = Duration.ofSeconds(8);
 
   private final LogPartition log;
-  private final AtomicInteger versionPrepared = new AtomicInteger(1);
+  private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
 
   PartitionReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
@@ -109,7 +109,7 @@ public final class PartitionReplica extends Replica {
   void tend() {
     Rulebook.Version newest = log.rulebook().versions().getLast();
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
-      Spare.THREAD.execute(() -> Register.prepareFor(newest));
+      Spare.THREAD.execute(() -> cluster.plannings().prepare(newest));
     }
     if (monitors.monitor().isPresent()) {
       tally.catchUp();

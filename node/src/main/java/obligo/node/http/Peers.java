@@ -32,7 +32,7 @@ final class Peers {
   static final String RELAYED = "Obligo-Relayed";
 
   private static final int CONNECT_MS = 1000;
-  private static final int SILENCE_MS = 6 * VerdictFrame.KEEP_ALIVE_MILLIS;
+
   private static final int REPORT_MS = 2500;
 
   static {
@@ -93,7 +93,7 @@ final class Peers {
   Tap source(String process, String token) {
     return query -> {
       HttpURLConnection connection =
-          connect(process, "/v1/verdicts?" + query.toQueryString(), token, SILENCE_MS);
+          connect(process, "/v1/verdicts?" + query.toQueryString(), token, query.silenceMillis());
       connection.setRequestProperty("Accept", VerdictFrame.CONTENT_TYPE);
       int status = connection.getResponseCode();
       if (status != 200) {

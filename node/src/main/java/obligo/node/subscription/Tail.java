@@ -3,6 +3,7 @@ package obligo.node.subscription;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.Cursor;
 import obligo.formats.VerdictFrame;
@@ -41,9 +42,9 @@ final class Tail implements Runnable {
 
   @Override
   public void run() {
-    try {
+    try (Search search = new Search(replicas)) {
       for (int attempt = 0; !subscription.closed(); attempt++) {
-        if (copyFrom(replicas.get(attempt % replicas.size()))) {
+        if (copyFromNext(search)) {
           return;
         }
         if (attempt >= replicas.size() - 1) {
@@ -57,8 +58,24 @@ final class Tail implements Runnable {
   }
 
   /** Returns whether there is no more to do. */
-  private boolean copyFrom(Tap replica) throws IOException, InterruptedException {
-    try (Tap.Frames frames = replica.open(query)) {
+  private boolean copyFromNext(Search search) throws IOException, InterruptedException {
+    try {
+      Optional<Tap.Frames> found = search.tryNext(query);
+      if (found.isPresent()) {
+        copy(found.get());
+      }
+      return found.isPresent();
+    } catch (IOException e) {
+      if (Duration.ofNanos(System.nanoTime() - heardNanos).compareTo(patience) >= 0) {
+        throw new IOException(
+            "partition " + partition + " of the verdict log has no leader within reach", e);
+      }
+      return false;
+    }
+  }
+
+  private void copy(Tap.Frames frames) throws IOException, InterruptedException {
+    try (frames) {
       opened.complete(null);
       while (!subscription.closed()) {
         VerdictFrame frame = frames.next();
@@ -76,13 +93,6 @@ final class Tail implements Runnable {
           break;
         }
       }
-      return true;
-    } catch (IOException e) {
-      if (Duration.ofNanos(System.nanoTime() - heardNanos).compareTo(patience) >= 0) {
-        throw new IOException(
-            "partition " + partition + " of the verdict log has no leader within reach", e);
-      }
-      return false;
     }
   }
 

@@ -46,6 +46,30 @@ class SubscriptionTest {
   }
 
   @Test
+  void aSilentReplicaDoesNotHoldUpTheSearchForItsSuccessor() throws Exception {
+    var wakes = new CompletableFuture<Tap.Frames>();
+    var hungUp = new CompletableFuture<Void>();
+    AtomicInteger refusals = new AtomicInteger();
+    Tap successor = query -> (refusals.incrementAndGet() < 3 ? DOWN : replica(4, 99)).open(query);
+    subscription.add(partition(0), List.of(_ -> wakes.join(), successor), LONG);
+
+    assertThat(numbersByPartition().getFirst()).isEqualTo(upTo(4));
+    wakes.complete(
+        new Tap.Frames() {
+          @Override
+          public VerdictFrame next() {
+            throw new AssertionError("its query is out of date");
+          }
+
+          @Override
+          public void close() {
+            hungUp.complete(null);
+          }
+        });
+    hungUp.join();
+  }
+
+  @Test
   void withNoCursorItBeginsAtTheOldestThatIsKept() throws Exception {
     Tap trimmed = query -> replica(9, 1).open(query.after(query.after().orElse(Cursor.of(7, 0))));
     subscription.add(VerdictQuery.ALL.withPartition(0), List.of(trimmed), LONG);
@@ -109,11 +133,11 @@ class SubscriptionTest {
   /** Holds that many verdicts, one to a frame, and fails after serving so many at one go. */
   private Tap replica(long verdicts, int failsAfter) {
     return query -> {
-      reader.complete(Thread.currentThread());
       int partition = query.partition().orElseThrow();
       long from = query.after().orElseThrow().count(partition);
       AtomicInteger served = new AtomicInteger();
       return () -> {
+        reader.complete(Thread.currentThread());
         long number = from + served.get();
         if (served.getAndIncrement() == failsAfter) {
           throw new IOException("lost the lead");
