@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionMachine implements Machine {
   private static final int BLOCK_BYTES = 64 << 10;
-  private static final int SEGMENTS_BETWEEN_SNAPSHOTS = 16;
+  private static final int SEGMENTS_IN_A_CHUNK = 16;
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private final Settings settings;
@@ -78,10 +78,11 @@ final class PartitionMachine implements Machine {
     }
   }
 
-  private void cutIfDue(Pieces.Span span) throws IOException {
+  /** After a restart nobody leads until all the log since the snapshot has been applied again. */
+private void cutIfDue(Pieces.Span span) throws IOException {
     long logBytes = commandBytes + (span.last() - snapshotIndex) * ENTRY_OVERHEAD_BYTES;
-    long limit = (long) SEGMENTS_BETWEEN_SNAPSHOTS * settings.segmentBytes();
-    if (logBytes >= limit || archive.unsealedBytes() >= limit) {
+    long chunkBytes = (long) SEGMENTS_IN_A_CHUNK * settings.segmentBytes();
+if (logBytes >= settings.segmentBytes() || archive.unsealedBytes() >= chunkBytes) {
       TermIndex last = TermIndex.valueOf(span.term(), span.last());
       Snapshot snapshot = new Snapshot(last, archive.seal(settings.verdictBytes()), clerk.save());
       // The entries since the snapshot before stay, for a follower that is only a little behind.
