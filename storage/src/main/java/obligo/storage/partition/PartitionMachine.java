@@ -79,10 +79,10 @@ final class PartitionMachine implements Machine {
   }
 
   /** After a restart nobody leads until all the log since the snapshot has been applied again. */
-private void cutIfDue(Pieces.Span span) throws IOException {
+  private void cutIfDue(Pieces.Span span) throws IOException {
     long logBytes = commandBytes + (span.last() - snapshotIndex) * ENTRY_OVERHEAD_BYTES;
     long chunkBytes = (long) SEGMENTS_IN_A_CHUNK * settings.segmentBytes();
-if (logBytes >= settings.segmentBytes() || archive.unsealedBytes() >= chunkBytes) {
+    if (logBytes >= settings.segmentBytes() || archive.unsealedBytes() >= chunkBytes) {
       TermIndex last = TermIndex.valueOf(span.term(), span.last());
       Snapshot snapshot = new Snapshot(last, archive.seal(settings.verdictBytes()), clerk.save());
       // The entries since the snapshot before stay, for a follower that is only a little behind.
