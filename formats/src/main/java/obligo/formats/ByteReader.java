@@ -87,9 +87,13 @@ public final class ByteReader {
     return readRaw(readCount());
   }
 
-  public byte[] readRaw(int length) {
+  public void skip(int length) {
     need(length);
     position += length;
+  }
+
+  public byte[] readRaw(int length) {
+    skip(length);
     return Arrays.copyOfRange(bytes, position - length, position);
   }
 

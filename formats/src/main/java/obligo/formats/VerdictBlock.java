@@ -1,5 +1,6 @@
 package obligo.formats;
 
+import obligo.formats.VerdictFilter.Passing;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -8,40 +9,38 @@ import obligo.model.VerdictSink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of one partition's verdicts, which can be read with nothing else at hand. The log archives
- * these, and binary subscribers receive them. A verdict is written as a step from the one before:
+ * Consecutive verdicts of one partition, which can be read with nothing else at hand. The log
+ * archives these, and binary subscribers receive them. Verdicts of one node, epoch and kind make a
+ * <b>stretch</b>, which a filter can copy or pass over unread. Within it, each is a step from the
+ * one before:
  *
  * <pre>
- * block = count span step*                                   all varints unless marked
- * step  = (rule - last rule) &lt;&lt; 2 | 0                         met, same event
- *       | rule &lt;&lt; 2 | 1                                       met, the next event
- *       | rule &lt;&lt; 2 | 2, index change (zigzag)                met, another event of that epoch
- *       | rule &lt;&lt; 2 | 3, flags, [left out], node + 1, epoch change (zigzag), index + 1,
- *                        [trigger], [reason]                  anything else
- * flags = verdict (2 bits) | LEFT_OUT | EVIDENCE | TRIGGER | NEW_REASON
+ * block    = count span stretch*                             all varints
+ * stretch  = left out, count &lt;&lt; 2 | verdict, node + 1, epoch, length, ([evidence] step)*
+ * step     = (rule - last rule) &lt;&lt; 2 | 0                      the same event
+ *          | rule &lt;&lt; 2 | 1                                    the next event
+ *          | rule &lt;&lt; 2 | 2, index change (zigzag)             another event
+ * evidence = (TRIGGER | NEW_REASON) &lt;&lt; 2 | 3, [trigger], [reason]
  * </pre>
  *
- * A block that was {@linkplain #select filtered} notes how many verdicts it left out, so those that
- * remain keep their numbers.
+ * A block that was {@linkplain #select filtered} notes how many verdicts it left out before each
+ * stretch, so those that remain keep their numbers.
  */
 public final class VerdictBlock {
   private static final int SAME_EVENT = 0;
   private static final int NEXT_EVENT = 1;
   private static final int OTHER_EVENT = 2;
-  private static final int ANYTHING = 3;
+  private static final int EVIDENCE = 3;
 
-  private static final int VERDICT_BITS = 3;
-  private static final int LEFT_OUT = 4;
-  private static final int EVIDENCE = 8;
-  private static final int TRIGGER = 16;
-  private static final int NEW_REASON = 32;
+  private static final int TRIGGER = 1;
+  private static final int NEW_REASON = 2;
 
   private static final Verdict[] VERDICTS = {Verdict.MET, Verdict.BROKEN, Verdict.UNDECIDED};
 
   private final byte[] bytes;
   private final int count;
   private final int span;
-  private final int stepsAt;
+  private final int stretchesAt;
 
   /** Takes over the bytes. Only the header is checked here; the rest as it is read. */
   public VerdictBlock(byte[] bytes) {
@@ -49,7 +48,7 @@ public final class VerdictBlock {
     this.bytes = bytes;
     this.count = in.readCount();
     this.span = in.readInt();
-    this.stepsAt = in.position();
+    this.stretchesAt = in.position();
     if (span < count) {
       throw in.bad("a block holds more verdicts than it spans");
     }
@@ -83,17 +82,7 @@ public final class VerdictBlock {
     if (skip == 0 && filter.equals(VerdictFilter.ALL)) {
       return this;
     }
-    Builder kept = new Builder();
-    Reader reader = new Reader();
-    reader.replay(
-        (rule, node, epoch, index, verdict, evidence) -> {
-          if (reader.covered() > skip && filter.test(rule, node, epoch, verdict)) {
-            kept.leaveOut(reader.covered() - 1 - skip - kept.span);
-            kept.accept(rule, node, epoch, index, verdict, evidence);
-          }
-        });
-    kept.leaveOut(span - skip - kept.span);
-    return kept.build();
+    return new Builder().add(this, skip, filter).build();
   }
 
   /** Collects verdicts. After {@link #build} it is empty and can be used again. */
@@ -102,97 +91,152 @@ public final class VerdictBlock {
     private int count;
     private int span;
     private int leftOut;
-    private int lastRule;
+
+    // The stretch that is being written.
+    private final ByteWriter steps = new ByteWriter();
+    private int stepCount;
     private int lastNode;
     private long lastEpoch;
+    private Verdict lastVerdict = Verdict.MET;
+    private int lastRule;
     private int lastIndex;
     private String lastReason = "";
 
     @Override
     public void accept(
         int rule, int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
-      boolean plain = verdict == Verdict.MET && evidence == null && leftOut == 0;
-      if (!plain || node != lastNode || epoch != lastEpoch) {
-        out.writeVarint((long) rule << 2 | ANYTHING);
-        writeAnything(node, epoch, index, verdict, evidence);
-      } else if (index == lastIndex && rule >= lastRule) {
-        out.writeVarint((long) (rule - lastRule) << 2 | SAME_EVENT);
+      if (node != lastNode || epoch != lastEpoch || verdict != lastVerdict) {
+        endStretch();
+        lastNode = node;
+        lastEpoch = epoch;
+        lastVerdict = verdict;
+      }
+      if (evidence != null) {
+        write(evidence);
+      }
+      if (index == lastIndex && rule >= lastRule) {
+        steps.writeVarint((long) (rule - lastRule) << 2 | SAME_EVENT);
       } else if (index == lastIndex + 1) {
-        out.writeVarint((long) rule << 2 | NEXT_EVENT);
+        steps.writeVarint((long) rule << 2 | NEXT_EVENT);
       } else {
-        out.writeVarint((long) rule << 2 | OTHER_EVENT);
-        out.writeZigzag((long) index - lastIndex);
+        steps.writeVarint((long) rule << 2 | OTHER_EVENT);
+        steps.writeZigzag((long) index - lastIndex);
       }
       lastRule = rule;
       lastIndex = index;
-      count++;
-      span++;
+      stepCount++;
+    }
+
+    /** Goes on with what {@link VerdictBlock#select} would leave of a block. */
+    public Builder add(VerdictBlock block, int skip, VerdictFilter filter) {
+      int origin = span() - skip;
+      Reader reader = block.reader();
+      VerdictSink sift =
+          (rule, node, epoch, index, verdict, evidence) -> {
+            if (reader.covered > skip && filter.test(rule, node, epoch, verdict)) {
+              leaveOutUpTo(origin + reader.covered - 1);
+              accept(rule, node, epoch, index, verdict, evidence);
+            }
+          };
+      while (reader.beginStretch()) {
+        Passing passing = filter.passing(reader.node, reader.verdict);
+        if (passing == Passing.NONE) {
+          reader.passOver();
+        } else if (passing == Passing.ALL && reader.covered >= skip) {
+          leaveOutUpTo(origin + reader.covered);
+          endStretch();
+          writeHead(reader.stepCount, reader.verdict, reader.node, reader.epoch, reader.length);
+          out.writeRaw(block.bytes, reader.in.position(), reader.length);
+          reader.passOver();
+        } else {
+          reader.replayStretch(sift);
+        }
+      }
+      leaveOutUpTo(origin + block.span);
+      return this;
     }
 
     public int count() {
-      return count;
+      return count + stepCount;
+    }
+
+    /** The count, plus those left out. */
+    public int span() {
+      return span + leftOut + stepCount;
     }
 
     public int sizeBytes() {
-      return out.size();
+      return out.size() + steps.size();
     }
 
     public VerdictBlock build() {
+      endStretch();
       ByteWriter block = new ByteWriter(out.size() + 20);
       block.writeVarint(count);
-      block.writeVarint(span);
+      block.writeVarint(span());
       block.writeRaw(out);
       out.clear();
-      count = span = leftOut = lastRule = lastNode = lastIndex = 0;
-      lastEpoch = 0;
-      lastReason = "";
+      count = span = leftOut = 0;
       return new VerdictBlock(block.toByteArray());
     }
 
-    private void leaveOut(int verdicts) {
-      leftOut += verdicts;
-      span += verdicts;
+    private void leaveOutUpTo(int place) {
+      if (place > span()) {
+        endStretch();
+        leftOut = place - span;
+      }
     }
 
-    private void writeAnything(
-        int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
-      Event trigger = evidence == null ? null : evidence.trigger();
-      String reason = evidence == null ? lastReason : evidence.reason();
-      boolean newReason = !reason.equals(lastReason);
-      out.writeVarint(
-          verdict.ordinal()
-              | (leftOut > 0 ? LEFT_OUT : 0)
-              | (evidence != null ? EVIDENCE : 0)
-              | (trigger != null ? TRIGGER : 0)
-              | (newReason ? NEW_REASON : 0));
-      if (leftOut > 0) {
-        out.writeVarint(leftOut);
+    private void endStretch() {
+      if (stepCount > 0) {
+        writeHead(stepCount, lastVerdict, lastNode, lastEpoch, steps.size());
+        out.writeRaw(steps);
+        steps.clear();
+        stepCount = lastRule = lastIndex = 0;
+        lastReason = "";
       }
+    }
+
+    private void writeHead(int verdicts, Verdict verdict, int node, long epoch, int length) {
+      out.writeVarint(leftOut);
+      out.writeVarint((long) verdicts << 2 | verdict.ordinal());
       out.writeVarint(node + 1L);
-      out.writeZigzag(epoch - lastEpoch);
-      out.writeVarint(index + 1L);
+      out.writeVarint(epoch);
+      out.writeVarint(length);
+      count += verdicts;
+      span += leftOut + verdicts;
+      leftOut = 0;
+    }
+
+    private void write(Evidence evidence) {
+      Event trigger = evidence.trigger();
+      boolean newReason = !evidence.reason().equals(lastReason);
+      int flags = (trigger != null ? TRIGGER : 0) | (newReason ? NEW_REASON : 0);
+      steps.writeVarint(flags << 2 | EVIDENCE);
       if (trigger != null) {
-        out.writeVarint(trigger.type());
-        BatchBytes.writeWithLengths(trigger, out);
+        steps.writeVarint(trigger.type());
+        BatchBytes.writeWithLengths(trigger, steps);
       }
       if (newReason) {
-        out.writeText(reason);
+        lastReason = evidence.reason();
+        steps.writeText(lastReason);
       }
-      leftOut = 0;
-      lastNode = node;
-      lastEpoch = epoch;
-      lastReason = reason;
     }
   }
 
   /** One pass over the block, for a sink that needs to know the number of each verdict. */
   public final class Reader {
-    private final ByteReader in = new ByteReader(bytes, stepsAt, bytes.length - stepsAt);
+    private final ByteReader in = new ByteReader(bytes, stretchesAt, bytes.length - stretchesAt);
     private int covered;
+    private int unread = count;
     private int mayLeaveOut = span - count;
+
+    // The stretch that is being read.
+    private int stepCount;
+    private int length;
     private int node;
     private long epoch;
-    private int index;
+    private Verdict verdict = Verdict.MET;
     private String reason = "";
 
     private Reader() {}
@@ -203,41 +247,66 @@ public final class VerdictBlock {
     }
 
     public void replay(VerdictSink sink) {
-      int rule = 0;
-      for (int i = 0; i < count; i++) {
-        long step = in.readVarint();
-        int kind = (int) step & 3;
-        rule = inRange((step >>> 2) + (kind == SAME_EVENT ? rule : 0), 0);
-        covered++;
-        if (kind == ANYTHING) {
-          readAnything(rule, sink);
-          continue;
-        }
-        index = inRange(index + (kind == OTHER_EVENT ? in.readZigzag() : kind), VerdictSink.NONE);
-        sink.accept(rule, node, epoch, index, Verdict.MET, null);
+      while (beginStretch()) {
+        replayStretch(sink);
       }
-      in.expectEnd();
     }
 
-    private void readAnything(int rule, VerdictSink sink) {
-      int flags = in.readBelow(2 * NEW_REASON);
-      if ((flags & LEFT_OUT) != 0) {
-        int leftOut = (int) in.readAtMost(mayLeaveOut);
-        mayLeaveOut -= leftOut;
-        covered += leftOut;
+    private boolean beginStretch() {
+      if (unread == 0) {
+        in.expectEnd();
+        return false;
       }
+      int leftOut = (int) in.readAtMost(mayLeaveOut);
+      mayLeaveOut -= leftOut;
+      covered += leftOut;
+      long head = in.readAtMost((long) unread << 2 | 3);
+      if ((head & 3) >= VERDICTS.length) {
+        throw in.bad("no such verdict");
+      }
+      verdict = VERDICTS[(int) head & 3];
+      stepCount = (int) (head >>> 2);
+      unread -= stepCount;
       node = inRange(in.readVarint() - 1, VerdictSink.NONE);
-      epoch += in.readZigzag();
-      index = inRange(in.readVarint() - 1, VerdictSink.NONE);
+      epoch = in.readAtMost(Epochs.FOREVER);
+      length = in.readCount();
+      reason = "";
+      return true;
+    }
+
+    private void passOver() {
+      in.skip(length);
+      covered += stepCount;
+    }
+
+    private void replayStretch(VerdictSink sink) {
+      int end = in.position() + length;
+      int rule = 0;
+      int index = 0;
+      for (int left = stepCount; left > 0; left--) {
+        long step = in.readVarint();
+        Evidence evidence = null;
+        if ((step & 3) == EVIDENCE) {
+          evidence = readEvidence(step >>> 2);
+          step = in.readVarint();
+        }
+        int kind = (int) step & 3;
+        rule = inRange((step >>> 2) + (kind == SAME_EVENT ? rule : 0), 0);
+        index = inRange(index + (kind >= OTHER_EVENT ? in.readZigzag() : kind), VerdictSink.NONE);
+        covered++;
+        sink.accept(rule, node, epoch, index, verdict, evidence);
+      }
+      if (in.position() != end) {
+        throw in.bad("a stretch of verdicts is not as long as it says");
+      }
+    }
+
+    private Evidence readEvidence(long flags) {
       Event trigger = (flags & TRIGGER) != 0 ? BatchBytes.readWithLengths(in.readInt(), in) : null;
       if ((flags & NEW_REASON) != 0) {
         reason = in.readText();
       }
-      if ((flags & VERDICT_BITS) >= VERDICTS.length || epoch < 0 || epoch > Epochs.FOREVER) {
-        throw in.bad("no such verdict or epoch");
-      }
-      Evidence evidence = (flags & EVIDENCE) != 0 ? new Evidence(trigger, reason) : null;
-      sink.accept(rule, node, epoch, index, VERDICTS[flags & VERDICT_BITS], evidence);
+      return new Evidence(trigger, reason);
     }
 
     private int inRange(long value, int min) {

@@ -8,5 +8,17 @@ public interface VerdictFilter {
   /** Lets blocks through without reading them. */
   VerdictFilter ALL = (rule, node, epoch, verdict) -> true;
 
+  /** How many of some verdicts pass. */
+  enum Passing {
+    NONE,
+    UNKNOWN,
+    ALL
+  }
+
   boolean test(int rule, int node, long epoch, Verdict verdict);
+
+  /** What can be told of a node's verdicts of one kind, without reading them. */
+  default Passing passing(int node, Verdict verdict) {
+    return equals(ALL) ? Passing.ALL : Passing.UNKNOWN;
+  }
 }

@@ -135,10 +135,21 @@ public record VerdictQuery(
               .number(name)
               .orElseThrow(() -> new BadInput("there is no node " + Json.quote(name))));
     }
-    return (rule, node, epoch, verdict) ->
-        (only.isEmpty() || only.contains(verdict))
-            && (nodes.isEmpty() || (node == VerdictSink.NONE ? wantsNoNode : wanted.get(node)))
+    return new VerdictFilter() {
+      @Override
+      public boolean test(int rule, int node, long epoch, Verdict verdict) {
+        return passing(node, verdict) != Passing.NONE
             && (rules.isEmpty() || rules.contains(versions.ruleName(rule, epoch)));
+      }
+
+      @Override
+      public Passing passing(int node, Verdict verdict) {
+        boolean some =
+            (nodes.isEmpty() || (node == VerdictSink.NONE ? wantsNoNode : wanted.get(node)))
+                && (only.isEmpty() || only.contains(verdict));
+        return !some ? Passing.NONE : rules.isEmpty() ? Passing.ALL : Passing.UNKNOWN;
+      }
+    };
   }
 
   private static void add(StringJoiner query, String name, List<String> values) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.formats.Samples.Given;
 import obligo.formats.VerdictFrame.Verdicts;
 import obligo.formats.VerdictFrame.Version;
@@ -72,6 +73,44 @@ class VerdictFormsTest {
           .as("seed %d", seed)
           .isEqualTo(expected.stream().map(given::get).toList());
       assertThat(frame.next()).isEqualTo(100 + given.size());
+    }
+  }
+
+  @Test
+  void passingOverStretchesAndJoiningBlocksLeavesWhatTestingEachVerdictWould() {
+    for (int seed = 0; seed < 500; seed++) {
+      Random random = new Random(seed);
+      List<Given> first = Samples.verdicts(random);
+      List<Given> second = Samples.verdicts(random);
+      int skip = random.nextInt(first.size() + 1);
+      VerdictQuery query =
+          switch (seed % 3) {
+            case 0 -> VerdictQuery.ALL.withNodes("r0", VerdictQuery.NO_NODE);
+            case 1 -> VerdictQuery.ALL.withOnly(MET, UNDECIDED);
+            default -> VerdictQuery.ALL;
+          };
+      VerdictFilter filter = query.filter(Samples.VOCABULARY.topology(), VERSIONS);
+      List<Given> all = Stream.concat(first.stream().skip(skip), second.stream()).toList();
+      List<Integer> expected =
+          IntStream.range(0, all.size())
+              .filter(i -> filter.test(0, all.get(i).node(), 0, all.get(i).verdict()))
+              .boxed()
+              .toList();
+
+      VerdictBlock joined =
+          new VerdictBlock.Builder()
+              .add(Samples.blockOf(first, builder), skip, filter)
+              .add(Samples.blockOf(second, builder), 0, filter)
+              .build();
+      List<Integer> places = new ArrayList<>();
+      VerdictBlock.Reader reader = joined.reader();
+      reader.replay((_, _, _, _, _, _) -> places.add(reader.covered() - 1));
+
+      assertThat(places).as("seed %d", seed).isEqualTo(expected);
+      assertThat(Samples.verdictsOf(joined))
+          .as("seed %d", seed)
+          .isEqualTo(expected.stream().map(all::get).toList());
+      assertThat(joined.span()).isEqualTo(all.size());
     }
   }
 

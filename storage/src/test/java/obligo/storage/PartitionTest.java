@@ -105,7 +105,8 @@ class PartitionTest {
   @Test
   void retentionDropsTheOldestChunks() {
     try (var cluster = Partitions.cluster(root)) {
-      cluster.tuning = settings -> settings.withRetention(0, 100_000);
+      // A chunk and a half: these verdicts take eight bytes each.
+      cluster.tuning = settings -> settings.withRetention(0, 12 * CHUNK);
       fill(cluster.startAll(), 0, 5);
       assertHolds(cluster.at(2), 3 * CHUNK, 5 * CHUNK);
       assertThat(cluster.at(2).first()).isEqualTo(3 * CHUNK);

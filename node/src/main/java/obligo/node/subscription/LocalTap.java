@@ -28,6 +28,9 @@ import obligo.storage.StoredBlock;
  */
 public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap {
   private static final int READ_BYTES = 128 << 10;
+  private static final int MOST_LEFT_OUT = 1 << 30;
+  private static final long KEEP_ALIVE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(VerdictFrame.KEEP_ALIVE_MILLIS);
 
   @Override
   public Frames open(VerdictQuery query) throws IOException {
@@ -66,6 +69,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     private final Queue<VerdictFrame> ready = new ArrayDeque<>();
     private final VerdictFilter filter;
     private final long end;
+    private final VerdictBlock.Builder unsent = new VerdictBlock.Builder();
     private long next;
     private int versionsSent;
 
@@ -75,22 +79,30 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
       this.end = end;
     }
 
+    /** Blocks of which the filter leaves nothing go with the next frame, or for a keep-alive. */
     @Override
     public VerdictFrame next() throws IOException {
-      if (ready.isEmpty()) {
-        if (next >= end) {
-          return new VerdictFrame.End();
-        }
+      long dueNanos = System.nanoTime() + KEEP_ALIVE_NANOS;
+      while (ready.isEmpty() && unsent.count() == 0 && mayReadOn(dueNanos)) {
         requireLead();
-        awaitMore();
+        awaitMore(dueNanos);
         read();
       }
-      return ready.isEmpty() ? new VerdictFrame.KeepAlive() : ready.remove();
+      if (!ready.isEmpty()) {
+        return ready.remove();
+      } else if (unsent.span() > 0) {
+        return new VerdictFrame.Verdicts(replica.number(), next - unsent.span(), unsent.build());
+      }
+      return next >= end ? new VerdictFrame.End() : new VerdictFrame.KeepAlive();
     }
 
-    private void awaitMore() throws IOException {
+    private boolean mayReadOn(long dueNanos) {
+      return next < end && unsent.span() < MOST_LEFT_OUT && dueNanos - System.nanoTime() > 0;
+    }
+
+    private void awaitMore(long dueNanos) throws IOException {
       try {
-        log.await(next).get(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS);
+        log.await(next).get(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException nothingNew) {
         // The caller sends a keep-alive.
       } catch (ExecutionException | InterruptedException e) {
@@ -110,10 +122,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
         ready.add(version);
       }
       for (StoredBlock block : blocks) {
-        var all =
-            new VerdictFrame.Verdicts(
-                replica.number(), block.first(), new VerdictBlock(block.bytes()));
-        ready.add(all.select(next, filter));
+        unsent.add(new VerdictBlock(block.bytes()), (int) (next - block.first()), filter);
         next = block.end();
       }
     }
