@@ -11,6 +11,11 @@ public final class Prefetch {
   /** So many objects and their neighbours stay in the nearest caches until they are used. */
   public static final int BUNCH = 128;
 
+  private static final int LINE_BYTES = 64;
+
+  /** So many lines, read in order, take about as long as one that is waited for alone. */
+  private static final int LINES_A_MISS = 16;
+
   @SuppressWarnings("UnusedVariable") // Written so that the compiler cannot drop the reads.
   private static int unlikely;
 
@@ -21,6 +26,30 @@ public final class Prefetch {
     if (sum == 0x5bd1_e995_5bd1_e995L) {
       unlikely++;
     }
+  }
+
+  /** A whole table, if that costs less than so many looks into it would wait. */
+  public static void table(long[] table, int looks) {
+    int step = LINE_BYTES / Long.BYTES;
+    long sum = 0;
+    for (int i = table.length / step / LINES_A_MISS < looks ? 0 : table.length;
+        i < table.length;
+        i += step) {
+      sum += table[i];
+    }
+    keep(sum);
+  }
+
+  /** The same. */
+  public static void table(int[] table, int looks) {
+    int step = LINE_BYTES / Integer.BYTES;
+    long sum = 0;
+    for (int i = table.length / step / LINES_A_MISS < looks ? 0 : table.length;
+        i < table.length;
+        i += step) {
+      sum += table[i];
+    }
+    keep(sum);
   }
 
   /** The events of one bunch, from this place on. */

@@ -2,6 +2,7 @@ package obligo.verdicts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -72,7 +73,8 @@ class TriggersTest {
     if (expected.length > 0) {
       int axes = triggers.axes(event.type()).length;
       int[] floors = IntStream.range(0, axes).map(triggers::floor).toArray();
-      assertThat(triggers.rulesIn(event.type(), floors)).as(where).isEqualTo(expected);
+      int count = triggers.find(event.type(), floors);
+      assertThat(Arrays.copyOf(triggers.found(), count)).as(where).isEqualTo(expected);
     }
   }
 

@@ -182,9 +182,9 @@ public final class Asker extends Source {
 
   public void read(BitReader in) {
     Answers answers = session.answerCodec.read(heard -> session.serialsIn(heard, in), in);
-    prefetch(answers);
+    @Nullable Slip[] sighted = slipsOf(answers);
     // Until the sightings are taken, the old mark must stand for whatever has to be asked again.
-    List<Slip> doubted = answers.forgotten() ? session.sent.live() : doubted(answers, in);
+    List<Slip> doubted = answers.forgotten() ? session.sent.live() : doubted(answers, sighted, in);
     List<Obligation> again = new ArrayList<>();
     for (Slip slip : doubted) {
       Obligation obligation = Objects.requireNonNull(slip.obligation);
@@ -194,13 +194,12 @@ public final class Asker extends Source {
     }
     session.heard = answers.heard();
 
-    forEachSighting(answers, Slip::sight);
-    countUnwanted(answers);
+    takeSightings(answers, sighted);
     gaps = gaps.union(answers.gaps());
     ended = Math.max(ended, answers.ended());
     session.mark = answers.closed() ? FOREVER : answers.ended();
     session.rateBits = answers.rateBits();
-    answers.runs().forEach(run -> session.sightings += run.ages().length);
+    session.sightings += sighted.length;
     session.keysRepeat |=
         session.sightings > SIGHTINGS_OF_A_REPEATED_KEY * (answers.serials() + 16);
     wishes.noteContact();
@@ -216,68 +215,69 @@ public final class Asker extends Source {
   }
 
   /** No sighting of a fingerprint is believed unless the settler saw the very keys that we hold. */
-  private List<Slip> doubted(Answers answers, BitReader in) {
-    List<Slip> fingerprints = new ArrayList<>();
-    forEachSighting(
-        answers,
-        (slip, run, _) -> {
-          var question = Objects.requireNonNull(slip.asked).question();
-          in.require(run.slot() < question.probes().size());
-          if (slip.isFingerprint()) {
-            fingerprints.add(slip);
-            session.sent.noteSighted(slip);
-          }
-        });
+  private List<Slip> doubted(Answers answers, @Nullable Slip[] sighted, BitReader in) {
     BitWriter keys = new BitWriter();
-    fingerprints.forEach(slip -> slip.writeKey(keys));
-    if (fingerprints.isEmpty() || Arrays.equals(Values.digest(keys), answers.digest())) {
+    boolean anyFingerprint = false;
+    int next = 0;
+    for (Answers.Run run : answers.runs()) {
+      for (int left = run.ages().length; left > 0; left--) {
+        Slip slip = sighted[next++];
+        in.require(slip == null || slip.hasSlot(run.slot()));
+        if (slip != null && slip.isFingerprint()) {
+          slip.writeKey(keys);
+          session.sent.noteSighted(slip);
+          anyFingerprint = true;
+        }
+      }
+    }
+    if (!anyFingerprint || Arrays.equals(Values.digest(keys), answers.digest())) {
       return List.of();
     }
-    return fingerprints.stream().filter(slip -> slip.obligation != null).distinct().toList();
+    return Arrays.stream(sighted)
+        .filter(Objects::nonNull)
+        .filter(slip -> slip.isFingerprint() && slip.obligation != null)
+        .distinct()
+        .toList();
   }
 
-  private void countUnwanted(Answers answers) {
-    for (Answers.Run run : session.withdrawn.isEmpty() ? List.<Answers.Run>of() : answers.runs()) {
-      for (long age : run.ages()) {
-        Slip slip = session.sent.get(answers.serials() - 1 - age);
-        if (slip == null || slip.obligation == null) {
+  private void takeSightings(Answers answers, @Nullable Slip[] sighted) {
+    int next = 0;
+    for (Answers.Run run : answers.runs()) {
+      for (int cell : run.cells()) {
+        Slip slip = sighted[next++];
+        if (slip != null && slip.obligation != null) {
+          slip.sight(run, cell);
+        } else if (!session.withdrawn.isEmpty()) {
           session.withdrawn.noteUnwantedSighting();
         }
       }
     }
   }
 
-  private void prefetch(Answers answers) {
-    long sum = 0;
+  /** That of each sighting, run after run. They are {@linkplain Prefetch fetched} too. */
+  private @Nullable Slip[] slipsOf(Answers answers) {
+    int count = answers.runs().stream().mapToInt(run -> run.ages().length).sum();
+    @Nullable Slip[] slips = new Slip[count];
+    int next = 0;
     for (Answers.Run run : answers.runs()) {
-      @Nullable Slip[] slips = new Slip[run.ages().length];
-      for (int i = 0; i < slips.length; i++) {
-        slips[i] = session.sent.get(answers.serials() - 1 - run.ages()[i]);
+      for (long age : run.ages()) {
+        slips[next++] = session.sent.get(answers.serials() - 1 - age);
       }
-      for (Slip slip : slips) {
-        sum += slip == null ? 0 : slip.trigger().type();
-      }
-      for (Slip slip : slips) {
-        Obligation obligation = slip == null ? null : slip.obligation;
-        sum += obligation == null ? 0 : obligation.prefetch() + obligation.trigger().words().length;
-      }
+    }
+    long sum = 0;
+    for (Slip slip : slips) {
+      sum += slip == null ? 0 : slip.serial;
+    }
+    for (Slip slip : slips) {
+      Obligation obligation = slip == null ? null : slip.obligation;
+      sum += obligation == null ? 0 : obligation.anchor() + obligation.trigger().type();
+    }
+    for (Slip slip : slips) {
+      Obligation obligation = slip == null ? null : slip.obligation;
+      sum += obligation == null ? 0 : obligation.prefetch() + obligation.trigger().words().length;
     }
     Prefetch.keep(sum);
-  }
-
-  private interface SightingVisitor {
-    void accept(Slip slip, Answers.Run run, int cell);
-  }
-
-  private void forEachSighting(Answers answers, SightingVisitor visitor) {
-    for (Answers.Run run : answers.runs()) {
-      for (int i = 0; i < run.ages().length; i++) {
-        Slip slip = session.sent.get(answers.serials() - 1 - run.ages()[i]);
-        if (slip != null) {
-          visitor.accept(slip, run, run.cells()[i]);
-        }
-      }
-    }
+    return slips;
   }
 
   private void ask(Obligation obligation, boolean needsWholeKey) {

@@ -1,41 +1,31 @@
 package obligo.monitor.letters;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The slips that a settler may still answer, by serial number. */
 final class SentSlips {
-  private static final class Letter {
-    final long firstSerial;
-    final @Nullable Slip[] slips;
+  private static final int PAD_BITS = 6;
+  private static final int PAD = 1 << PAD_BITS;
+
+  /** Those of a run of serial numbers. */
+  private static final class Pad {
+    final @Nullable Slip[] slips = new Slip[PAD];
     int left;
-
-    Letter(long firstSerial, @Nullable Slip[] slips) {
-      this.firstSerial = firstSerial;
-      this.slips = slips;
-      this.left = slips.length;
-    }
-
-    boolean holds(long serial) {
-      return serial >= firstSerial && serial < firstSerial + slips.length;
-    }
   }
 
-  private final TreeMap<Long, Letter> letters = new TreeMap<>();
+  private final Long2ObjectOpenHashMap<Pad> pads = new Long2ObjectOpenHashMap<>(0);
   private final Deque<Slip> lingering = new ArrayDeque<>(0);
-  private @Nullable Letter lastUsed;
   private long serials;
   private long exposed;
 
   boolean isEmpty() {
-    return letters.isEmpty();
+    return pads.isEmpty();
   }
 
   long serials() {
@@ -54,26 +44,26 @@ final class SentSlips {
 
   /** Gives these slips the next serial numbers. */
   void add(List<Slip> slips) {
-    if (!slips.isEmpty()) {
-      letters.put(serials, new Letter(serials, slips.toArray(Slip[]::new)));
-      for (Slip slip : slips) {
-        slip.serial = serials++;
-        slip.exposed = slip.isFingerprint();
-        exposed += slip.exposed ? 1 : 0;
-      }
+    for (Slip slip : slips) {
+      Pad pad = pads.computeIfAbsent(serials >> PAD_BITS, _ -> new Pad());
+      pad.slips[(int) serials & (PAD - 1)] = slip;
+      pad.left++;
+      slip.serial = serials++;
+      slip.exposed = slip.isFingerprint();
+      exposed += slip.exposed ? 1 : 0;
     }
   }
 
   @Nullable Slip get(long serial) {
-    Letter letter = letterOf(serial);
-    return letter == null ? null : letter.slips[(int) (serial - letter.firstSerial)];
+    Pad pad = pads.get(serial >> PAD_BITS);
+    return pad == null ? null : pad.slips[(int) serial & (PAD - 1)];
   }
 
   /** Those whose answers are still of use. */
   List<Slip> live() {
     List<Slip> live = new ArrayList<>();
-    for (Letter letter : letters.values()) {
-      Arrays.stream(letter.slips)
+    for (long number : pads.keySet().longStream().sorted().toArray()) {
+      Arrays.stream(pads.get(number).slips)
           .filter(slip -> slip != null && slip.obligation != null)
           .forEach(live::add);
     }
@@ -97,18 +87,10 @@ final class SentSlips {
 
   private void remove(Slip slip) {
     noteSighted(slip);
-    Letter letter = Objects.requireNonNull(letterOf(slip.serial));
-    letter.slips[(int) (slip.serial - letter.firstSerial)] = null;
-    if (--letter.left == 0) {
-      letters.remove(letter.firstSerial);
+    Pad pad = pads.get(slip.serial >> PAD_BITS);
+    pad.slips[(int) slip.serial & (PAD - 1)] = null;
+    if (--pad.left == 0) {
+      pads.remove(slip.serial >> PAD_BITS);
     }
-  }
-
-  private @Nullable Letter letterOf(long serial) {
-    if (lastUsed == null || !lastUsed.holds(serial)) {
-      Map.Entry<Long, Letter> found = letters.floorEntry(serial);
-      lastUsed = found != null && found.getValue().holds(serial) ? found.getValue() : null;
-    }
-    return lastUsed;
   }
 }

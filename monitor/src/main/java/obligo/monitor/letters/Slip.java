@@ -72,6 +72,10 @@ final class Slip implements Obligation.Ticket, Asks.Item {
     }
   }
 
+  boolean hasSlot(int slot) {
+    return slot < Objects.requireNonNull(asked).question().probes().size();
+  }
+
   void writeKey(BitWriter out) {
     Values.write(trigger, Objects.requireNonNull(asked).question().strand().key(), out);
   }

@@ -7,12 +7,20 @@ import static obligo.monitor.logic.Term.Truth.UNKNOWN;
 import obligo.monitor.logic.Term.Truth;
 
 /**
- * What a nested claim comes to if nothing more is sighted. Knowledge never undoes a truth, so the
- * claim has this truth once all its witnesses have reached {@code due}, and none before one has.
+ * What a claim comes to if nothing more is sighted. Knowledge never undoes a truth, so the claim
+ * has this truth once all its witnesses have reached {@code due}, and none before one has.
  *
  * @param due counted from the instance's own epoch; {@code -FOREVER} if the sightings alone decide
  */
 record Forecast(Truth truth, long due) {
+  static Forecast of(Term.Count count, Witness only, long anchor) {
+    long seen =
+        only.sightings().seen(count.probe(), anchor + count.from(), plus(anchor, count.to()));
+    return seen >= count.least()
+        ? new Forecast(Truth.TRUE, -FOREVER)
+        : new Forecast(Truth.FALSE, count.to());
+  }
+
   /** Depends on the sightings and the gaps, but not on the progress marks. */
   static Forecast ignoringMarks(Term claim, Operands operands, Knowledge knowledge, long anchor) {
     long beforeAll = anchor + Reach.of(claim).first() - 1;

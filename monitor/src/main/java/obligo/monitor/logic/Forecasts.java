@@ -57,24 +57,6 @@ final class Forecasts {
         : put(operands.shape, Forecast.ignoringMarks(claim, operands, knowledge, anchor));
   }
 
-  /** The same, where all the probes have this one witness, and it has no gaps that they read. */
-  @Nullable Forecast of(Term.Claim claim, Operands operands, Witness witness, long anchor) {
-    if (anchor + Reach.first(claim) < 0) {
-      return null;
-    }
-    describe(claim);
-    Sightings all = witness.sightings();
-    for (int place = 0; place < operands.probes.length && all.size() > 0; place++) {
-      if (!describe(all, operands.probes[place], place, anchor)) {
-        return null;
-      }
-    }
-    int row = find(operands.shape);
-    return shapes[row] != null
-        ? forecastIn(row)
-        : of(claim, operands, _ -> new Witness[] {witness}, anchor);
-  }
-
   /** All that a claim's rewriting depends on, if its witnesses have come equally far. */
   record Situation(Term claim, long through, long firstTwo, long middleTwo, long lastTwo) {}
 

@@ -82,15 +82,9 @@ public final class Progression {
     };
   }
 
-  /**
-   * What a glance at a rule's own term shows: {@link Glance#TRUE}, {@link Glance#UNCLEAR}, or else
-   * that it stays as it is, and the first progress mark that could change that.
-   *
-   * @param witness the only one of all its probes, with no gaps in the epochs that they read
-   * @param through that witness's progress mark
-   */
-  public long glance(Glance glance, Witness witness, long through) {
-    return glance.take(witness, through, anchor, stride, forecasts);
+  /** Glances that leave a term as it is for just as long as this does. */
+  public Glances glances(Forms forms) {
+    return new Glances(forms, stride, forecasts);
   }
 
   /**

@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.Arrays;
 import java.util.List;
 import obligo.model.Event;
+import obligo.monitor.logic.Glances;
 import obligo.monitor.logic.Knowledge;
 import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Reach;
@@ -24,11 +25,13 @@ final class Case implements Knowledge, Obligation.Reader {
   static final class Sheet {
     final Page page;
     final Plan plan;
+    final Glances glances;
     final @Nullable Case[] cases;
     final List<Case> woken;
     int live;
 
-    Sheet(Page page, Plan plan, List<Case> woken) {
+    Sheet(Page page, Plan plan, Glances glances, List<Case> woken) {
+      this.glances = glances;
       this.page = page;
       this.plan = plan;
       this.cases = new Case[page.size()];
@@ -67,19 +70,27 @@ final class Case implements Knowledge, Obligation.Reader {
   }
 
   RulePlan rule(int slot) {
-    return sheet.plan.rules().get(sheet.page.rules(entry)[slot]);
+    return sheet.plan.rules().get(sheet.page.rule(entry, slot));
   }
 
   int slots() {
-    return sheet.page.rules(entry).length;
+    return sheet.page.slots(entry);
   }
 
   boolean isOpen(int slot) {
     return sheet.page.isOpen(entry, slot);
   }
 
-  boolean isRewritten(int slot) {
-    return rewritten != null && rewritten[slot] != null;
+  /**
+   * Those of these slots, from {@code from} on, whose residuals are still their rules' own terms.
+   */
+  long asWritten(int from, long slots) {
+    for (long left = slots; rewritten != null && left != 0; left &= left - 1) {
+      if (rewritten[from + Long.numberOfTrailingZeros(left)] != null) {
+        slots ^= Long.lowestOneBit(left);
+      }
+    }
+    return slots;
   }
 
   /** What is left of an open instance. */

@@ -18,6 +18,7 @@ import obligo.model.Field;
 import obligo.model.Prefetch;
 import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Keys;
+import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Question;
 import obligo.monitor.plan.Questions;
@@ -76,8 +77,9 @@ final class Cases {
   }
 
   Case.Sheet sheetOf(Page page) {
+    Plan plan = plans.inForceAt(page.epoch());
     return sheets.computeIfAbsent(
-        page.epoch(), _ -> new Case.Sheet(page, plans.inForceAt(page.epoch()), woken));
+        page.epoch(), _ -> new Case.Sheet(page, plan, examiner.glancesFor(plan), woken));
   }
 
   /** Starts on an entry's open instances from the beginning. */
@@ -95,10 +97,11 @@ final class Cases {
     if (questions.plan().version().number() != sheet.plan.version().number()) {
       questions = new Questions(plans, sheet.plan);
     }
-    int[] rules = sheet.page.rules(entry);
-    for (int from = 0; from < rules.length; from += Long.SIZE) {
+    int[] rules = sheet.page.entries().rules();
+    int first = sheet.page.entries().firstRule()[entry];
+    for (int from = 0; from < sheet.page.slots(entry); from += Long.SIZE) {
       for (long slots = sheet.page.openSlots(entry, from); slots != 0; slots &= slots - 1) {
-        questions.add(rules[from + Long.numberOfTrailingZeros(slots)]);
+        questions.add(rules[first + from + Long.numberOfTrailingZeros(slots)]);
       }
     }
     Question[] asked = questions.take();
@@ -129,6 +132,9 @@ final class Cases {
   int progressWoken() {
     justAsked.clear();
     int count = woken.size();
+    if (count > 0) {
+      woken.getFirst().sheet.glances.prefetch(count);
+    }
     for (int i = 0; i < count; i++) {
       if (i % Prefetch.BUNCH == 0) {
         prefetch(i, Math.min(count, i + Prefetch.BUNCH));
@@ -181,6 +187,10 @@ final class Cases {
     for (int i = from; i < to; i++) {
       Case each = woken.get(i);
       sum += each.isClosed() ? 0 : each.obligations.length + each.slots();
+    }
+    for (int i = from; i < to; i++) {
+      Case each = woken.get(i);
+      sum += each.isClosed() ? 0 : each.sheet.page.prefetch(each.entry);
     }
     for (int i = from; i < to; i++) {
       Obligation[][] strands = woken.get(i).obligations;

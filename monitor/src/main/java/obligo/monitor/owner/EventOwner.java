@@ -279,7 +279,7 @@ public final class EventOwner {
    * A local journal was lost, and the ledger declared a gap instead of sending this event again.
    */
   private void giveUp(Page page, int entry) {
-    for (int slot = 0; slot < page.rules(entry).length; slot++) {
+    for (int slot = 0; slot < page.slots(entry); slot++) {
       if (page.isOpen(entry, slot)) {
         docket.decide(page, entry, slot, Verdict.UNDECIDED, new Evidence(null, Reasons.LOST));
       }

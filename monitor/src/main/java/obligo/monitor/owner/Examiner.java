@@ -5,12 +5,12 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.Arrays;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
-import obligo.monitor.logic.Glance;
+import obligo.monitor.logic.Forms;
+import obligo.monitor.logic.Glances;
 import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.plan.Strand;
 import obligo.verdicts.docket.Docket;
 import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +23,8 @@ final class Examiner {
   private final Plans plans;
   private final Docket docket;
   private final Progression progression;
+  private @Nullable Glances glances;
+  private int glancesVersion;
   private long earliestNews = Long.MAX_VALUE;
 
   /** For each strand of the case whose turn it is, the first progress mark that it needs. */
@@ -41,6 +43,14 @@ final class Examiner {
     return news;
   }
 
+  Glances glancesFor(Plan plan) {
+    if (glances == null || glancesVersion != plan.version().number()) {
+      glances = progression.glances(plan.forms());
+      glancesVersion = plan.version().number();
+    }
+    return glances;
+  }
+
   /** Returns whether any instance is left open. */
   boolean progress(Case open, long newsEpoch) {
     Page page = open.sheet.page;
@@ -50,10 +60,9 @@ final class Examiner {
     Arrays.fill(awaited, Case.NOT_AWAITED);
     progression.begin(open, open.anchor());
     boolean mayRetire = plans.mayRetire(open.sheet.plan);
-    int[] rules = page.rules(open.entry);
-    for (int from = 0; from < rules.length; from += Long.SIZE) {
+    for (int from = 0; from < open.slots(); from += Long.SIZE) {
       long slots = page.openSlots(open.entry, from);
-      slots = mayRetire ? slots : glanceAt(open, rules, from, slots, newsEpoch);
+      slots = mayRetire ? slots : glanceAt(open, from, slots, newsEpoch);
       for (; slots != 0; slots &= slots - 1) {
         progressInFull(open, from + Long.numberOfTrailingZeros(slots), newsEpoch);
       }
@@ -71,35 +80,38 @@ final class Examiner {
   }
 
   /** Takes the slots from {@code from} on as bits, and returns those that need more than that. */
-  @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
-  private long glanceAt(Case open, int[] rules, int from, long slots, long newsEpoch) {
-    Plan plan = open.sheet.plan;
+  private long glanceAt(Case open, int from, long slots, long newsEpoch) {
+    Glances table = open.sheet.glances;
+    Forms forms = open.sheet.plan.forms();
+    int[] rules = open.sheet.page.entries().rules();
+    int first = open.sheet.page.entries().firstRule()[open.entry] + from;
     long met = 0;
-    long unclear = 0;
+    long unclear = slots;
     // Neighbouring rules mostly read the same strand.
-    Strand strand = null;
+    int strand = Forms.NO_STRAND;
     Obligation witness = null;
     int place = 0;
-    long through = 0;
-    for (; slots != 0; slots &= slots - 1) {
-      int slot = from + Long.numberOfTrailingZeros(slots);
-      Glance glance = open.isRewritten(slot) ? null : plan.glances()[rules[slot]];
-      if (glance != null && plan.strands()[glance.probe()] != strand) {
-        strand = plan.strands()[glance.probe()];
-        place = open.placeOf(glance.probe());
-        witness = open.soleWitness(place);
-        through = witness == null ? 0 : witness.through();
+    for (long left = open.asWritten(from, slots); left != 0; left &= left - 1) {
+      int form = forms.of(rules[first + Long.numberOfTrailingZeros(left)]);
+      if (forms.strand(form) == Forms.NO_STRAND) {
+        continue;
       }
-      long outcome =
-          glance == null || witness == null
-              ? Glance.UNCLEAR
-              : progression.glance(glance, witness, through);
-      if (outcome >= 0) {
-        awaited[place] = Math.min(awaited[place], outcome);
-      } else if (outcome == Glance.TRUE) {
-        met |= Long.lowestOneBit(slots);
-      } else {
-        unclear |= Long.lowestOneBit(slots);
+      if (forms.strand(form) != strand) {
+        strand = forms.strand(form);
+        place = open.placeOf(forms.probe(form, 0));
+        witness = open.soleWitness(place);
+        if (witness != null) {
+          table.turnTo(witness, open.anchor());
+        }
+      }
+      if (witness != null) {
+        // No branches: the outcomes could not be predicted.
+        long outcome = table.at(form, witness);
+        long waits = ~outcome >> 63;
+        long isTrue = ~waits & -(outcome - Glances.UNCLEAR);
+        awaited[place] = Math.min(awaited[place], (outcome | ~waits) & Case.NOT_AWAITED);
+        met |= Long.lowestOneBit(left) & isTrue;
+        unclear ^= Long.lowestOneBit(left) & (waits | isTrue);
       }
     }
     if (met != 0) {

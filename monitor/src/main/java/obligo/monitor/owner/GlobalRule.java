@@ -79,7 +79,7 @@ abstract sealed class GlobalRule {
                   ? Reasons.RETIRED
                   : Reasons.of(plan, rule, knowledge, page.epoch(), verdict == Verdict.UNDECIDED));
     }
-    docket.decide(page, 0, Arrays.binarySearch(page.rules(0), number), verdict, evidence);
+    docket.decide(page, 0, page.slotOf(0, number), verdict, evidence);
   }
 
   /** A single instance, whose residual is rewritten for as long as it stays open. */

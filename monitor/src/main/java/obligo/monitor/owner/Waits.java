@@ -52,9 +52,8 @@ public final class Waits {
   /** Counts an entry's open instances in, with a sign of 1, or out again, with -1. */
   void addEntry(Awaited source, Plan plan, Page page, int entry, int sign) {
     long[] row = row(source, plan);
-    int[] rules = page.rules(entry);
-    for (int slot = 0; slot < rules.length; slot++) {
-      row[rules[slot]] += page.isOpen(entry, slot) ? sign : 0;
+    for (int slot = 0; slot < page.slots(entry); slot++) {
+      row[page.rule(entry, slot)] += page.isOpen(entry, slot) ? sign : 0;
     }
   }
 

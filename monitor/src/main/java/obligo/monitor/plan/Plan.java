@@ -4,26 +4,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import obligo.language.Rulebook.Version;
-import obligo.monitor.logic.Glance;
+import obligo.monitor.logic.Forms;
 import obligo.monitor.logic.Operands;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One version, compiled. Rules, probes and operands each sit at the place of their number.
  *
- * <p>The arrays repeat what the rules and probes know, close together, since every case looks it
- * up.
- *
- * @param glances that of each rule
- * @param probesRead those of each rule
  * @param strands that of each probe
  * @param bounded whether every rule has a deadline
  */
 public record Plan(
     Version version,
     List<RulePlan> rules,
-    @Nullable Glance[] glances,
-    int[][] probesRead,
+    Forms forms,
     List<Probe> probes,
     Strand[] strands,
     List<Operands> operands,

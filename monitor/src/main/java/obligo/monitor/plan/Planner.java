@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -19,7 +20,7 @@ import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
 import obligo.model.EventType;
 import obligo.model.Field;
-import obligo.monitor.logic.Glance;
+import obligo.monitor.logic.Forms;
 import obligo.monitor.logic.Operands;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
@@ -70,16 +71,14 @@ final class Planner {
     List<RulePlan> rules = version.ruleSet().rules().stream().map(this::compile).toList();
     Broadening.addTo(probes);
     Strand[] byProbe = probes.stream().map(Probe::strand).toArray(Strand[]::new);
-    @Nullable Glance[] glances = new Glance[rules.size()];
-    for (int rule = 0; rule < glances.length; rule++) {
-      glances[rule] = rules.get(rule).glance();
-    }
-    int[][] read = rules.stream().map(RulePlan::probes).toArray(int[][]::new);
+    var numbers = new IdentityHashMap<Strand, Integer>();
+    Arrays.stream(byProbe).forEach(strand -> numbers.putIfAbsent(strand, numbers.size()));
+    int[] strandOf = Arrays.stream(byProbe).mapToInt(numbers::get).toArray();
+    List<Term> terms = rules.stream().map(RulePlan::term).toList();
     return new Plan(
         version,
         rules,
-        glances,
-        read,
+        new Forms(terms, probes.size(), probe -> strandOf[probe]),
         probes,
         byProbe,
         operands,
@@ -107,11 +106,9 @@ final class Planner {
                       .mapToObj(id -> probes.get(id).strand())
                       .distinct()
                       .toArray(Strand[]::new);
-              Glance glance = along.length == 1 ? Glance.at(term, ids[0]) : null;
-              return new RulePlan(rule, term, Reach.of(term), ids, along, glance);
+              return new RulePlan(rule, term, Reach.of(term), ids, along);
             });
-    return new RulePlan(
-        rule, alike.term(), alike.reach(), alike.probes(), alike.strands(), alike.glance());
+    return new RulePlan(rule, alike.term(), alike.reach(), alike.probes(), alike.strands());
   }
 
   /** Puts a probe in the place of each atom. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import obligo.monitor.logic.Forms;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class Questions {
     this.plans = plans;
     this.plan = plan;
     this.isWanted = new long[plan.probes().size() / Long.SIZE + 1];
+    clear(new int[0]);
   }
 
   public Plan plan() {
@@ -38,18 +40,18 @@ public final class Questions {
   }
 
   public void add(int rule) {
-    int[] probes = plan.probesRead()[rule];
-    if (count + probes.length >= wanted.length) {
-      wanted = IntArrays.grow(wanted, count + probes.length + 1);
+    Forms forms = plan.forms();
+    int form = forms.of(rule);
+    int read = forms.probesRead(form);
+    if (count + read + 2 >= wanted.length) {
+      wanted = IntArrays.grow(wanted, count + read + 3);
     }
     // Most rules read one probe or two. This way neither takes a loop, whose end is hard to
     // predict.
-    if (probes.length > 0) {
-      want(probes[0]);
-      want(probes[probes.length - 1]);
-    }
-    for (int i = 1; i < probes.length - 1; i++) {
-      want(probes[i]);
+    want(forms.probe(form, 0));
+    want(forms.probe(form, 1));
+    for (int place = 2; place < read; place++) {
+      want(forms.probe(form, place));
     }
   }
 
@@ -69,12 +71,19 @@ public final class Questions {
       gathered = gather();
       recent[slot] = gathered;
     }
-    for (int probe : gathered.probes) {
+    clear(gathered.probes);
+    return gathered.questions;
+  }
+
+  /** The probe that stands in a form's spare places counts as wanted already. */
+  private void clear(int[] probes) {
+    for (int probe : probes) {
       isWanted[probe >>> 6] = 0;
     }
+    int spare = plan.forms().probes();
+    isWanted[spare >>> 6] |= 1L << spare;
     count = 0;
     hash = 0;
-    return gathered.questions;
   }
 
   private boolean isAllThatIsWanted(int[] probes) {

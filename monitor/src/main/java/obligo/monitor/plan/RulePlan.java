@@ -1,10 +1,8 @@
 package obligo.monitor.plan;
 
 import obligo.language.Rule;
-import obligo.monitor.logic.Glance;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One rule, compiled.
@@ -12,10 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param term shared by all rules with the same formula
  * @param probes the numbers of the probes that the term reads
  * @param strands those of the probes, each once
- * @param glance null unless the term is flat and reads one strand
  */
-public record RulePlan(
-    Rule rule, Term term, Reach reach, int[] probes, Strand[] strands, @Nullable Glance glance) {
+public record RulePlan(Rule rule, Term term, Reach reach, int[] probes, Strand[] strands) {
   @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   public boolean reads(Strand strand) {
     for (Strand each : strands) {

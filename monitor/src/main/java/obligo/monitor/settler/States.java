@@ -39,6 +39,11 @@ final class States {
   private EpochSet restates = EpochSet.NONE;
   private long firstKnown;
 
+  /** The last epoch that was applied, and the keys that had events in it. */
+  private long lastApplied = -1;
+
+  private Set<KeyOfState> lastTouched = Set.of();
+
   States(List<State> declared) {
     this.declared = declared;
   }
@@ -71,6 +76,8 @@ final class States {
         }
       }
     }
+    lastApplied = epoch.epoch();
+    lastTouched = touched;
     return touched;
   }
 
@@ -102,7 +109,14 @@ final class States {
   /** See {@link Settler#readStates}. */
   void read(Set<KeyOfState> keys, long from, long through, boolean afresh, StateReader reader) {
     read((KeyOfState) null, from, through, afresh, reader);
-    for (KeyOfState key : keys.size() < changes.size() ? keys : changes.keySet()) {
+    boolean onlyLastEvents =
+        !afresh
+            && from > firstKnown
+            && from >= lastApplied
+            && lastApplied >= 0
+            && nextChange(null, from - 1) > through;
+    Set<KeyOfState> changed = onlyLastEvents ? lastTouched : changes.keySet();
+    for (KeyOfState key : keys.size() < changed.size() ? keys : changed) {
       if (keys.contains(key) && changes.containsKey(key)) {
         read(key, from, through, afresh, reader);
       }

@@ -148,6 +148,10 @@ public final class Agenda<T extends Agenda.Entry> {
     long sum = 0;
     for (int i = from; i < Math.min(from + Prefetch.BUNCH, entries.length); i++) {
       Entry entry = entries[i];
+      sum += entry == null ? 0 : entry.place;
+    }
+    for (int i = from; i < Math.min(from + Prefetch.BUNCH, entries.length); i++) {
+      Entry entry = entries[i];
       sum += entry == null ? 0 : entry.prefetch();
     }
     Prefetch.keep(sum);

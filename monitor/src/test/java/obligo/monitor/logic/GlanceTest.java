@@ -5,25 +5,30 @@ import static obligo.monitor.logic.Term.Truth.TRUE;
 import static obligo.monitor.logic.Term.Truth.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Glances, against a timeline of the whole formula. */
 class GlanceTest {
   private record Node(long through, EpochSet gaps, Sightings sightings) implements Witness {}
 
-  private final Progression progression = new Progression(64);
-
   @Test
   void aGlanceSaysTrueOrWaitOnlyIfThatIsSo() {
+    // Few formulas, so that instances meet the forecasts of others, and of other probes.
+    List<Term> terms =
+        IntStream.range(0, 500)
+            .mapToObj(seed -> ForecastTest.term(new SplittableRandom(seed), 2))
+            .toList();
+    Forms forms = new Forms(terms, 2, _ -> 0);
+    Glances glances = new Progression(64).glances(forms);
     int told = 0;
-    for (int seed = 0; seed < 20_000; seed++) {
-      // Few formulas, so that instances meet the forecasts of others, and of other probes.
-      Term term = ForecastTest.term(new SplittableRandom(seed % 500), 2);
-      Glance glance = Glance.at(term, 0);
-      told += glance != null && tells(glance, term, seed) ? 1 : 0;
+    for (int seed = 0; seed < 50_000; seed++) {
+      int form = forms.of(seed % terms.size());
+      told += forms.strand(form) == 0 && tells(glances, form, forms.term(form), seed) ? 1 : 0;
     }
-    assertThat(told).isGreaterThan(5_000);
+    assertThat(told).isGreaterThan(15_000);
   }
 
   @Test
@@ -32,7 +37,7 @@ class GlanceTest {
     assertThat(operands(1, 2).shape).isNotEqualTo(operands(1, 1).shape);
   }
 
-  private boolean tells(Glance glance, Term term, int seed) {
+  private boolean tells(Glances glances, int form, Term term, int seed) {
     var random = new SplittableRandom(seed);
     long anchor = random.nextInt(20);
     long through = anchor - 3 + random.nextInt(12);
@@ -44,17 +49,17 @@ class GlanceTest {
     }
     var node = new Node(Math.max(-1, through), EpochSet.NONE, sightings);
     Knowledge knowledge = _ -> new Witness[] {node};
-    progression.begin(knowledge, anchor);
+    glances.turnTo(node, anchor);
 
-    long outcome = progression.glance(glance, node, node.through);
+    long outcome = glances.at(form, node);
 
-    if (outcome != Glance.UNCLEAR) {
-      long quietThrough = outcome == Glance.TRUE ? -1 : Math.min(outcome - 1, FOREVER / 2);
+    if (outcome != Glances.UNCLEAR) {
+      long quietThrough = outcome == Glances.TRUE ? -1 : Math.min(outcome - 1, FOREVER / 2);
       assertThat(new Timeline(knowledge, quietThrough).truthAt(term, anchor))
           .as("seed %d", seed)
-          .isEqualTo(outcome == Glance.TRUE ? TRUE : UNKNOWN);
+          .isEqualTo(outcome == Glances.TRUE ? TRUE : UNKNOWN);
     }
-    return outcome != Glance.UNCLEAR;
+    return outcome != Glances.UNCLEAR;
   }
 
   private static Operands operands(int hold, int goal) {

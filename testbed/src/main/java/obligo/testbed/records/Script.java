@@ -79,7 +79,7 @@ final class Script {
     Arrays.setAll(indices, page::index);
     return (rule, index, verdict, decidable, remote, secondRemote) -> {
       int entry = Arrays.binarySearch(indices, index);
-      int slot = Arrays.binarySearch(page.rules(entry), rule);
+      int slot = page.slotOf(entry, rule);
       int known = (int) heardAt(decidable, remote, secondRemote);
       if (verdict == Verdict.MET) {
         met.get(known).addAll(IntList.of(epoch, entry, slot));

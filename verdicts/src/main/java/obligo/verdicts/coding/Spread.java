@@ -2,6 +2,7 @@ package obligo.verdicts.coding;
 
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.Prefetch;
 
 /**
  * How often each of some symbols comes, so that one is coded in a single step, where {@link Odds}
@@ -34,6 +35,12 @@ public final class Spread {
 
   public int symbols() {
     return counts.length;
+  }
+
+  /** For so many symbols. */
+  public void prefetch(int coming) {
+    Prefetch.table(counts, coming);
+    Prefetch.table(starts, coming);
   }
 
   int start(int symbol) {

@@ -56,16 +56,17 @@ public final class Decisions {
   /** Gives out every verdict, in the order of the page. */
   void announce(int node, VerdictSink sink) {
     long epoch = page.epoch();
+    Entries all = page.entries();
     int failure = 0;
     for (int entry = touched.nextSetBit(0); entry >= 0; entry = touched.nextSetBit(entry + 1)) {
-      int[] rules = page.rules(entry);
-      int index = page.index(entry);
-      int first = page.firstInstance(entry);
-      int end = page.firstInstance(entry + 1);
+      int index = all.indices()[entry];
+      int first = all.firstInstance()[entry];
+      int end = all.firstInstance()[entry + 1];
+      int toRule = all.firstRule()[entry] - first;
       for (int from = first; from < end; from += 64) {
         for (long bits = Bits.read(decided, from, end); bits != 0; bits &= bits - 1) {
           int instance = from + Long.numberOfTrailingZeros(bits);
-          int rule = rules[instance - first];
+          int rule = all.rules()[instance + toRule];
           if (failure < failures.size() && failures.get(failure).instance == instance) {
             Failure failed = failures.get(failure++);
             sink.accept(rule, node, epoch, index, failed.verdict, failed.evidence);

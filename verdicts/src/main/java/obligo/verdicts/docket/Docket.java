@@ -65,13 +65,14 @@ public final class Docket {
       throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
     }
     Triggers triggers = triggersAt(epoch);
-    var builder = new Page.Builder();
-    IntList cells = new IntArrayList(2 * events.size());
+    triggers.prefetch(events.size());
+    var builder = new Page.Builder(events.size() / 2);
+    IntList cells = new IntArrayList(3 * events.size());
     int index = 0;
     for (Event event : events) {
-      int[] rules = triggers.rulesOf(event);
-      if (rules.length > 0) {
-        builder.add(index, rules);
+      int count = triggers.find(event);
+      if (count > 0) {
+        builder.add(index, triggers.found(), count);
         cells.add(event.type());
         for (int axis = 0; axis < triggers.axes(event.type()).length; axis++) {
           cells.add(triggers.floor(axis));
@@ -203,7 +204,6 @@ public final class Docket {
       triggers = new Triggers(layout, owner, rulebook, version);
       triggersByVersion.put(version.number(), triggers);
     }
-    triggers.expect(openEntries);
     return triggers;
   }
 
@@ -211,7 +211,7 @@ public final class Docket {
   public Page.Builder global(long key) {
     Triggers triggers = triggersAt(key);
     int[] rules = key == Page.START ? triggers.onStart() : triggers.globalAt(key);
-    return new Page.Builder().add(VerdictSink.NONE, rules);
+    return new Page.Builder(1).add(VerdictSink.NONE, rules, rules.length);
   }
 
   /** Takes over what a saved docket or a report has declared. */

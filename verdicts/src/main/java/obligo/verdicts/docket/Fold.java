@@ -1,9 +1,9 @@
 package obligo.verdicts.docket;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.verdicts.triggers.Triggers;
 
 /**
  * A page's open entries as bytes. The closed ones leave only their count, so that the others keep
@@ -84,33 +84,37 @@ final class Fold {
 
   /** A closed entry comes back with no rules, and with the index of the entry before it. */
   Entries unfold() {
-    var entries =
-        new Entries(
-            new int[size], new int[size][], new int[size + 1], Bits.row(instances), new long[size]);
-    int[] last = {-1};
+    int[] indices = new int[size];
+    int[] firstRule = new int[size + 1];
+    int[] firstInstance = new int[size + 1];
+    long[] open = Bits.row(instances);
+    IntArrayList rules = new IntArrayList(openInstances);
+    int[] next = {0};
     forEach(
-        (entry, firstInstance, index, slots) -> {
-          fillClosed(entries, last[0], entry);
+        (entry, first, index, slots) -> {
+          fillClosed(indices, next[0] - 1, entry);
+          fillClosed(firstRule, next[0], entry + 1);
+          fillClosed(firstInstance, next[0], entry);
           for (int slot = 0; slot < slots.length; slot++) {
-            Bits.set(entries.open(), firstInstance + slot, slots[slot] & 1);
-            slots[slot] /= 2;
+            Bits.set(open, first + slot, slots[slot] & 1);
+            rules.add(slots[slot] / 2);
           }
-          entries.indices()[entry] = index;
-          entries.rules()[entry] = slots;
-          entries.firstInstance()[entry] = firstInstance;
-          entries.firstInstance()[entry + 1] = firstInstance + slots.length;
-          last[0] = entry;
+          indices[entry] = index;
+          firstRule[entry + 1] = rules.size();
+          firstInstance[entry] = first;
+          firstInstance[entry + 1] = first + slots.length;
+          next[0] = entry + 1;
         });
-    fillClosed(entries, last[0], size);
-    entries.firstInstance()[size] = instances;
-    return entries;
+    fillClosed(indices, next[0] - 1, size);
+    fillClosed(firstRule, next[0], size + 1);
+    fillClosed(firstInstance, next[0], size);
+    firstInstance[size] = instances;
+    return new Entries(indices, rules.toIntArray(), firstRule, firstInstance, open, new long[size]);
   }
 
-  private static void fillClosed(Entries entries, int after, int before) {
-    int from = after + 1;
-    Arrays.fill(entries.indices(), from, before, after < 0 ? -1 : entries.indices()[after]);
-    Arrays.fill(entries.rules(), from, before, Triggers.NO_RULES);
-    Arrays.fill(entries.firstInstance(), from, before, entries.firstInstance()[from]);
+  /** Repeats the number at one place, or -1 if that is before the first, up to another. */
+  private static void fillClosed(int[] column, int place, int before) {
+    Arrays.fill(column, Math.min(place + 1, before), before, place < 0 ? -1 : column[place]);
   }
 
   private static void writeEntry(Entries entries, int last, int entry, ByteWriter out) {
@@ -120,10 +124,10 @@ final class Fold {
       out.writeVarint(first - entries.firstInstance()[last + 1]);
     }
     out.writeVarint(entries.indices()[entry] - (last < 0 ? -1L : entries.indices()[last]));
-    int[] rules = entries.rules()[entry];
-    out.writeVarint(rules.length);
-    for (int slot = 0; slot < rules.length; slot++) {
-      int step = rules[slot] - (slot == 0 ? 0 : rules[slot - 1]);
+    int[] rules = entries.rules();
+    out.writeVarint(entries.slots(entry));
+    for (int slot = 0, at = entries.firstRule()[entry]; slot < entries.slots(entry); slot++, at++) {
+      int step = rules[at] - (slot == 0 ? 0 : rules[at - 1]);
       out.writeVarint(2L * step + (Bits.get(entries.open(), first + slot) ? 1 : 0));
     }
   }

@@ -1,9 +1,7 @@
 package obligo.verdicts.docket;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
@@ -41,17 +39,14 @@ public final class Page {
   /** On the owner's side, what was decided since the last record. */
   @Nullable Decisions unreported;
 
-  private Page(long key, int[] indices, int[][] rules) {
-    int[] firstInstance = new int[indices.length + 1];
-    for (int entry = 0; entry < indices.length; entry++) {
-      firstInstance[entry + 1] = firstInstance[entry] + rules[entry].length;
-    }
+  private Page(long key, int[] indices, int[] rules, int[] firstInstance) {
     int instances = firstInstance[indices.length];
     long[] open = Bits.row(instances);
     Arrays.fill(open, 0, instances >>> 6, -1L);
     open[instances >>> 6] = (1L << instances) - 1;
     this.key = key;
-    entries = new Entries(indices, rules, firstInstance, open, new long[indices.length]);
+    entries =
+        new Entries(indices, rules, firstInstance, firstInstance, open, new long[indices.length]);
     openEntries = indices.length;
   }
 
@@ -75,12 +70,28 @@ public final class Page {
     return entries().indices()[entry];
   }
 
-  /**
-   * An open entry's rules, by ascending number in the version in force at the epoch. Shared: never
-   * change them.
-   */
+  /** How many rules an open entry has. */
+  public int slots(int entry) {
+    return entries().slots(entry);
+  }
+
+  /** An open entry's rules ascend, by their numbers in the version in force at the epoch. */
+  public int rule(int entry, int slot) {
+    Entries all = entries();
+    return all.rules()[all.firstRule()[entry] + Objects.checkIndex(slot, all.slots(entry))];
+  }
+
+  /** Negative if the open entry lacks this rule. */
+  public int slotOf(int entry, int rule) {
+    Entries all = entries();
+    int first = all.firstRule()[entry];
+    return Arrays.binarySearch(all.rules(), first, first + all.slots(entry), rule) - first;
+  }
+
+  /** A copy of an open entry's rules. */
   public int[] rules(int entry) {
-    return entries().rules()[entry];
+    Entries all = entries();
+    return Arrays.copyOfRange(all.rules(), all.firstRule()[entry], all.firstRule()[entry + 1]);
   }
 
   public boolean isOpen(int entry, int slot) {
@@ -90,6 +101,12 @@ public final class Page {
   /** A bit for each of an entry's slots, up to 64 from {@code from} on, set if it is open. */
   public long openSlots(int entry, int from) {
     return Bits.read(open(), firstInstance(entry) + from, firstInstance(entry + 1));
+  }
+
+  /** Reads what a turn of this entry will: see {@link obligo.model.Prefetch}. */
+  public long prefetch(int entry) {
+    Entries all = entries();
+    return all.open()[all.firstInstance()[entry] >>> 6] + all.rules()[all.firstRule()[entry]];
   }
 
   public boolean isOpen(int entry) {
@@ -184,26 +201,37 @@ public final class Page {
 
   /** Gathers the entries of a page, by ascending index. */
   public static final class Builder {
-    private final IntArrayList indices = new IntArrayList();
-    private final List<int[]> rules = new ArrayList<>();
-    private long instances;
+    private static final int USUAL_RULES = 12;
 
-    public Builder add(int index, int[] triggered) {
-      instances += triggered.length;
-      if (instances > MAX_INSTANCES) {
+    private final IntArrayList indices;
+    private final IntArrayList firstRule;
+    private final IntArrayList rules;
+
+    /** It has room for about so many entries to begin with. */
+    public Builder(int entries) {
+      indices = new IntArrayList(entries);
+      firstRule = new IntArrayList(entries + 1);
+      rules = new IntArrayList(USUAL_RULES * entries);
+      firstRule.add(0);
+    }
+
+    /** Takes the first so many of these rules. */
+    public Builder add(int index, int[] triggered, int count) {
+      if (count > MAX_INSTANCES - rules.size()) {
         throw new BadInput("One epoch of a node starts over " + MAX_INSTANCES + " instances");
       }
       indices.add(index);
-      rules.add(triggered);
+      rules.addElements(rules.size(), triggered, 0, count);
+      firstRule.add(rules.size());
       return this;
     }
 
     public boolean isEmpty() {
-      return instances == 0;
+      return rules.isEmpty();
     }
 
     public Page build(long key) {
-      return new Page(key, indices.toIntArray(), rules.toArray(int[][]::new));
+      return new Page(key, indices.toIntArray(), rules.toIntArray(), firstRule.toIntArray());
     }
   }
 }

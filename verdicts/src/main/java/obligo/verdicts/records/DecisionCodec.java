@@ -7,7 +7,6 @@ import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
-import obligo.model.Prefetch;
 import obligo.verdicts.coding.Coder;
 import obligo.verdicts.coding.Odds;
 import obligo.verdicts.docket.Bits;
@@ -23,12 +22,9 @@ import obligo.verdicts.triggers.Habit;
  *
  * <p>An entry's <b>outlook</b> sums up its open instances: the least packed habit, then a bit for
  * each kind of habit among them. Zero stands for one that has not been worked out. Its <b>phase</b>
- * follows from that and the page's age.
+ * follows from that and the page's age, and is 0 while nothing should happen to the entry.
  */
 final class DecisionCodec {
-  /** Nothing should happen to the entry yet. */
-  private static final int RESTING = 0;
-
   /** No deadline has come, but an event may decide some of it. */
   private static final int AWAITING = 1;
 
@@ -108,7 +104,8 @@ final class DecisionCodec {
     private final BitSet touched;
     private final int[] habits;
     private final long[] outlooks;
-    private final int[][] rulesOf;
+    private final int[] rules;
+    private final int[] firstRule;
     private final int[] firstInstance;
     private final long[] stillOpen;
     private final long[] decided;
@@ -126,7 +123,8 @@ final class DecisionCodec {
       touched = decisions.touched;
       Entries all = page.entries();
       outlooks = all.outlooks();
-      rulesOf = all.rules();
+      rules = all.rules();
+      firstRule = all.firstRule();
       firstInstance = all.firstInstance();
       stillOpen = all.open();
       decided = decisions.decided;
@@ -152,24 +150,34 @@ final class DecisionCodec {
      */
     void sweep() {
       int stirring = stirringPhases();
-      int[] found = new int[Math.min(Prefetch.BUNCH, outlooks.length)];
-      int count = 0;
-      for (int entry = 0; entry < outlooks.length; entry++) {
-        long outlook = outlook(entry);
-        if (outlook != CLOSED && (stirring >> phase(outlook) & 1) != 0) {
-          int situation = situation(outlook);
-          int past = history[situation];
-          int bit = coder.bit(entries, situation * HISTORIES + past, touched.get(entry) ? 1 : 0);
-          history[situation] = (byte) (((past << 1 | bit) & 7) | (past >= 4 ? 8 : 0));
-          found[count] = entry;
-          count += bit;
-          if (count == found.length) {
-            slots(found, count);
-            count = 0;
-          }
+      for (int from = 0; from < outlooks.length; from += Long.SIZE) {
+        long found = 0;
+        for (long left = entriesIn(stirring, from); left != 0; left &= left - 1) {
+          int place = Long.numberOfTrailingZeros(left);
+          found |= (long) isTouched(from + place) << place;
+        }
+        for (; found != 0; found &= found - 1) {
+          slots(from + Long.numberOfTrailingZeros(found));
         }
       }
-      slots(found, count);
+    }
+
+    /** A bit for each of 64 entries, set if it is open and in one of these phases. */
+    private long entriesIn(int wantedPhases, int from) {
+      long found = 0;
+      for (int entry = Math.min(from + Long.SIZE, outlooks.length) - 1; entry >= from; entry--) {
+        long outlook = outlook(entry);
+        found = found << 1 | (wantedPhases >> phase(outlook) & ~outlook >>> 63);
+      }
+      return found;
+    }
+
+    private int isTouched(int entry) {
+      int situation = situation(outlooks[entry]);
+      int past = history[situation];
+      int bit = coder.bit(entries, situation * HISTORIES + past, touched.get(entry) ? 1 : 0);
+      history[situation] = (byte) (((past << 1 | bit) & 7) | ((past + 12) >> 1 & 8));
+      return bit;
     }
 
     private int stirringPhases() {
@@ -185,18 +193,6 @@ final class DecisionCodec {
       return stirring;
     }
 
-    private void slots(int[] found, int count) {
-      long sum = 0;
-      for (int i = 0; i < count; i++) {
-        int[] rules = rulesOf[found[i]];
-        sum += rules[rules.length - 1];
-      }
-      Prefetch.keep(sum);
-      for (int i = 0; i < count; i++) {
-        slots(found[i]);
-      }
-    }
-
     /** Which open instances of a touched entry are decided. */
     private void slots(int entry) {
       int first = firstInstance[entry];
@@ -205,7 +201,8 @@ final class DecisionCodec {
       for (int from = first; from < end; from += 64) {
         long given = Bits.read(decided, from, end);
         long open = Bits.read(stillOpen, from, end) | given;
-        Bits.set(decided, from, slots(outlooks[entry], rulesOf[entry], from - first, open, given));
+        Bits.set(
+            decided, from, slots(outlooks[entry], firstRule[entry] + from - first, open, given));
       }
       touched.set(entry);
       outlooks[entry] = endOutlook();
@@ -215,7 +212,7 @@ final class DecisionCodec {
      * Up to 64 slots. Those that wait for a remote deadline that has come take a bit each. The
      * others are <b>early</b>, and one bit says that they go as is the custom for their kinds.
      */
-    private long slots(long outlook, int[] rules, int from, long open, long given) {
+    private long slots(long outlook, int from, long open, long given) {
       int pattern = patternOf(outlook);
       int custom = customs.decidedKinds(pattern);
       long due = 0;
@@ -235,16 +232,16 @@ final class DecisionCodec {
         kindsLeft |= (1 - goes) << kind;
       }
       if (due != open && !coder.flag(usual, pattern, (given & ~due) == customary)) {
-        long coded = oneByOne(outlook, rules, from, open, given, false);
-        customs.broken(pattern, kindsOf(rules, from, coded & ~due));
-        addToOutlook(rules, from, open & ~coded);
+        long coded = oneByOne(outlook, from, open, given, false);
+        customs.broken(pattern, kindsOf(from, coded & ~due));
+        addToOutlook(from, open & ~coded);
         return coded;
       }
       customs.kept(pattern);
       least = leastLeft;
       kinds = kindsLeft;
-      long coded = due == 0 ? 0 : oneByOne(outlook, rules, from, due, given, customary != 0);
-      addToOutlook(rules, from, due & ~coded);
+      long coded = due == 0 ? 0 : oneByOne(outlook, from, due, given, customary != 0);
+      addToOutlook(from, due & ~coded);
       return customary | coded;
     }
 
@@ -253,7 +250,7 @@ final class DecisionCodec {
       return HashCommon.murmurHash3(situation << Habit.KINDS | (char) outlook) & (PATTERNS - 1);
     }
 
-    private int kindsOf(int[] rules, int from, long slots) {
+    private int kindsOf(int from, long slots) {
       int found = 0;
       for (; slots != 0; slots &= slots - 1) {
         found |= 1 << (habits[rules[from + Long.numberOfTrailingZeros(slots)]] & (Habit.KINDS - 1));
@@ -261,8 +258,7 @@ final class DecisionCodec {
       return found;
     }
 
-    private long oneByOne(
-        long outlook, int[] rules, int from, long open, long given, boolean anyDecided) {
+    private long oneByOne(long outlook, int from, long open, long given, boolean anyDecided) {
       var hints = new Hints(anyDecided);
       long coded = 0;
       for (; open != 0; open &= open - 1) {
@@ -295,7 +291,7 @@ final class DecisionCodec {
       beginOutlook();
       for (int from = first; from < end; from += 64) {
         long open = Bits.read(stillOpen, from, end) | Bits.read(decided, from, end);
-        addToOutlook(rulesOf[entry], from - first, open);
+        addToOutlook(firstRule[entry] + from - first, open);
       }
       outlooks[entry] = endOutlook();
     }
@@ -305,7 +301,7 @@ final class DecisionCodec {
       kinds = 0;
     }
 
-    private void addToOutlook(int[] rules, int from, long slots) {
+    private void addToOutlook(int from, long slots) {
       for (; slots != 0; slots &= slots - 1) {
         int habit = habits[rules[from + Long.numberOfTrailingZeros(slots)]];
         least = Math.min(least, habit);
@@ -318,7 +314,7 @@ final class DecisionCodec {
     }
 
     private int phase(long outlook) {
-      return (deadline(outlook) <= age ? DUE : RESTING)
+      return (~(age - deadline(outlook)) >> 31 & DUE)
           | Math.min((int) outlook & AWAITING_KINDS, AWAITING);
     }
 

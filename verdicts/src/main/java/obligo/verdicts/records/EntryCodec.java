@@ -25,6 +25,9 @@ public final class EntryCodec {
   /** Longer runs of events that trigger nothing are coded as numbers. */
   private static final int USUAL_SKIPS = 16;
 
+  /** A page that says it has more entries must show them before it gets the room. */
+  private static final int MOST_EXPECTED = 1 << 12;
+
   private final Triggers triggers;
   private final Odds numbers = new Odds(3 * Coder.NUMBER_CONTEXTS);
   private final Spread skips = new Spread(USUAL_SKIPS);
@@ -59,6 +62,7 @@ public final class EntryCodec {
   void write(Coder coder, Report.Declaration declaration) {
     Page page = declaration.page();
     IntIterator cells = declaration.cells().iterator();
+    prefetch(page.size());
     coder.number(numbers, SIZE, Page.MAX_ENTRIES, page.size() - 1);
     for (int entry = 0; entry < page.size(); entry++) {
       int before = entry == 0 ? -1 : page.index(entry - 1);
@@ -74,20 +78,24 @@ public final class EntryCodec {
     if (triggers.types() == 0) {
       throw new BadInput("it has an event, but none is declared");
     }
-    var builder = new Page.Builder();
+    long size = 1 + coder.number(numbers, SIZE, Page.MAX_ENTRIES, 0);
+    int expected = (int) Math.min(size, MOST_EXPECTED);
+    var builder = new Page.Builder(expected);
+    prefetch(expected);
+    triggers.prefetch(expected);
     int[] cells = new int[triggers.mostAxes()];
     int index = -1;
-    for (long left = coder.number(numbers, SIZE, Page.MAX_ENTRIES, 0); left >= 0; left--) {
+    for (long left = size; left > 0; left--) {
       index += 1 + skipped(coder, index, 0);
       int type = type(coder, 0);
       for (int axis = 0; axis < spreads[type].length; axis++) {
         cells[axis] = cell(coder, type, axis, 0);
       }
-      int[] rules = triggers.rulesIn(type, cells);
-      if (rules.length == 0) {
+      int count = triggers.find(type, cells);
+      if (count == 0) {
         throw new BadInput("it has an event that triggers no rule");
       }
-      builder.add(index, rules);
+      builder.add(index, triggers.found(), count);
     }
     return builder;
   }
@@ -108,6 +116,14 @@ public final class EntryCodec {
     sameType.load(in);
     types.load(in);
     Arrays.stream(spreads).flatMap(Arrays::stream).forEach(each -> each.load(in));
+  }
+
+  private void prefetch(int entries) {
+    for (Spread[] ofType : spreads) {
+      for (Spread spread : ofType) {
+        spread.prefetch(entries / 4);
+      }
+    }
   }
 
   private int type(Coder coder, int type) {

@@ -16,6 +16,7 @@ import obligo.verdicts.coding.Coder;
 import obligo.verdicts.coding.Odds;
 import obligo.verdicts.docket.Decisions;
 import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Entries;
 import obligo.verdicts.docket.Page;
 import obligo.verdicts.docket.Report;
 import obligo.verdicts.triggers.Triggers;
@@ -230,9 +231,9 @@ public final class RecordCodec {
     for (Report.Declaration declaration : report.declared()) {
       Page page = declaration.page();
       hash = mix(hash, page.key());
-      for (int entry = 0; entry < page.size(); entry++) {
-        hash = mix(hash, (long) Arrays.hashCode(page.rules(entry)) << 32 ^ page.index(entry));
-      }
+      Entries all = page.entries();
+      hash = mix(hash, (long) Arrays.hashCode(all.rules()) << 32 ^ Arrays.hashCode(all.indices()));
+      hash = mix(hash, Arrays.hashCode(all.firstRule()));
     }
     for (Decisions decisions : report.decided()) {
       hash = mix(hash, decisions.page.key());

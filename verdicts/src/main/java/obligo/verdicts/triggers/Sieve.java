@@ -7,18 +7,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import obligo.model.Prefetch;
 
 /**
  * Finds the rules whose conditions hold in given cells, without looking at the others: a segment
- * tree over one axis, whose segments hold sieves over the later axes. Immutable.
+ * tree over one axis, whose segments hold trees over the later axes. Immutable.
+ *
+ * <p>It is one table of numbers, in which each part is named by where it begins. As objects, every
+ * step down would wait for memory several times over.
+ *
+ * <pre>
+ * node    = count rule* count split* count candidate*    the rules that have passed come first
+ * split   = axis count (stretch* | start* stretch*)      by cell, or if count &lt; 0 by first cell
+ * stretch = first-cell count node*                       cells in which no condition changes
+ * </pre>
  */
 final class Sieve {
-  /** A rule that is already in this many sieves is checked directly, to bound the memory. */
+  /** A rule that is already in this many nodes is checked directly, to bound the memory. */
   private static final int MAX_COPIES = 256;
 
   private static final int SHORT_LIST = 32;
-  private static final Candidate[] NO_CANDIDATES = {};
-  private static final Split[] NO_SPLITS = {};
+
+  /** A node's first so many rules are copied whether it has them or not, which takes no branch. */
+  private static final int COPIED = 8;
 
   /** The cells of one axis in which a rule is triggered. */
   record Condition(int axis, int[] edges) {}
@@ -26,72 +37,69 @@ final class Sieve {
   /**
    * A rule with the conditions that are still to be checked, by ascending axis.
    *
-   * @param copies in how many sieves of this depth the rule is
+   * @param copies in how many nodes of this depth the rule is
    */
   record Candidate(int rule, List<Condition> conditions, int copies) {}
 
-  /**
-   * The candidates whose first condition is on one axis.
-   *
-   * @param starts the first cell of each stretch in which none of these conditions changes
-   * @param stretches the stretch of each cell up to the last start, or empty if they are too many
-   * @param sieves for each stretch, the sieves of the segments that cover it
-   */
-  private record Split(int axis, int[] starts, int[] stretches, Sieve[][] sieves) {
-    int stretch(int cell) {
-      return stretches.length == 0
-          ? stretchOf(starts, cell)
-          : stretches[Math.min(cell, stretches.length - 1)];
-    }
-  }
-
-  private final int[] passed;
-  private final Candidate[] checked;
-  private final Split[] splits;
+  private final List<Candidate> checked = new ArrayList<>();
+  private final int[] table;
+  private final int root;
+  private final int mostFound;
 
   Sieve(List<Candidate> candidates) {
-    IntArrayList done = new IntArrayList();
-    List<Candidate> crowded = new ArrayList<>();
-    Map<Integer, List<Candidate>> byAxis = new TreeMap<>();
-    for (Candidate candidate : candidates) {
-      if (candidate.conditions.isEmpty()) {
-        done.add(candidate.rule);
-      } else if (candidate.copies > MAX_COPIES) {
-        crowded.add(candidate);
-      } else {
-        int axis = candidate.conditions.getFirst().axis;
-        byAxis.computeIfAbsent(axis, _ -> new ArrayList<>()).add(candidate);
-      }
-    }
-    passed = done.toIntArray();
-    checked = crowded.toArray(NO_CANDIDATES);
-    splits =
-        byAxis.entrySet().stream()
-            .map(entry -> split(entry.getKey(), entry.getValue()))
-            .toList()
-            .toArray(NO_SPLITS);
+    IntArrayList out = new IntArrayList();
+    root = node(candidates, out);
+    table = Arrays.copyOf(out.elements(), out.size() + COPIED);
+    mostFound = candidates.size();
+  }
+
+  /** How much of {@code found} {@link #sift} may write to. */
+  int room() {
+    return mostFound + COPIED;
+  }
+
+  /** For so many events. */
+  void prefetch(int events) {
+    Prefetch.table(table, events);
   }
 
   /**
-   * Adds the triggered rules to {@code found}, in no order. Raises {@code floors} just so far that
-   * they trigger the same rules as {@code cells}: they say less, and so take fewer bits.
+   * Adds the triggered rules to the {@code count} in {@code found}, in no order, and returns the
+   * new count. Raises {@code floors} just so far that they trigger the same rules as {@code cells}:
+   * they say less, and so take fewer bits.
    */
-  void sift(int[] cells, int[] floors, IntArrayList found) {
-    for (int rule : passed) {
-      found.add(rule);
+  int sift(int[] cells, int[] floors, int[] found, int count) {
+    return sift(root, cells, floors, found, count);
+  }
+
+  private int sift(int node, int[] cells, int[] floors, int[] found, int count) {
+    int passed = table[node];
+    System.arraycopy(table, node + 1, found, count, Math.max(passed, COPIED));
+    count += passed;
+    int at = node + 1 + passed;
+    for (int splits = table[at++]; splits > 0; splits--) {
+      int split = table[at++];
+      int axis = table[split];
+      int stretch = stretch(split, cells[axis]);
+      floors[axis] = Math.max(floors[axis], table[stretch]);
+      for (int i = 0; i < table[stretch + 1]; i++) {
+        count = sift(table[stretch + 2 + i], cells, floors, found, count);
+      }
     }
-    for (Candidate candidate : checked) {
+    for (int left = table[at++]; left > 0; left--) {
+      Candidate candidate = checked.get(table[at++]);
       if (holds(candidate, cells, floors)) {
-        found.add(candidate.rule);
+        found[count++] = candidate.rule;
       }
     }
-    for (Split split : splits) {
-      int stretch = split.stretch(cells[split.axis]);
-      floors[split.axis] = Math.max(floors[split.axis], split.starts[stretch]);
-      for (Sieve sieve : split.sieves[stretch]) {
-        sieve.sift(cells, floors, found);
-      }
-    }
+    return count;
+  }
+
+  private int stretch(int split, int cell) {
+    int count = table[split + 1];
+    return count > 0
+        ? table[split + 2 + Math.min(cell, count - 1)]
+        : table[lastAtMost(table, split + 2, -count, cell) - count];
   }
 
   private static boolean holds(Candidate candidate, int[] cells, int[] floors) {
@@ -104,20 +112,74 @@ final class Sieve {
     return true;
   }
 
-  /** The last stretch that starts at or before the cell, found without a branch to mispredict. */
-  private static int stretchOf(int[] starts, int cell) {
-    int low = 0;
-    for (int left = starts.length; left > 1; left -= left >> 1) {
+  /** Among so many ascending numbers from a place on, found without a branch to mispredict. */
+  private static int lastAtMost(int[] numbers, int from, int count, int cell) {
+    int low = from;
+    for (int left = count; left > 1; left -= left >> 1) {
       int half = left >> 1;
-      low += half & ~((cell - starts[low + half]) >> 31);
+      low += half & ~((cell - numbers[low + half]) >> 31);
     }
     return low;
   }
 
-  private static Split split(int axis, List<Candidate> candidates) {
+  private static int stretchOf(int[] starts, int cell) {
+    return lastAtMost(starts, 0, starts.length, cell);
+  }
+
+  private int node(List<Candidate> candidates, IntArrayList out) {
+    IntArrayList passed = new IntArrayList();
+    IntArrayList crowded = new IntArrayList();
+    Map<Integer, List<Candidate>> byAxis = new TreeMap<>();
+    for (Candidate candidate : candidates) {
+      if (candidate.conditions.isEmpty()) {
+        passed.add(candidate.rule);
+      } else if (candidate.copies > MAX_COPIES) {
+        crowded.add(checked.size());
+        checked.add(candidate);
+      } else {
+        int axis = candidate.conditions.getFirst().axis;
+        byAxis.computeIfAbsent(axis, _ -> new ArrayList<>()).add(candidate);
+      }
+    }
+    IntArrayList splits = new IntArrayList();
+    byAxis.forEach((axis, alike) -> splits.add(split(axis, alike, out)));
+    int node = out.size();
+    for (IntArrayList part : List.of(passed, splits, crowded)) {
+      out.add(part.size());
+      out.addAll(part);
+    }
+    return node;
+  }
+
+  /** Of the candidates whose first condition is on this axis. */
+  private int split(int axis, List<Candidate> candidates, IntArrayList out) {
     IntStream edges =
         candidates.stream().flatMapToInt(each -> Arrays.stream(each.conditions.getFirst().edges));
     int[] starts = IntStream.concat(IntStream.of(0), edges).sorted().distinct().toArray();
+    int[][] paths = paths(starts, candidates, out);
+    int[] stretches = new int[starts.length];
+    for (int i = 0; i < starts.length; i++) {
+      stretches[i] = out.size();
+      out.add(starts[i]);
+      out.add(paths[starts.length + i].length);
+      out.addElements(out.size(), paths[starts.length + i]);
+    }
+    int split = out.size();
+    int cells = starts[starts.length - 1] + 1;
+    out.add(axis);
+    if (cells <= 8 * starts.length) {
+      out.add(cells);
+      IntStream.range(0, cells).forEach(cell -> out.add(stretches[stretchOf(starts, cell)]));
+    } else {
+      out.add(-starts.length);
+      out.addElements(out.size(), starts);
+      out.addElements(out.size(), stretches);
+    }
+    return split;
+  }
+
+  /** Segment s has the halves 2s and 2s + 1, and inherits the nodes of those above it. */
+  private int[][] paths(int[] starts, List<Candidate> candidates, IntArrayList out) {
     Map<Integer, List<Candidate>> bySegment = new TreeMap<>();
     for (Candidate candidate : candidates) {
       List<Condition> conditions = candidate.conditions;
@@ -131,36 +193,35 @@ final class Sieve {
         bySegment.computeIfAbsent(segment, _ -> new ArrayList<>()).add(rest);
       }
     }
-    // Segment s has the halves 2s and 2s + 1, and inherits the sieves of those above it.
-    Sieve[][] paths = new Sieve[2 * starts.length][];
-    paths[0] = new Sieve[0];
+    int[][] paths = new int[2 * starts.length][];
+    paths[0] = new int[0];
     for (int segment = 1; segment < paths.length; segment++) {
       List<Candidate> own = bySegment.get(segment);
-      paths[segment] = own == null ? paths[segment / 2] : extend(paths[segment / 2], own);
+      paths[segment] = own == null ? paths[segment / 2] : extend(paths[segment / 2], own, out);
     }
-    int cells = starts[starts.length - 1] + 1;
-    int[] stretches = new int[cells <= 8 * starts.length ? cells : 0];
-    Arrays.setAll(stretches, cell -> stretchOf(starts, cell));
-    return new Split(
-        axis, starts, stretches, Arrays.copyOfRange(paths, starts.length, paths.length));
+    return paths;
   }
 
-  /** Adds a sieve to a path. Short lists of rules that have passed are joined, to save a visit. */
-  private static Sieve[] extend(Sieve[] path, List<Candidate> candidates) {
+  /** Adds a node to a path. Short lists of rules that have passed are joined, to save a visit. */
+  private int[] extend(int[] path, List<Candidate> candidates, IntArrayList out) {
     List<Candidate> joined = new ArrayList<>(candidates);
     int kept = path.length;
-    if (kept > 0 && path[kept - 1].isShortList()) {
-      for (int rule : path[--kept].passed) {
-        joined.add(new Candidate(rule, List.of(), 1));
+    if (kept > 0 && isShortList(path[kept - 1], out)) {
+      int node = path[--kept];
+      for (int i = 1; i <= out.getInt(node); i++) {
+        joined.add(new Candidate(out.getInt(node + i), List.of(), 1));
       }
     }
-    Sieve[] extended = Arrays.copyOf(path, kept + 1);
-    extended[kept] = new Sieve(joined);
+    int[] extended = Arrays.copyOf(path, kept + 1);
+    extended[kept] = node(joined, out);
     return extended;
   }
 
-  private boolean isShortList() {
-    return splits.length == 0 && checked.length == 0 && passed.length <= SHORT_LIST;
+  private static boolean isShortList(int node, IntArrayList out) {
+    int passed = out.getInt(node);
+    return passed <= SHORT_LIST
+        && out.getInt(node + 1 + passed) == 0
+        && out.getInt(node + 2 + passed) == 0;
   }
 
   /** The fewest segments that together cover exactly the cells between the edges. */

@@ -1,7 +1,5 @@
 package obligo.verdicts.triggers;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -16,10 +14,7 @@ import obligo.model.Layout;
 
 /** What starts the instances of one owner, under one version. */
 public final class Triggers {
-  public static final int[] NO_RULES = {};
   private static final int FEW = 24;
-  private static final int MAX_LOOKUPS = 1 << 14;
-  private static final int MAX_SHARED = 1 << 20;
 
   private final Rulebook.Version version;
   private final Catalog catalog;
@@ -30,17 +25,8 @@ public final class Triggers {
 
   private final int[] cells;
   private final int[] floors;
-  private final IntArrayList found = new IntArrayList();
-  private Lookups lookups;
-  private long room;
-
-  /**
-   * Recent lists of rules by their hash, so that entries share them. A newer one takes the place.
-   */
-  private int[][] shared = new int[256][];
-
-  /** The rest of their hashes, which spare a look at a list that no cache holds. */
-  private byte[] tags = new byte[shared.length];
+  private int[] sifted = {};
+  private int[] found = {};
 
   public Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Version version) {
     this.version = version;
@@ -49,7 +35,6 @@ public final class Triggers {
     sieves = catalog.indexes().stream().map(each -> each.sievesAt(owner)).toArray(Sieve[][]::new);
     cells = new int[Arrays.stream(axes).mapToInt(each -> each.length).max().orElse(0)];
     floors = new int[cells.length];
-    lookups = new Lookups(1, cells.length);
     Map<String, Rule> before = new HashMap<>();
     if (layout.isHub(owner) && version.start() > 0) {
       for (Rule rule : rulebook.inForceAt(version.start() - 1).ruleSet().rules()) {
@@ -99,40 +84,51 @@ public final class Triggers {
     return IntStream.concat(Arrays.stream(onEpoch), Arrays.stream(onStart)).sorted().toArray();
   }
 
+  /** For so many events. */
+  public void prefetch(int events) {
+    for (Sieve[] ofType : sieves) {
+      for (Sieve sieve : ofType) {
+        sieve.prefetch(events / 4);
+      }
+    }
+  }
+
   /** The rules that an event triggers, in ascending order. */
   public int[] rulesOf(Event event) {
+    int count = find(event);
+    return Arrays.copyOf(found, count);
+  }
+
+  /** Leaves the same at the start of {@link #found}, and returns how many they are. */
+  public int find(Event event) {
     int type = event.type();
     if (type < 0 || type >= sieves.length || sieves[type].length == 0) {
-      return NO_RULES;
+      return 0;
     }
     for (int axis = 0; axis < axes[type].length; axis++) {
       cells[axis] = axes[type][axis].cellOf(event);
     }
-    return sift(type, cells);
+    return find(type, cells);
   }
 
-  /** The same for an event in these cells. A record gives their floors, which repeat far more. */
-  public int[] rulesIn(int type, int[] at) {
-    if (room > lookups.places() && lookups.places() < MAX_LOOKUPS) {
-      lookups = new Lookups(2 * lookups.places(), cells.length);
-    }
-    int used = axes[type].length;
-    int place = lookups.placeOf(type, at, used);
-    int[] rules = lookups.get(place, type, at, used);
-    if (rules == null) {
-      rules = sift(type, at);
-      lookups.put(place, type, at, used, rules);
-    }
-    return rules;
-  }
-
-  private int[] sift(int type, int[] at) {
+  /** The same for an event in these cells. */
+  public int find(int type, int[] at) {
     Arrays.fill(floors, 0);
-    found.clear();
+    int count = 0;
     for (Sieve sieve : sieves[type]) {
-      sieve.sift(at, floors, found);
+      if (sifted.length < count + sieve.room()) {
+        sifted = Arrays.copyOf(sifted, count + sieve.room());
+        found = new int[sifted.length];
+      }
+      count = sieve.sift(at, floors, sifted, count);
     }
-    return found.isEmpty() ? NO_RULES : share();
+    sort(sifted, count, found);
+    return count;
+  }
+
+  /** Good until the next event is looked up. */
+  public int[] found() {
+    return found;
   }
 
   /** The lowest cell of an axis that stands for the event that was looked up last. */
@@ -140,39 +136,12 @@ public final class Triggers {
     return floors[axis];
   }
 
-  /** Makes room to share rules among this many open entries. */
-  public void expect(long entries) {
-    room = entries / 2;
-    if (entries / 32 > shared.length && shared.length < MAX_SHARED) {
-      shared = new int[4 * shared.length][];
-      tags = new byte[shared.length];
-    }
-  }
-
-  private int[] share() {
-    int[] rules = found.elements();
-    int count = found.size();
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += HashCommon.mix(rules[i] + 1);
-    }
-    int place = sum & (shared.length - 1);
-    int[] sorted = sorted(rules, count);
-    byte tag = (byte) (sum >>> 24);
-    if (tags[place] == tag && Arrays.equals(shared[place], sorted)) {
-      return shared[place];
-    }
-    shared[place] = sorted;
-    tags[place] = tag;
-    return sorted;
-  }
-
   /** A few distinct numbers are sorted fastest by counting, which has no branch to mispredict. */
-  private static int[] sorted(int[] distinct, int count) {
-    int[] sorted = Arrays.copyOf(distinct, count);
+  private static void sort(int[] distinct, int count, int[] sorted) {
     if (count > FEW) {
-      Arrays.sort(sorted);
-      return sorted;
+      System.arraycopy(distinct, 0, sorted, 0, count);
+      Arrays.sort(sorted, 0, count);
+      return;
     }
     for (int i = 0; i < count; i++) {
       int smaller = 0;
@@ -181,7 +150,6 @@ public final class Triggers {
       }
       sorted[smaller] = distinct[i];
     }
-    return sorted;
   }
 
   private int[] owned(Layout layout, int owner, Predicate<Rule> wanted) {
