@@ -72,8 +72,7 @@ public final class ByteReader {
   }
 
   public long readZigzag() {
-    long value = readVarint();
-    return (value >>> 1) ^ -(value & 1);
+    return Zigzag.decode(readVarint());
   }
 
   public long readLong() {

@@ -47,7 +47,7 @@ public final class ByteWriter {
 
   /** A varint that is short for small numbers of either sign. */
   public void writeZigzag(long value) {
-    writeVarint((value << 1) ^ (value >> 63));
+    writeVarint(Zigzag.encode(value));
   }
 
   /** Eight bytes, high first. */

@@ -1,5 +1,6 @@
 package obligo.monitor.bits;
 
+import obligo.formats.Zigzag;
 import obligo.model.BadInput;
 
 /**
@@ -72,8 +73,7 @@ public final class BitReader {
     if (length > Long.SIZE) {
       throw malformed();
     }
-    long zigzag = length == 0 ? 0 : 1L << (length - 1) | read((int) length - 1);
-    return zigzag >>> 1 ^ -(zigzag & 1);
+    return Zigzag.decode(length == 0 ? 0 : 1L << (length - 1) | read((int) length - 1));
   }
 
   public byte[] readBytes(long count) {

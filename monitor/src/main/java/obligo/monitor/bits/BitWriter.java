@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import obligo.formats.Zigzag;
 
 /** Writes bits, the most significant first. */
 public final class BitWriter {
@@ -57,7 +58,7 @@ public final class BitWriter {
 
   /** Any long, shorter the nearer it is to 0. */
   public void writeLong(long value) {
-    long zigzag = value << 1 ^ value >> 63;
+    long zigzag = Zigzag.encode(value);
     int length = Long.SIZE - Long.numberOfLeadingZeros(zigzag);
     writeNear(length, 4);
     write(zigzag, Math.max(0, length - 1));

@@ -1,5 +1,7 @@
 package obligo.monitor.bits;
 
+import obligo.formats.Zigzag;
+
 /**
  * Codes a run of numbers of any size, in few bits if each is about as large as the others, or lies
  * near the one before. The writer and the reader each use one, begun alike.
@@ -20,17 +22,17 @@ public final class Magnitudes {
   }
 
   public void write(long value, BitWriter out) {
-    long zigzag = zigzag(bySteps() ? value - last : value);
+    long zigzag = Zigzag.encode(bySteps() ? value - last : value);
     int length = lengthOf(zigzag);
-    out.writeNear(zigzag(length - expectedLength()), 1);
+    out.writeNear(Zigzag.encode(length - expectedLength()), 1);
     out.write(zigzag, Math.max(0, length - 1));
     learn(value);
   }
 
   public long read(BitReader in) {
-    long length = expectedLength() + unzigzag(in.readNear(1));
+    long length = expectedLength() + Zigzag.decode(in.readNear(1));
     in.require(length >= 0 && length <= Long.SIZE);
-    long coded = unzigzag(length == 0 ? 0 : 1L << (length - 1) | in.read((int) length - 1));
+    long coded = Zigzag.decode(length == 0 ? 0 : 1L << (length - 1) | in.read((int) length - 1));
     long value = bySteps() ? last + coded : coded;
     learn(value);
     return value;
@@ -47,20 +49,13 @@ public final class Magnitudes {
   /** Quickly at first, since many runs are short. */
   private void learn(long value) {
     seen = Math.min(seen + 1, SCALE);
-    plainLength += (SCALE * lengthOf(zigzag(value)) - plainLength) / seen;
-    stepLength += (SCALE * lengthOf(zigzag(value - last)) - stepLength) / Math.max(1, seen - 1);
+    plainLength += (SCALE * lengthOf(Zigzag.encode(value)) - plainLength) / seen;
+    stepLength +=
+        (SCALE * lengthOf(Zigzag.encode(value - last)) - stepLength) / Math.max(1, seen - 1);
     last = value;
   }
 
   private static int lengthOf(long zigzag) {
     return Long.SIZE - Long.numberOfLeadingZeros(zigzag);
-  }
-
-  private static long zigzag(long value) {
-    return value << 1 ^ value >> 63;
-  }
-
-  private static long unzigzag(long zigzag) {
-    return zigzag >>> 1 ^ -(zigzag & 1);
   }
 }

@@ -11,6 +11,7 @@ import obligo.formats.BatchBytes;
 import obligo.formats.BatchLimits;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Zigzag;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Evidence;
@@ -214,7 +215,6 @@ final class FailureCodec {
   }
 
   private static long signed(Coder coder, Odds odds, int kind, long value) {
-    long zigzag = coder.number(odds, kind, value << 1 ^ value >> 63);
-    return zigzag >>> 1 ^ -(zigzag & 1);
+    return Zigzag.decode(coder.number(odds, kind, Zigzag.encode(value)));
   }
 }
