@@ -14,7 +14,7 @@ import obligo.monitor.bits.Magnitudes;
  * id then takes a few bits, be it a number, a text or a uuid, and a random one takes no more than a
  * few bits extra. The writer and the reader each use one.
  */
-final class Series {
+public final class Series {
   /** One end's series, by their fields. */
   static final class ByFields {
     private static final int MOST_SERIES = 64;
@@ -43,7 +43,7 @@ final class Series {
 
   private final Column[] columns;
 
-  Series(List<Field> fields) {
+  public Series(List<Field> fields) {
     columns =
         fields.stream()
             .<Column>mapMulti(
@@ -61,14 +61,14 @@ final class Series {
             .toArray(Column[]::new);
   }
 
-  void write(Event event, BitWriter out) {
+  public void write(Event event, BitWriter out) {
     for (Column column : columns) {
       column.write(event, out);
     }
   }
 
   /** Fills in its fields of a blank event. */
-  void read(Event blank, BitReader in) {
+  public void read(Event blank, BitReader in) {
     for (Column column : columns) {
       column.read(blank, in);
     }

@@ -10,14 +10,16 @@ import obligo.model.FieldType;
 import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.bits.WordColumn;
+import obligo.monitor.letters.Series;
 import obligo.monitor.letters.Values;
 
 /**
  * Packs some fields of the events of one type. Their order within an epoch means nothing, so where
- * there are many, they are sorted by the first field and go column by column.
+ * there are many, they are sorted by the first field and go column by column. Texts go as a {@link
+ * Series}, and so do numbers where there are few.
  *
  * <pre>
- * rows = count, (values* | column*, texts*)
+ * rows = count, ((uuids, series)* | column*, series*)
  * </pre>
  */
 final class Rows {
@@ -27,13 +29,15 @@ final class Rows {
   private static final int MOST_IN_COLUMNS = 1 << 16;
 
   private final EventType type;
-  private final List<Field> fields;
+  private final List<Field> uuids;
+  private final List<Field> others;
   private final List<Field> texts;
   private final List<Integer> slots = new ArrayList<>();
 
   Rows(EventType type, List<Field> fields) {
     this.type = type;
-    this.fields = fields;
+    this.uuids = fields.stream().filter(field -> field.type() == FieldType.UUID).toList();
+    this.others = fields.stream().filter(field -> field.type() != FieldType.UUID).toList();
     this.texts = fields.stream().filter(field -> field.type() == FieldType.TEXT).toList();
     for (Field field : fields) {
       switch (field.type()) {
@@ -57,7 +61,11 @@ final class Rows {
         WordColumn.write(events.stream().mapToLong(event -> event.words()[slot]).toArray(), out);
       }
     }
-    events.forEach(event -> Values.write(event, inColumns ? texts : fields, out));
+    Series series = new Series(inColumns ? texts : others);
+    for (Event event : events) {
+      Values.write(event, inColumns ? List.of() : uuids, out);
+      series.write(event, out);
+    }
   }
 
   List<Event> read(BitReader in) {
@@ -68,12 +76,14 @@ final class Rows {
     while (inColumns && columns.size() < slots.size()) {
       columns.add(WordColumn.read(count, in));
     }
+    Series series = new Series(inColumns ? texts : others);
     for (int row = 0; row < count; row++) {
       Event event = type.blank();
       for (int column = 0; column < columns.size(); column++) {
         event.words()[slots.get(column)] = columns.get(column)[row];
       }
-      Values.read(event, inColumns ? texts : fields, in);
+      Values.read(event, inColumns ? List.of() : uuids, in);
+      series.read(event, in);
       events.add(event);
     }
     return events;
