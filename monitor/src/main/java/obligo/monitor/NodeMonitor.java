@@ -192,16 +192,16 @@ public final class NodeMonitor implements Monitor {
   }
 
   private long takeEpoch(EventOwner owner) {
-    long work = 0;
     boolean mayDeclare = keepsPace(owner) ? !reporter.congested() : mayOpenMore();
-    if (reporter.docket().next() >= settler.next() || !mayDeclare) {
-      work = settler.advance();
-      pace.beat(settler.ended());
-    }
     if (reporter.docket().next() < settler.next() && mayDeclare) {
-      return work + owner.declareNext();
+      return owner.declareNext();
     }
-    return work == 0 ? 0 : work + owner.progress();
+    return settler.advance(
+        () -> {
+          pace.beat(settler.ended());
+          boolean isDue = reporter.docket().next() < settler.next();
+          return isDue && mayDeclare ? owner.declareNext() : owner.progress();
+        });
   }
 
   /** One that does must not be held up by a settler with a backlog, which few instances need. */
@@ -276,6 +276,11 @@ public final class NodeMonitor implements Monitor {
       if (participant == hub) {
         reporter.drain(pace.nowMs(), logMessages);
       }
+    }
+
+    @Override
+    public void drafted() {
+      settler.runTasks();
     }
 
     @Override

@@ -27,6 +27,8 @@ public final class Answerer {
    */
   private static final int MOST_UNSENT_SIGHTINGS = 1 << 20;
 
+  private static final int WORTH_DRAFTING = 4;
+
   private final Line line;
   private final Settling settler;
   private final AskCodec askCodec = new AskCodec();
@@ -148,6 +150,13 @@ public final class Answerer {
     unsent = new UnsentSightings(0);
     forgottenBelow = serials;
     forgotten = true;
+  }
+
+  /** Lets the shard sort and digest the next letter's sightings, while the others do theirs. */
+  void draft() {
+    if (unsent.size() >= WORTH_DRAFTING) {
+      settler.soon(() -> unsent.tell(serials, marked), unsent.size());
+    }
   }
 
   public void write(BitWriter out) {

@@ -116,6 +116,13 @@ public final class Conversation implements Correspondent {
   }
 
   @Override
+  public void draft() {
+    if (answerer != null) {
+      answerer.draft();
+    }
+  }
+
+  @Override
   public byte[] write() {
     BitWriter out = new BitWriter();
     boolean asks = hasAsks();

@@ -6,6 +6,7 @@ import java.util.List;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.monitor.bits.BitWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sightings that wait for one letter, as rows of numbers. A key is copied while its event is in
@@ -13,7 +14,7 @@ import obligo.monitor.bits.BitWriter;
  */
 final class UnsentSightings {
   /** What a letter says of them: see {@link Answers}. */
-  record Told(List<Answers.Run> runs, byte[] digest) {}
+  record Told(long serials, List<Answers.Run> runs, byte[] digest) {}
 
   // A row's key, if its watch has only a fingerprint, ends at KEY_END in the bits of all keys.
   private static final int SERIAL = 0;
@@ -28,6 +29,7 @@ final class UnsentSightings {
   private final BitWriter keys = new BitWriter();
   private long[] rows = {};
   private int size;
+  private @Nullable Told told;
 
   UnsentSightings(int expected) {
     this.expected = expected;
@@ -58,6 +60,7 @@ final class UnsentSightings {
     }
     int row = again ? latest : add(serial, epoch, slot, cell);
     rows[ROW * row + AMOUNT]++;
+    told = null;
     return row;
   }
 
@@ -65,14 +68,24 @@ final class UnsentSightings {
   int set(int latest, long serial, long epoch, int value) {
     int row = isOf(latest, serial, epoch) ? latest : add(serial, epoch, 0, 0);
     rows[ROW * row + AMOUNT] = value;
+    told = null;
     return row;
   }
 
   /**
+   * The answer is remembered while it holds, so it can be worked out ahead.
+   *
    * @param serials how many obligations have been asked
    * @param near an epoch near those of the sightings
    */
   Told tell(long serials, long near) {
+    if (told == null || told.serials != serials) {
+      told = sort(serials, near);
+    }
+    return told;
+  }
+
+  private Told sort(long serials, long near) {
     int[] order = Sorting.order(size, row -> roughOrder(row, serials, near), this::compare);
     BitWriter keysInOrder = new BitWriter();
     List<Answers.Run> runs = new ArrayList<>();
@@ -93,7 +106,7 @@ final class UnsentSightings {
           new Answers.Run(
               get(first, EPOCH), (int) get(first, SLOT), (int) get(first, AMOUNT), ages, cells));
     }
-    return new Told(runs, keys.bits() > 0 ? Values.digest(keysInOrder) : new byte[0]);
+    return new Told(serials, runs, keys.bits() > 0 ? Values.digest(keysInOrder) : new byte[0]);
   }
 
   /** A watch's row may be of a letter that has left, and then is another's or nobody's. */

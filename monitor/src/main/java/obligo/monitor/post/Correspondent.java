@@ -4,6 +4,9 @@ package obligo.monitor.post;
 public interface Correspondent {
   boolean hasLetter();
 
+  /** A letter is about to be written, so its work may begin: see {@link Post.Office#drafted}. */
+  default void draft() {}
+
   /** Called as late as can be, so that one letter says all that has come up. */
   byte[] write();
 

@@ -30,6 +30,9 @@ public final class Post {
 
     /** A packet is about to leave for this participant, and may take messages for the log. */
     void enclose(int participant, Consumer<byte[]> logMessages);
+
+    /** Every correspondent whose letter is due has been asked to draft it. */
+    default void drafted() {}
   }
 
   private record Arrival(Address from, Packet packet) {}
@@ -190,8 +193,10 @@ public final class Post {
       }
       if (peer.dueMs() <= horizonMs) {
         hops.hurry(hops.towards(peer.participant, peer.route()), pace.nowMs());
+        peer.correspondent.draft();
       }
     }
+    office.drafted();
     for (Peer peer : soonDue) {
       Hop hop = hops.towards(peer.participant, peer.route());
       if (hop.dueMs() <= horizonMs

@@ -105,6 +105,11 @@ final class Column {
     return new Stretch(chains(index), firstRowFrom(first), firstRowFrom(last + 1));
   }
 
+  /** Brings up to date the indexes that have been used. */
+  synchronized void index() {
+    indexes.forEach(Chains::catchUp);
+  }
+
   private int firstRowFrom(long epoch) {
     if (epoch > epochs.topLong()) {
       return size;

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -160,6 +161,15 @@ final class History {
     if (segment != segmentOf(next) && !cold.isEmpty()) {
       cold.removeFirst(); // So that memory comes back once everybody has caught up.
     }
+  }
+
+  /** Tasks that index an epoch's events, which the next search would otherwise stop to do. */
+  List<Runnable> indexing(long epoch) {
+    return warm.stream()
+        .map(segments -> segments.get(segmentOf(epoch)))
+        .filter(Objects::nonNull)
+        .<Runnable>map(column -> column::index)
+        .toList();
   }
 
   boolean holds(Probe probe) {

@@ -2,9 +2,11 @@ package obligo.monitor.settler;
 
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -21,8 +23,8 @@ import obligo.monitor.plan.Plans;
  * that it needs of the epochs up to {@link #through}: that is what makes silence about them a
  * proof.
  *
- * <p>It has a {@link Shard} of watches for each of its hands, and one history for them all. Its own
- * node's watches are in the first.
+ * <p>It has a {@link Shard} for its own node's watches, one for each of its hands to hold those of
+ * other owners, and one history for them all.
  */
 public final class Settler {
   private final SavedEpochs journal;
@@ -30,7 +32,8 @@ public final class Settler {
   private final int segmentEpochs;
   private final States states;
   private final Hands hands;
-  private final List<Shard> shards;
+  private final Shard own;
+  private final List<Shard> others;
   private final Lookups lookups = new Lookups();
   private Set<KeyOfState> touched = Set.of();
   private List<History> histories;
@@ -48,13 +51,14 @@ public final class Settler {
     this.plans = plans;
     this.segmentEpochs = segmentEpochs;
     this.states = new States(plans.rulebook().versions().getFirst().ruleSet().states());
-    this.shards = Stream.generate(() -> new Shard(this, states)).limit(hands.count()).toList();
+    this.own = new Shard(this, states);
+    this.others = Stream.generate(() -> new Shard(this, states)).limit(hands.count()).toList();
     this.histories = newHistories(List.of());
   }
 
   /** Where the watches of this participant go. */
   public Settling shardOf(int owner) {
-    return shards.get(owner % shards.size());
+    return others.get(owner % others.size());
   }
 
   /** The last epoch that a batch has ended, or -1. */
@@ -88,18 +92,29 @@ public final class Settler {
    * Takes the next epoch from the journal, or the close. Returns its work, or 0 if there was none.
    */
   public long advance() {
+    return advance(() -> 0);
+  }
+
+  /**
+   * The same, and more work to follow if there was any.
+   *
+   * @param then runs once this node's own watches have been told. Those of other owners may be told
+   *     meanwhile, so it must leave their answerers alone
+   */
+  public long advance(LongSupplier then) {
     runTasks();
     boolean closing = journal.closed();
     if (next < journal.next()) {
       Batch epoch = journal.read(next);
-      take(epoch);
-      return 1L + epoch.events().size();
+      remember(epoch);
+      return 1L + epoch.events().size() + match(epoch, then);
     }
     if (closing && !closed) {
       closed = true;
       declareGap(next, FOREVER);
-      shards.forEach(shard -> shard.close(next));
-      return 1;
+      own.close(next);
+      others.forEach(shard -> shard.close(next));
+      return 1 + then.getAsLong();
     }
     return 0;
   }
@@ -111,22 +126,22 @@ public final class Settler {
 
   /** Takes watches of this node's own: see {@link Settling#admit}. */
   public long admit(List<? extends Watch> watches) {
-    return shards.getFirst().admit(watches);
+    return own.admit(watches);
   }
 
   public void withdraw(Watch watch) {
-    shards.getFirst().withdraw(watch);
+    own.withdraw(watch);
   }
 
   /** Does all that was left for {@linkplain Settling#soon soon}. */
   public void runTasks() {
     long work = 0;
-    for (Shard shard : shards) {
+    for (Shard shard : others) {
       work += shard.workWaiting();
     }
     if (work > 0) {
       followPlans();
-      inEachShard(Shard::runTasks, work);
+      inOtherShards(Shard::runTasks, List.of(), work);
     }
   }
 
@@ -180,9 +195,9 @@ public final class Settler {
     return History.allFor(journal, plans.compiled(), segmentEpochs, next, before);
   }
 
-  private void take(Batch epoch) {
-    boolean watched = false;
-    for (Shard shard : shards) {
+  private void remember(Batch epoch) {
+    boolean watched = own.order(lookups);
+    for (Shard shard : others) {
       watched |= shard.order(lookups);
     }
     List<Event> toMatch = watched ? epoch.events() : List.of();
@@ -192,12 +207,26 @@ public final class Settler {
             () -> histories.forEach(history -> history.append(epoch)),
             () -> takeStates(epoch)),
         epoch.events().size());
-    inEachShard(shard -> shard.take(epoch, lookups, touched), lookups.size());
-    lookups.clear();
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
     epochsInMean = Math.min(epochsInMean + 1, 8);
     eventsAnEpoch += (epoch.events().size() - eventsAnEpoch) / epochsInMean;
+  }
+
+  private long match(Batch epoch, LongSupplier then) {
+    long[] work = {0};
+    List<Runnable> tasks = new ArrayList<>();
+    tasks.add(
+        () -> {
+          own.take(epoch, lookups, touched);
+          work[0] = then.getAsLong();
+        });
+    if (hands.count() > 1) {
+      histories.forEach(history -> tasks.addAll(history.indexing(epoch.epoch())));
+    }
+    inOtherShards(shard -> shard.take(epoch, lookups, touched), tasks, epoch.events().size());
+    lookups.clear();
+    return work[0];
   }
 
   private void takeStates(Batch epoch) {
@@ -213,9 +242,11 @@ public final class Settler {
     gaps = states.gaps();
   }
 
-  private void inEachShard(Consumer<Shard> task, long work) {
-    shards.forEach(Shard::part);
-    hands.run(shards.stream().<Runnable>map(shard -> () -> task.accept(shard)).toList(), work);
-    shards.forEach(Shard::rejoin);
+  private void inOtherShards(Consumer<Shard> task, List<Runnable> beside, long work) {
+    List<Runnable> tasks = new ArrayList<>(beside);
+    others.forEach(shard -> tasks.add(() -> task.accept(shard)));
+    others.forEach(Shard::part);
+    hands.run(tasks, work);
+    others.forEach(Shard::rejoin);
   }
 }
