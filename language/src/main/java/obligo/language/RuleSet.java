@@ -7,11 +7,15 @@ import obligo.model.Topology;
 /**
  * Rules and declarations, checked against a topology. A rule's number is its place in the list.
  *
- * @param sources what they were compiled from
+ * @param sources what they were compiled from. Each is unpacked whenever it is read
  */
 public record RuleSet(
     Topology topology,
     Schema schema,
     List<State> states,
     List<Rule> rules,
-    List<RuleFile> sources) {}
+    List<RuleFile> sources) {
+  public RuleSet {
+    sources = PackedFiles.of(sources);
+  }
+}

@@ -1,5 +1,7 @@
 package obligo.language.compiler;
 
+import obligo.language.FieldTest;
+import obligo.language.Trigger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,8 +41,7 @@ public final class Compilation {
   private final List<StateDeclarationContext> postponedStates = new ArrayList<>();
   private final List<Postponed> postponedRules = new ArrayList<>();
   private final List<Diagnostic> diagnostics = new ArrayList<>();
-  private final Map<Formula, Formula> formulas = new HashMap<>();
-  private final Map<String, String> descriptions = new HashMap<>();
+  private final Map<Object, Object> parts = new HashMap<>();
   private long expansion;
 
   public Compilation(Declarations declared) {
@@ -137,10 +138,20 @@ public final class Compilation {
   private Rule sharingParts(Rule rule) {
     return new Rule(
         rule.name(),
-        descriptions.computeIfAbsent(rule.description(), same -> same),
+        shared(rule.description()),
         rule.labels(),
-        rule.trigger(),
-        formulas.computeIfAbsent(rule.formula(), same -> same));
+        rule.trigger() instanceof Trigger.OnEvent trigger ? sharingParts(trigger) : rule.trigger(),
+        shared(rule.formula()));
+  }
+
+  private Trigger sharingParts(Trigger.OnEvent trigger) {
+    List<FieldTest> tests = List.copyOf(trigger.tests().stream().map(this::shared).toList());
+    return new Trigger.OnEvent(shared(trigger.variable()), trigger.type(), shared(tests), trigger.place());
+  }
+
+  @SuppressWarnings("unchecked") // What is equal to a part is of its kind.
+  private <T> T shared(T part) {
+    return (T) parts.computeIfAbsent(part, same -> same);
   }
 
   private void requireDistinctNames() {
