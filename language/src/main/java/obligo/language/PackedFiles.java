@@ -40,7 +40,8 @@ final class PackedFiles extends AbstractList<RuleFile> {
   public RuleFile get(int index) {
     Packed file = files.get(index);
     StringBuilder text = new StringBuilder(file.length);
-    try (var in = new DataInputStream(new InflaterInputStream(new ByteArrayInputStream(file.bytes)))) {
+    try (var in =
+        new DataInputStream(new InflaterInputStream(new ByteArrayInputStream(file.bytes)))) {
       while (text.length() < file.length) {
         text.append(in.readUTF());
       }

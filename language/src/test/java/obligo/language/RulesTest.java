@@ -38,6 +38,16 @@ class RulesTest {
   }
 
   @Test
+  void aRuleSetGivesBackItsSourcesExactly() {
+    String odd = "# \0 \ud800 \ud83d\ude00 é\n".repeat(9_000);
+    List<RuleFile> files = List.of(new RuleFile("odd.obl", odd), new RuleFile("empty.obl", ""));
+    RuleSet some = compile("");
+
+    assertThat(new RuleSet(some.topology(), some.schema(), List.of(), List.of(), files).sources())
+        .isEqualTo(files);
+  }
+
+  @Test
   void eachOperatorBecomesItsOwnFormula() {
     var window = new Window(2, 5);
     Map.of(

@@ -1,7 +1,5 @@
 package obligo.language.compiler;
 
-import obligo.language.FieldTest;
-import obligo.language.Trigger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,10 +8,11 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import obligo.language.BadRules;
 import obligo.language.Diagnostic;
-import obligo.language.Formula;
+import obligo.language.FieldTest;
 import obligo.language.Rule;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
+import obligo.language.Trigger;
 import obligo.language.syntax.OblParser.DeclarationContext;
 import obligo.language.syntax.OblParser.RuleDeclarationContext;
 import obligo.language.syntax.OblParser.StateDeclarationContext;
@@ -146,7 +145,9 @@ public final class Compilation {
 
   private Trigger sharingParts(Trigger.OnEvent trigger) {
     List<FieldTest> tests = List.copyOf(trigger.tests().stream().map(this::shared).toList());
-    return new Trigger.OnEvent(shared(trigger.variable()), trigger.type(), shared(tests), trigger.place());
+    return shared(
+        new Trigger.OnEvent(
+            shared(trigger.variable()), trigger.type(), shared(tests), trigger.place()));
   }
 
   @SuppressWarnings("unchecked") // What is equal to a part is of its kind.

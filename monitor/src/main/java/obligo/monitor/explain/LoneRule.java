@@ -29,7 +29,7 @@ public final class LoneRule {
   }
 
   public Rule rule() {
-    return compiled.rule();
+    return plan.written(0);
   }
 
   public String triggerText() {

@@ -54,8 +54,9 @@ public record Outline(
       questions(plan, rule).forEach(each -> sharers.merge(each.strand(), 1, Integer::sum));
     }
     List<Outline> outlines = new ArrayList<>();
-    for (RulePlan rule : plan.rules()) {
-      LoneRule alone = new LoneRule(rules, rule.rule());
+    for (int number = 0; number < plan.rules().size(); number++) {
+      RulePlan rule = plan.rules().get(number);
+      LoneRule alone = new LoneRule(rules, plan.written(number));
       List<Question> questions = questions(plan, rule);
       List<Ask> asks =
           questions.stream()
@@ -69,7 +70,7 @@ public record Outline(
       outlines.add(
           new Outline(
               alone,
-              judged(rule.rule(), layout),
+              judged(alone.rule(), layout),
               rule.reach(),
               asks,
               Warning.about(alone, questions, pools)));

@@ -243,6 +243,9 @@ public final class Conversation implements Correspondent {
       roused = true;
       all.activate(this);
     }
+    if (isCongested()) {
+      all.noteCongested(this);
+    }
   }
 
   /** True if the passing of time alone can give it nothing more to say. */
@@ -251,6 +254,9 @@ public final class Conversation implements Correspondent {
         held != null
             || (asker != null && !asker.isAtRest())
             || (answerer != null && !answerer.isAtRest());
+    if (!roused && asker != null) {
+      asker.shrink();
+    }
     return !roused;
   }
 

@@ -43,6 +43,7 @@ public final class Conversations {
   private final Set<Conversation> answerers = new LinkedHashSet<>();
 
   private final Set<Conversation> holding = new LinkedHashSet<>();
+  private final Set<Conversation> congested = new LinkedHashSet<>();
 
   /** Obligations lately taken on, less those asked of others. */
   private double answering;
@@ -100,12 +101,8 @@ public final class Conversations {
 
   /** Whether a settler that is there cannot keep up with what we ask. */
   public boolean outpaceASettler() {
-    for (Conversation each : active) {
-      if (each.isCongested() && post.isResponsive(each.peer())) {
-        return true;
-      }
-    }
-    return false;
+    congested.removeIf(each -> !each.isCongested());
+    return congested.stream().anyMatch(each -> post.isResponsive(each.peer()));
   }
 
   /**
@@ -132,6 +129,10 @@ public final class Conversations {
 
   void activate(Conversation conversation) {
     active.add(conversation);
+  }
+
+  void noteCongested(Conversation conversation) {
+    congested.add(conversation);
   }
 
   void addAnswerer(Conversation conversation) {

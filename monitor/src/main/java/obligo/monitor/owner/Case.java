@@ -70,7 +70,11 @@ final class Case implements Knowledge, Obligation.Reader {
   }
 
   RulePlan rule(int slot) {
-    return sheet.plan.rules().get(sheet.page.rule(entry, slot));
+    return sheet.plan.rules().get(ruleNumber(slot));
+  }
+
+  int ruleNumber(int slot) {
+    return sheet.page.rule(entry, slot);
   }
 
   int slots() {

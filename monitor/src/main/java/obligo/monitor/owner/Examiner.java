@@ -143,7 +143,8 @@ final class Examiner {
     long answered = open.answeredThrough(progression);
     long nextChance = FOREVER;
     for (int slot = 0; slot < open.slots(); slot++) {
-      long last = open.isOpen(slot) ? plans.lastChance(open.sheet.plan, open.rule(slot)) : FOREVER;
+      long last =
+          open.isOpen(slot) ? plans.lastChance(open.sheet.plan, open.ruleNumber(slot)) : FOREVER;
       if (last != FOREVER && last <= answered) {
         decide(open, slot, Verdict.UNDECIDED, Reasons.RETIRED, newsEpoch);
       } else {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -17,6 +18,7 @@ import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Term;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.RulePlan;
 import obligo.monitor.survey.Statements;
 import obligo.monitor.survey.Survey;
 import obligo.verdicts.docket.Docket;
@@ -92,7 +94,7 @@ public final class GlobalOwner {
     // Even an instance that is true whatever happens is not judged before its own epoch is over.
     boolean begun = docket.next() > 0 || survey.anyClosed();
     for (GlobalRule each : begun ? rules.values() : List.<GlobalRule>of()) {
-      long lastChance = plans.lastChance(each.plan, each.rule);
+      long lastChance = plans.lastChance(each.plan, each.number);
       each.progress(lastChance != FOREVER && each.answeredThrough() >= lastChance);
     }
     return docket.next() > last && last < ended;
@@ -158,7 +160,7 @@ public final class GlobalOwner {
       long first = firstOwnEpoch == FOREVER ? FOREVER : firstRead(versionsSeen);
       if (first < FOREVER || hasRules(versionsSeen)) {
         Plan plan = plans.version(versionsSeen);
-        survey.begin(plan, plan.rules().stream().filter(each -> owns(each.rule())).toList(), first);
+        survey.begin(plan, ownedIn(plan), first);
       }
     }
   }
@@ -177,6 +179,13 @@ public final class GlobalOwner {
     return !(rule.trigger() instanceof Trigger.OnEvent) && isMine.test(rule);
   }
 
+  private List<RulePlan> ownedIn(Plan plan) {
+    return IntStream.range(0, plan.rules().size())
+        .filter(number -> owns(plan.written(number)))
+        .mapToObj(plan.rules()::get)
+        .toList();
+  }
+
   private boolean hasRules(int version) {
     return rulesOf(version).findAny().isPresent();
   }
@@ -193,7 +202,7 @@ public final class GlobalOwner {
       if (!page.isOpen(0, slot)) {
         continue;
       }
-      if (plan.rules().get(number).rule().trigger() instanceof Trigger.OnEpoch) {
+      if (plan.written(number).trigger() instanceof Trigger.OnEpoch) {
         onEpoch(plan, number).add(page.epoch());
       } else {
         add(new GlobalRule.OnStart(plan, number, knowledge(plan), docket, page, progression));

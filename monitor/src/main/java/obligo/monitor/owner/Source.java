@@ -6,9 +6,12 @@ import obligo.monitor.time.Agenda;
 
 /** One node as an owner sees it: where obligations go, and how far they have been answered. */
 public abstract class Source implements Waits.Awaited {
+  /** Stands in, always empty, where nothing is awaited: that is at most nodes, most of the time. */
+  private static final Agenda<Obligation> NO_AGENDA = new Agenda<>();
+
   private final int node;
   private boolean dissolved;
-  private final Agenda<Obligation> agenda = new Agenda<>();
+  private Agenda<Obligation> agenda = NO_AGENDA;
 
   /** An epoch that is awaited for cases that have left memory. */
   private long shelvedDue = Long.MAX_VALUE;
@@ -41,6 +44,11 @@ public abstract class Source implements Waits.Awaited {
   /** A stand-in will answer no more, so what it was asked must be asked anew. */
   public final void dissolve() {
     dissolved = true;
+  }
+
+  /** Gives up the room that it needs only while something is awaited. */
+  public final void shrink() {
+    agenda = agenda.isEmpty() ? NO_AGENDA : agenda;
   }
 
   public final boolean isDissolved() {
@@ -94,6 +102,7 @@ public abstract class Source implements Waits.Awaited {
 
   final void await(Obligation obligation, long epoch) {
     if (obligation.due() != epoch) {
+      agenda = agenda.equals(NO_AGENDA) ? new Agenda<>() : agenda;
       agenda.schedule(obligation, epoch);
       awaited(epoch);
     }

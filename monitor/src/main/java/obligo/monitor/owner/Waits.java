@@ -35,7 +35,7 @@ public final class Waits {
         (source, plan, rule, instances) ->
             named
                 .computeIfAbsent(source, _ -> new TreeMap<>())
-                .merge(plan.rules().get(rule).rule().name(), instances, Long::sum));
+                .merge(plan.written(rule).name(), instances, Long::sum));
     return named;
   }
 

@@ -3,6 +3,7 @@ package obligo.monitor.plan;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import obligo.language.Rule;
 import obligo.language.Rulebook.Version;
 import obligo.monitor.logic.Forms;
 import obligo.monitor.logic.Operands;
@@ -23,6 +24,11 @@ public record Plan(
     Map<Operands, Integer> operandIds,
     StandingProbes standing,
     boolean bounded) {
+
+  /** A rule as it was written. */
+  public Rule written(int rule) {
+    return version.ruleSet().rules().get(rule);
+  }
 
   public int numberOf(Operands sides) {
     return Objects.requireNonNull(operandIds.get(sides));

@@ -89,26 +89,22 @@ final class Planner {
 
   private RulePlan compile(Rule rule) {
     EventType trigger = rule.trigger() instanceof Trigger.OnEvent event ? event.type() : null;
-    RulePlan alike =
-        compiled.computeIfAbsent(
-            new Shape(trigger, rule.formula()),
-            _ -> {
-              Lowering lowering = new Lowering();
-              Term term =
-                  place(
-                      lowering.lower(rule.formula()),
-                      new Scope(lowering, trigger, 0, 0, true, false));
-              IntStream.Builder read = IntStream.builder();
-              Reach.probes(term, read);
-              int[] ids = read.build().distinct().toArray();
-              Strand[] along =
-                  Arrays.stream(ids)
-                      .mapToObj(id -> probes.get(id).strand())
-                      .distinct()
-                      .toArray(Strand[]::new);
-              return new RulePlan(rule, term, Reach.of(term), ids, along);
-            });
-    return new RulePlan(rule, alike.term(), alike.reach(), alike.probes(), alike.strands());
+    return compiled.computeIfAbsent(new Shape(trigger, rule.formula()), this::compile);
+  }
+
+  private RulePlan compile(Shape shape) {
+    Lowering lowering = new Lowering();
+    Term term =
+        place(lowering.lower(shape.formula), new Scope(lowering, shape.trigger, 0, 0, true, false));
+    IntStream.Builder read = IntStream.builder();
+    Reach.probes(term, read);
+    int[] ids = read.build().distinct().toArray();
+    Strand[] along =
+        Arrays.stream(ids)
+            .mapToObj(id -> probes.get(id).strand())
+            .distinct()
+            .toArray(Strand[]::new);
+    return new RulePlan(term, Reach.of(term), ids, along);
   }
 
   /** Puts a probe in the place of each atom. */

@@ -126,11 +126,11 @@ public final class Plans {
    * The last epoch before a rule with no deadline is changed or removed, or else {@code FOREVER}.
    * An instance that the epochs up to this one do not decide is undecided.
    */
-  public long lastChance(Plan plan, RulePlan planned) {
-    if (plan.version().number() == latestVersion() || planned.reach().bounded()) {
+  public long lastChance(Plan plan, int number) {
+    if (plan.version().number() == latestVersion() || plan.rules().get(number).reach().bounded()) {
       return FOREVER;
     }
-    Rule rule = planned.rule();
+    Rule rule = plan.written(number);
     for (Rulebook.Version later :
         rulebook.versions().subList(plan.version().number(), latestVersion())) {
       Rule successor =

@@ -1,17 +1,16 @@
 package obligo.monitor.plan;
 
-import obligo.language.Rule;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
 
 /**
- * One rule, compiled.
+ * A rule, compiled. All rules with one formula and one type of trigger share it.
  *
- * @param term shared by all rules with the same formula
  * @param probes the numbers of the probes that the term reads
  * @param strands those of the probes, each once
  */
-public record RulePlan(Rule rule, Term term, Reach reach, int[] probes, Strand[] strands) {
+public record RulePlan(
+    Term term, Reach reach, int[] probes, Strand[] strands) {
   @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   public boolean reads(Strand strand) {
     for (Strand each : strands) {

@@ -49,6 +49,10 @@ final class Diary {
     return closed;
   }
 
+  int size() {
+    return entries.size();
+  }
+
   int sizeFrom(long epoch) {
     return entries.size() - indexOf(epoch);
   }

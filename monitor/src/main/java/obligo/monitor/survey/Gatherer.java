@@ -14,14 +14,22 @@ import obligo.monitor.time.Pace;
 
 /**
  * A hub's part: copies its own nodes' diaries, and tells each owner what its rules read of them. It
- * keeps them back to the floor, so an owner that restarts need not trouble the nodes.
+ * keeps them back to the floor, so an owner that restarts need not trouble the nodes. But the floor
+ * stands still while any node is away, so a long diary is cut short, and read from the node's
+ * journal again if anybody wants what was cut.
  */
 public final class Gatherer {
+  private static final int LONG_DIARY_ENTRIES = 1 << 15;
+
+  /** An owner that takes none of its news for so long is no reason to keep a long diary. */
+  private static final int CUT_EVERY_MS = 5_000;
+
   private final int[] nodes;
   private final IntFunction<SurveyChannel> channelTo;
   private final Pace pace;
   private final Map<Integer, Diaries> byVersion = new TreeMap<>();
   private long ended = -1;
+  private long cutAtMs = Long.MIN_VALUE;
 
   /** Takes the nodes of its partition, in ascending order. */
   public Gatherer(int[] nodes, IntFunction<SurveyChannel> channelTo, Pace pace) {
@@ -44,6 +52,10 @@ public final class Gatherer {
   /** Has the owners told, in time, of what has come since the last call. */
   public void step() {
     byVersion.values().forEach(Diaries::passOn);
+    if (pace.nowMs() >= cutAtMs) {
+      cutAtMs = pace.nowMs() + CUT_EVERY_MS;
+      byVersion.values().forEach(Diaries::cutLongOnes);
+    }
   }
 
   public void restarted(int peer) {
@@ -57,6 +69,13 @@ public final class Gatherer {
   public void forgetBefore(long floor) {
     byVersion.values().removeIf(Diaries::dropIfUnread);
     byVersion.values().forEach(diaries -> diaries.forgetBefore(floor));
+  }
+
+  int entries() {
+    return byVersion.values().stream()
+        .flatMap(each -> each.diaries.stream())
+        .mapToInt(Diary::size)
+        .sum();
   }
 
   /** One for each node, under one version of the rules. */
@@ -74,12 +93,7 @@ public final class Gatherer {
     }
 
     void serve(StandingOrder order) {
-      for (int index = 0; index < nodes.length; index++) {
-        if (order.next(index) < diaries.get(index).first()) {
-          diaries.set(index, new Diary(order.next(index)));
-          ask(index);
-        }
-      }
+      goBackFor(order);
       order.serve(diaries, new IntOpenHashSet(order.form().probes())::contains);
       order.tellBy(pace.soonMs());
       orders.removeIf(StandingOrder::isCancelled);
@@ -97,6 +111,11 @@ public final class Gatherer {
     }
 
     void passOn() {
+      for (StandingOrder order : orders) {
+        if (order.takeComplaint()) {
+          goBackFor(order);
+        }
+      }
       if (firstNews < FOREVER) {
         long deadlineMs = pace.deadlineMs(Pace.Leg.ANSWER, firstNews);
         orders.forEach(order -> order.tellBy(deadlineMs));
@@ -114,11 +133,30 @@ public final class Gatherer {
 
     void forgetBefore(long floor) {
       for (int index = 0; index < nodes.length; index++) {
-        long first = floor;
-        for (StandingOrder order : orders) {
-          first = Math.min(first, order.next(index));
+        diaries.get(index).forgetBefore(Math.min(floor, firstWanted(index, orders)));
+      }
+    }
+
+    void cutLongOnes() {
+      List<StandingOrder> listening = orders.stream().filter(StandingOrder::isListening).toList();
+      orders.forEach(StandingOrder::beginToDoubt);
+      for (int index = 0; index < nodes.length; index++) {
+        if (diaries.get(index).size() > LONG_DIARY_ENTRIES) {
+          diaries.get(index).forgetBefore(firstWanted(index, listening));
         }
-        diaries.get(index).forgetBefore(first);
+      }
+    }
+
+    private static long firstWanted(int index, List<StandingOrder> by) {
+      return by.stream().mapToLong(order -> order.next(index)).min().orElse(FOREVER);
+    }
+
+    private void goBackFor(StandingOrder order) {
+      for (int index = 0; index < nodes.length; index++) {
+        if (order.next(index) < diaries.get(index).first()) {
+          diaries.set(index, new Diary(order.next(index)));
+          ask(index);
+        }
       }
     }
 

@@ -22,6 +22,8 @@ public final class StandingOrder {
   private IntPredicate wanted = _ -> true;
   private long dueMs = Long.MAX_VALUE;
   private boolean cancelled;
+  private boolean doubted;
+  private boolean foundADiaryCut;
 
   StandingOrder(OrderForm form, LongConsumer hurry) {
     this.form = form;
@@ -34,7 +36,7 @@ public final class StandingOrder {
     return form;
   }
 
-  /** The list may change later, as long as no diary begins after what is {@link #next} of it. */
+  /** The list may change later. */
   void serve(List<Diary> served, IntPredicate probes) {
     diaries = served;
     wanted = probes;
@@ -60,6 +62,22 @@ public final class StandingOrder {
     }
   }
 
+  /** Unless the peer takes its present news, it no longer counts as listening. */
+  void beginToDoubt() {
+    doubted = hasNews();
+  }
+
+  boolean isListening() {
+    return !doubted && !cancelled;
+  }
+
+  /** Whether it has lately found that a diary begins after what is {@link #next} of it. */
+  boolean takeComplaint() {
+    boolean complaint = foundADiaryCut && !cancelled;
+    foundADiaryCut = false;
+    return complaint;
+  }
+
   boolean hasNews() {
     return dueMs != Long.MAX_VALUE;
   }
@@ -68,8 +86,14 @@ public final class StandingOrder {
   List<Instalment> take() {
     List<Instalment> instalments = new ArrayList<>(next.length);
     boolean isLeft = false;
+    doubted = false;
     for (int i = 0; i < next.length; i++) {
       Diary diary = diaries.get(i);
+      if (next[i] < diary.first()) {
+        foundADiaryCut = true;
+        instalments.add(Instalment.quiet(-1, false));
+        continue;
+      }
       Instalment instalment = diary.instalment(next[i], !diary.equals(toldFrom[i]), wanted);
       if (next[i] < FOREVER && instalment.mark() >= next[i]) {
         next[i] = plus(instalment.mark(), 1);

@@ -36,7 +36,12 @@ public record Deployment(
    * @param partition the partition of the log that keeps its verdicts
    * @param seats the processes that hold its journal; the first has the node's name
    */
-  public record Node(String name, int partition, List<String> seats) {}
+  public record Node(String name, int partition, List<String> seats) {
+    public Node {
+      name = name.intern();
+      seats = seats.stream().map(String::intern).toList();
+    }
+  }
 
   /**
    * A partition of the verdict log.

@@ -19,6 +19,14 @@ public record ProcessSpec(
     String data,
     boolean busy) {
 
+  /** Every process keeps all the others', whose names repeat. */
+  public ProcessSpec {
+    name = name.intern();
+    machine = machine.intern();
+    site = site.intern();
+    host = host.intern();
+  }
+
   /** Each kind of traffic has its own port, so that the kernel can count and filter it. */
   public record Ports(int http, int monitoring, int copy) {}
 
