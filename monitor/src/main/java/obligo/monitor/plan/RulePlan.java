@@ -9,8 +9,7 @@ import obligo.monitor.logic.Term;
  * @param probes the numbers of the probes that the term reads
  * @param strands those of the probes, each once
  */
-public record RulePlan(
-    Term term, Reach reach, int[] probes, Strand[] strands) {
+public record RulePlan(Term term, Reach reach, int[] probes, Strand[] strands) {
   @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   public boolean reads(Strand strand) {
     for (Strand each : strands) {
