@@ -61,7 +61,7 @@ class ExplainTest {
             new Tuning(100, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1000, 4, 5));
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");
-    send("a", "'epoch':8,'through':9,'events':[" + ask(3) + "]");
+    send("a", "'epoch':8,'through':9,'events':[{'type':'ask','id':3,'tag':'\\ud83d'}]");
     send("b", "'epoch':0,'through':2,'events':[{'type':'up','unit':1}]");
     send("b", "'epoch':3,'through':9,'events':[{'type':'reply','id':1}]");
     send("c", "'epoch':0,'through':9");
@@ -107,6 +107,11 @@ class ExplainTest {
     assertThat(open.logged()).isNull();
     assertThat(open.steps().getLast().residual()).startsWith("eventually[2,5] reply");
     assertThat(explain("rule=alone&epoch=9000").notes().getFirst()).contains("may not exist");
+  }
+
+  @Test
+  void halfACharacterIsNotTakenForAnotherText() {
+    assertThat(explain(OPEN).trigger()).containsEntry("tag", "\ud83d");
   }
 
   @Test
