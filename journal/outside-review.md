@@ -31,6 +31,55 @@ wakes its case through the obligation, a callback from `letters` into `owner`.
   method reaches it. Finding it by its name would avoid reflection, but would fail silently when Ratis renames it;
   the reflection fails loudly, in every storage test.
 
+## The edges: handlers, console, client and commands
+
+Another reader, who had no part in any of it, read what the others had left: the HTTP handlers, tokens and certificates, inquiries,
+the console, the client and the commands. Each fault was first seen to happen, and all but the one with the locale now have a test.
+
+| found | done |
+| --- | --- |
+| A revoked token's open subscription went on for ever, evidence and all | a stream checks its token each second (`3d84a95`) |
+| Copying `tokens` into place, as the docs say to, empties it for a moment. A ledger that came just then got a 401, and stops for good on that | a file that is new and unfinished counts only after five seconds |
+| Two `token` commands at once lost one's token, or undid a revocation | they take turns under a lock |
+| Each batch compared its token with every token, twice | one look-up by hash, which leaks nothing either |
+| A process with no room says that any other will do, but the subscriber kept asking that one | it moves on (`77983ff`) |
+| `WallClockLedger` cut batches by count alone. Long texts or a large `restate` made one of over 16 MiB, which stopped it and lost those events | it cuts by size too |
+| Half a surrogate pair in a broken verdict's trigger made the console drop that verdict, and up to 99 beside it, in silence. A bare `%` in its address left the page dead | mended (`91c54b6`) |
+| The same half character became `?` between processes, so `explain` said `broken` of an instance that was met. The verdict itself was right | it is escaped (`2996cff`) |
+| `backtest` and `replay` exited with 0 when the disk was full. With no locale, arguments and output lost all beyond ASCII | they exit with 1, and all is UTF-8 (`a133076`) |
+| A 405 named only one of the methods that a path takes | it names all |
+| The `steady` member of a replay's report had no test | it has |
+| `testbed/bench` was 38 files in a row | five packages, one for each step of a run (`8b04353`) |
+| Zigzag coding was written out in six classes | `Zigzag` (`a2751e0`) |
+
+About 4,000 requests with mutated parameters and bodies, to the inquiries, the verdicts and the rules, got no 500 and no slow answer.
+A search for unused methods found none.
+
+**Left as it is.**
+
+- *A malformed `%` escape gets a 400 in HTML.* The JDK's server parses the URL before any handler or filter. Mending it takes another server.
+- *A replay's report is of the whole run at the top level.* Its `events` and `instances` then match the trace and the output, which a
+  reader can check, and a short or unpaced trace has no steady part at all. Shares to quote are those of `steady`.
+- *Connections count before their token is seen,* so a stranger who can reach the port can take all 2,048. The docs now say so.
+- *A process that does not know a token yet* shows in that token's status as one that does not answer.
+
+### Two coders of serial keys
+
+`Series` codes each key as a step from the last, for obligations. `WordColumn` sees a whole column first, for pools' feeds. We meant to delete
+one. Bits for each key, on made-up columns, as feeds were and with `Series` alone:
+
+| keys | 4 rows | 16 rows | 200 rows |
+| --- | --- | --- | --- |
+| random uuids | 128.0, 130.6 | 123.8, 127.9 | 116.4, 123.3 |
+| serial numbers, one in eight | 40.0, 23.9 | 8.4, 10.5 | 5.4, 6.9 |
+| accounts, among ten million | 30.1, 27.6 | 22.5, 23.4 | 17.5, 18.8 |
+| serial texts, such as `ORD-2027-1000123` | 138.0, 50.0 | 137.0, 17.9 | 137.0, 8.4 |
+| random texts | 137.4, 139.0 | 136.5, 138.2 | 136.5, 138.0 |
+
+So both stay: columns are 3 to 6% shorter for uuids, and `Series` cannot wait for a column. But the table showed that feeds sent every text whole. They now use
+`Series` for texts, and for numbers where rows are few (`9833d74`). In the simulator, with 4 nodes that look for serial texts at a group of 12,
+the bytes between nodes and hubs fell from 51.9% to 14.5% of central forwarding. `unaddressed` at 40 nodes and the four other businesses showed no change.
+
 ## Inputs at the edges
 
 The simulator drew texts from six harmless ones, no key came more than a few times an epoch, and no look-back was
