@@ -196,12 +196,26 @@ public final class NodeMonitor implements Monitor {
     if (reporter.docket().next() < settler.next() && mayDeclare) {
       return owner.declareNext();
     }
+    if (closeCanWait()) {
+      return 0;
+    }
     return settler.advance(
         () -> {
           pace.beat(settler.ended());
           boolean isDue = reporter.docket().next() < settler.next();
           return isDue && mayDeclare ? owner.declareNext() : owner.progress();
         });
+  }
+
+  /**
+   * A close proves nothing, but ends every open instance at once. The verdicts that the last epoch
+   * proves go first, or they would queue for the log behind all that evidence.
+   */
+  private boolean closeCanWait() {
+    return journal.closed()
+        && settler.ended() == journal.next() - 1
+        && settler.through() == settler.ended()
+        && pace.hasNewsUnderWay();
   }
 
   /** One that does must not be held up by a settler with a backlog, which few instances need. */

@@ -82,6 +82,11 @@ public final class Pace {
     return epoch < 0 || nowMs - epochEndMs > 2L * epochMs;
   }
 
+  /** Whether verdicts that the last epoch proves may still be on their way to the log. */
+  public boolean hasNewsUnderWay() {
+    return epoch >= 0 && nowMs < epochEndMs + patientMs(Leg.RECORD.hundredths);
+  }
+
   /**
    * When news of an epoch must leave on this leg. Until an epoch has ended here, its age is
    * unknown.
