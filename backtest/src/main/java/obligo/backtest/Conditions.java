@@ -1,6 +1,7 @@
 package obligo.backtest;
 
 import java.util.function.LongConsumer;
+import obligo.model.Hands;
 import obligo.monitor.Address;
 import obligo.monitor.Wire;
 
@@ -34,6 +35,11 @@ public interface Conditions {
   /** How long a node's journal takes to save a checkpoint. */
   default long checkpointMs(int node, byte[] checkpoint) {
     return 0;
+  }
+
+  /** What a monitor may borrow. It has no bearing on what the monitor says. */
+  default Hands handsOf(Address seat) {
+    return Hands.ONE;
   }
 
   /** Asked once for each monitor. */

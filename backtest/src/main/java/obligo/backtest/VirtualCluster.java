@@ -13,7 +13,6 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Batch;
-import obligo.model.Hands;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
 import obligo.monitor.Address;
@@ -263,8 +262,7 @@ public final class VirtualCluster {
             sharedPlannings == null ? new Plannings() : sharedPlannings,
             plan.tuning(),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
-            // So that every run tries settlers of one shard and of several.
-            Hands.inTurn(1 + participant % 3));
+            conditions.handsOf(self));
     if (layout.isHub(participant)) {
       return new HubMonitor(
           seating,

@@ -68,6 +68,23 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
+  /** A batch that is ready to be sent. It takes a third of the memory that its events did. */
+  public static final class Encoded {
+    private final Position start;
+    private final Position next;
+    private final byte[] bytes;
+
+    private Encoded(Batch batch, BatchBytes codec) {
+      start = batch.start();
+      next = batch.next();
+      bytes = codec.encode(batch);
+    }
+
+    private Entry entry() {
+      return new Entry(start, next, bytes, System.nanoTime(), new CompletableFuture<>());
+    }
+  }
+
   /** What was encoded under an earlier schema reads the same under this one. */
   private record Codecs(Vocabulary vocabulary, BatchBytes batches, BatchRequest requests) {
     Codecs(Vocabulary vocabulary) {
@@ -165,12 +182,22 @@ public final class Ledger implements AutoCloseable {
    * while the buffer is full. The future gives the position after the batch, once it is saved.
    */
   public CompletableFuture<Position> send(Batch batch) {
+    return send(encode(batch));
+  }
+
+  /** Checks and encodes a batch ahead of its sending. Any thread may call this. */
+  public Encoded encode(Batch batch) {
     int known = vocabulary().schema().types().size();
     int newest = batch.events().stream().mapToInt(Event::type).max().orElse(-1);
     if (newest >= known && newest >= newestSchema().types().size()) {
       throw new BadInput("no type of event has the number " + newest);
     }
-    Entry entry = entry(BatchLimits.check(batch));
+    return new Encoded(BatchLimits.check(batch), codecs.batches);
+  }
+
+  /** Sends what this ledger has encoded, as {@link #send(Batch)} does. */
+  public CompletableFuture<Position> send(Encoded batch) {
+    Entry entry = batch.entry();
     synchronized (this) {
       await(
           () -> backlog.isEmpty() || backlog.waitingBytes() + entry.cost() <= options.bufferBytes(),
@@ -247,15 +274,6 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  private Entry entry(Batch batch) {
-    return new Entry(
-        batch.start(),
-        batch.next(),
-        codecs.batches.encode(batch),
-        System.nanoTime(),
-        new CompletableFuture<>());
-  }
-
   private void deliverAll() {
     try {
       while (true) {
@@ -313,7 +331,7 @@ public final class Ledger implements AutoCloseable {
       throw refusal;
     }
     for (Batch gap : empty(wanted, backlog.start().epoch() - 1, Batch.End.GAP).reversed()) {
-      backlog.addFirst(entry(gap));
+      backlog.addFirst(new Encoded(gap, codecs.batches).entry());
     }
   }
 

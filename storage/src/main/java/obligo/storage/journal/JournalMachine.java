@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalMachine implements Machine {
   private static final int CUTS_IN_RETENTION = 4;
-  private static final int RECENT_COMMANDS = 4;
+  private static final long MOST_RECENT_BYTES = 4 << 20;
+  private static final int MOST_RECENT_COMMANDS = 256;
   private static final int FEW_EPOCHS = 4;
 
   /** A command of batches, which speak of the epochs {@code from} to {@code through}. */
@@ -38,6 +39,9 @@ final class JournalMachine implements Machine {
 
   /** Batches that this replica has submitted as the leader of a term. */
   private record Expected(long term, List<Batch> batches) {}
+
+  /** The batches of a command of this length, which the monitor has yet to be done with. */
+  private record Recent(List<Batch> batches, int bytes) {}
 
   /** A checkpoint whose first part is the entry at index {@code begun}. */
   private record Checkpoint(long begun, byte[] bytes) {}
@@ -47,13 +51,14 @@ final class JournalMachine implements Machine {
   private final Commands log;
   private final Runnable onEpochs;
   private final List<Entry> entries = new ArrayList<>();
-  private final SequencedMap<Entry, List<Batch>> recent = new LinkedHashMap<>();
+  private final SequencedMap<Entry, Recent> recent = new LinkedHashMap<>();
   private final Queue<Expected> expected = new ArrayDeque<>();
   private Map<Entry, List<Batch>> lastDecoded = Map.of();
   private Frontier frontier = Frontier.START;
   private long first;
   private long released;
   private long term;
+  private long recentBytes;
   private @Nullable Checkpoint checkpoint;
   private @Nullable Checkpoint arriving;
   private int arrivedBytes;
@@ -125,27 +130,42 @@ final class JournalMachine implements Machine {
       arriving = null;
       expected.removeIf(own -> own.term() < term);
       recent.clear();
+      recentBytes = 0;
       lastDecoded = Map.of();
     }
     released = Math.max(released, in.readVarint());
     switch (JournalCommand.Kind.read(in)) {
       case BATCHES ->
-          takeBatches(new Entry(span, frontier.next().epoch(), in.readVarint(), Frontier.read(in)));
+          takeBatches(
+              new Entry(span, frontier.next().epoch(), in.readVarint(), Frontier.read(in)),
+              in.remaining());
       case CHECKPOINT -> takeCheckpointPart(span, in.readInt(), in.readInt(), in.readBytes());
       case RELEASE -> {}
     }
     return frontier;
   }
 
-  private void takeBatches(Entry entry) {
+  private void takeBatches(Entry entry, int bytes) {
     entries.add(entry);
     frontier = entry.after();
     if (!expected.isEmpty() && expected.element().term() == term) {
-      recent.put(entry, expected.remove().batches());
-      if (recent.size() > RECENT_COMMANDS) {
-        recent.pollFirstEntry();
+      while (recentBytes > MOST_RECENT_BYTES || recent.size() >= MOST_RECENT_COMMANDS) {
+        dropOldestRecent();
       }
+      recent.put(entry, new Recent(expected.remove().batches(), bytes));
+      recentBytes += bytes;
     }
+  }
+
+  /** Events that stay for longer than they are wanted are only copied by the collector. */
+  synchronized void dropRecentBefore(long epoch) {
+    while (!recent.isEmpty() && recent.firstEntry().getKey().through() < epoch) {
+      dropOldestRecent();
+    }
+  }
+
+  private void dropOldestRecent() {
+    recentBytes -= recent.pollFirstEntry().getValue().bytes();
   }
 
   private void takeCheckpointPart(Pieces.Span span, int total, int offset, byte[] part) {
@@ -205,7 +225,8 @@ final class JournalMachine implements Machine {
 
   private List<Batch> decode(Entry entry) throws IOException {
     synchronized (this) {
-      List<Batch> known = recent.getOrDefault(entry, lastDecoded.get(entry));
+      Recent own = recent.get(entry);
+      List<Batch> known = own != null ? own.batches() : lastDecoded.get(entry);
       if (known != null) {
         return known;
       }

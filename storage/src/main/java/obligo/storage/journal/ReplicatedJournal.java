@@ -165,6 +165,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       if (epoch >= next()) {
         throw new IllegalArgumentException("epoch " + epoch + " is not whole yet");
       }
+      saved.dropRecentBefore(epoch - 1);
       try {
         return Batches.join(epoch, saved.batchesOf(epoch));
       } catch (IOException e) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
+import obligo.model.Hands;
 import obligo.monitor.Address;
 import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;
@@ -29,6 +30,12 @@ final class Network implements Conditions {
 
   void heal(Fault.Partition partition) {
     partitions.remove(partition);
+  }
+
+  /** Every run tries monitors with one hand and with several. */
+  @Override
+  public Hands handsOf(Address seat) {
+    return new Threads(1 + (seat.participant() + seat.seat()) % 3);
   }
 
   @Override

@@ -105,13 +105,14 @@ public final class Driver implements AutoCloseable {
 
   private void feed(int node, Ledger ledger) {
     String name = workload.topology().nodes().get(node);
-    Feeder feeder = new Feeder(node, run.plan(), schedule, weigher);
+    Feeder feeder = new Feeder(node, ledger, run.plan(), schedule, weigher);
     feeders.add(feeder);
     Checker checker = inspection.checker(node);
     IntPredicate isNamed = inspection.dependence(node);
     crew.start("generating " + name, () -> feeder.generate(workload));
     crew.start("judging " + name, () -> feeder.judge(workload, checker, isNamed));
-    crew.start("feeding " + name, () -> feeder.send(ledger, batchDelays));
+    crew.start("encoding " + name, feeder::encode);
+    crew.start("feeding " + name, () -> feeder.send(batchDelays));
   }
 
   private Report steadySoFar() {

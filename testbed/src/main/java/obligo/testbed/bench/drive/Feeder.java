@@ -1,11 +1,16 @@
 package obligo.testbed.bench.drive;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import obligo.client.Ledger;
 import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.node.baseline.Baseline;
 import obligo.testbed.bench.check.Checker;
 import obligo.testbed.bench.check.Delays;
@@ -19,8 +24,9 @@ import obligo.testbed.workload.Sheet;
 
 /**
  * Plays one node's ledger. Each epoch is prepared a second ahead, so that it can be sent the moment
- * that it ends. Generating, judging and weighing a million events a second take two cores, so they
- * have different threads. The load is open: no batch waits for the answer to the one before.
+ * that it ends. Generating, judging, encoding and weighing a million events a second take three
+ * cores, so they have different threads. The load is open: no batch waits for the answer to the one
+ * before.
  */
 final class Feeder {
   private static final int EPOCHS_AHEAD = 10;
@@ -30,20 +36,32 @@ final class Feeder {
 
   private static final int EPOCHS_BEFORE_CLOSING = 10;
 
-  private record Prepared(Batch batch, CompletableFuture<Baseline> baseline) {}
+  /** A ledger with more sends them as the epoch goes by, so that little is left at its end. */
+  private static final int EVENTS_IN_A_BATCH = 20_000;
+
+  /** Weighing may fall behind by so much, in a burst, before it holds up the sending. */
+  private static final int EPOCHS_UNWEIGHED = 100;
+
+  private record Judged(Sheet sheet, CompletableFuture<Baseline> baseline) {}
+
+  private record Prepared(List<Ledger.Encoded> batches, CompletableFuture<Baseline> baseline) {}
 
   private final BlockingQueue<Sheet> generated = new ArrayBlockingQueue<>(2);
+  private final BlockingQueue<Judged> judged = new ArrayBlockingQueue<>(2);
   private final BlockingQueue<Prepared> prepared = new ArrayBlockingQueue<>(EPOCHS_IN_STOCK);
   private final int node;
+  private final Ledger ledger;
   private final Plan plan;
   private final Schedule schedule;
   private final Weigher weigher;
   private volatile Baseline whole = Baseline.ZERO;
   private volatile Baseline steady = Baseline.ZERO;
   private volatile boolean done;
+  private long weighedEpochs;
 
-  Feeder(int node, Plan plan, Schedule schedule, Weigher weigher) {
+  Feeder(int node, Ledger ledger, Plan plan, Schedule schedule, Weigher weigher) {
     this.node = node;
+    this.ledger = ledger;
     this.plan = plan;
     this.schedule = schedule;
     this.weigher = weigher;
@@ -71,21 +89,35 @@ final class Feeder {
       Expectation expectation = new Expectation(epoch, isNamed);
       oracle.judge(sheet, expectation);
       checker.expect(expectation);
-      prepared.put(new Prepared(sheet.batch(), baseline));
+      judged.put(new Judged(sheet, baseline));
+    }
+  }
+
+  /** Encodes every epoch. */
+  void encode() throws InterruptedException {
+    for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
+      Judged next = judged.take();
+      prepared.put(new Prepared(encode(next.sheet().batch()), next.baseline()));
     }
   }
 
   /** Sends every epoch, and then closes the node so that all its instances end. */
-  void send(Ledger ledger, Delays delays) throws InterruptedException {
+  void send(Delays delays) throws InterruptedException {
+    Queue<CompletableFuture<Baseline>> unweighed = new ArrayDeque<>();
     for (long epoch = 0; epoch < plan.sizing().epochs(); epoch++) {
       Prepared next = prepared.take();
-      schedule.awaitEnd(epoch);
-      time(ledger.send(next.batch()), epoch, delays);
-      whole = whole.plus(next.baseline().join());
-      if (plan.periodOf(epoch) == Plan.Period.STEADY) {
-        steady = steady.plus(next.baseline().join());
+      int batches = next.batches().size();
+      for (int sent = 1; sent <= batches; sent++) {
+        schedule.await(epoch, (double) sent / batches);
+        var saved = ledger.send(next.batches().get(sent - 1));
+        if (sent == batches) {
+          time(saved, epoch, delays);
+        }
       }
+      unweighed.add(next.baseline());
+      addWeighed(unweighed, EPOCHS_UNWEIGHED);
     }
+    addWeighed(unweighed, 0);
     // Closing ends every open instance at once. That is no steady load, so it waits its turn.
     schedule.awaitEnd(plan.sizing().epochs() - 1 + EPOCHS_BEFORE_CLOSING);
     ledger.closeNode().join();
@@ -102,6 +134,30 @@ final class Feeder {
 
   Baseline steady() {
     return steady;
+  }
+
+  private List<Ledger.Encoded> encode(Batch epoch) {
+    int size = epoch.events().size();
+    int count = Math.max(1, Math.ceilDiv(size, EVENTS_IN_A_BATCH));
+    List<Ledger.Encoded> batches = new ArrayList<>();
+    for (long i = 1; i <= count; i++) {
+      int from = (int) ((i - 1) * size / count);
+      List<Event> events = epoch.events().subList(from, (int) (i * size / count));
+      Batch.End end = i == count ? Batch.End.SEAL : Batch.End.MORE;
+      batches.add(
+          ledger.encode(new Batch(epoch.epoch(), from, events, end, epoch.epoch(), false, false)));
+    }
+    return batches;
+  }
+
+  private void addWeighed(Queue<CompletableFuture<Baseline>> unweighed, int mostLeft) {
+    while (unweighed.size() > mostLeft || (!unweighed.isEmpty() && unweighed.element().isDone())) {
+      Baseline baseline = unweighed.remove().join();
+      whole = whole.plus(baseline);
+      if (plan.periodOf(weighedEpochs++) == Plan.Period.STEADY) {
+        steady = steady.plus(baseline);
+      }
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // After a refusal, the next send throws it.
