@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
@@ -42,15 +43,20 @@ public final class Server implements AutoCloseable {
    *     is in use
    */
   public static Server start(Path deploymentFile, String name) {
+    return start(deploymentFile, name, Cluster::of);
+  }
+
+  /** The same, for a caller that has the rules compiled already. */
+  public static Server start(
+      Path deploymentFile, String name, Function<Deployment, Cluster> cluster) {
     Directory directory = new Directory(deploymentFile);
     Deployment deployment = directory.deployment();
     ProcessSpec process = deployment.process(name);
     Secrets secrets = Secrets.of(deployment);
     Identity identity = Identity.load(secrets, name);
     Tokens tokens = secrets.tokens();
-    Host host = new Host(identity, Cluster.of(deployment), directory);
+    Host host = new Host(identity, cluster.apply(deployment), directory);
     try {
-
       host.open();
       Api api = new Api(host, directory, identity, tokens);
       HttpPort http = new HttpPort(process.httpPort(), deployment.settings(), identity, api);

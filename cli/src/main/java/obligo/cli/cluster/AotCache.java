@@ -22,7 +22,8 @@ final class AotCache {
   private AotCache() {}
 
   /** The JVM options that use the cache, or none. It is made first if that is worth the wait. */
-  static List<String> options(boolean worthMaking) throws InterruptedException {
+  static List<String> options(Path deploymentFile, boolean worthMaking)
+      throws InterruptedException {
     List<Path> jars = JavaCommand.classPath();
     if (!jars.stream().allMatch(Files::isRegularFile)) {
       return List.of();
@@ -30,7 +31,7 @@ final class AotCache {
     try {
       Path cache = jars.getFirst().resolveSibling("process-" + key(jars) + ".aot");
       if (worthMaking && !Files.exists(cache)) {
-        make(cache);
+        make(cache, deploymentFile);
       }
       // Mapped at its own address, the file needs no patching, and so its pages stay shared.
       return Files.exists(cache)
@@ -54,7 +55,8 @@ final class AotCache {
     return Integer.toHexString(facts.hashCode());
   }
 
-  private static void make(Path cache) throws IOException, InterruptedException {
+  private static void make(Path cache, Path deploymentFile)
+      throws IOException, InterruptedException {
     Path draft = cache.resolveSibling("draft.aot");
     Path log = cache.resolveSibling("aot.log");
     try (var lock = FileChannel.open(cache.resolveSibling("aot.lock"), CREATE, WRITE);
@@ -65,7 +67,7 @@ final class AotCache {
       System.err.println("making a start-up cache, once for this build");
       var options = List.of("-XX:+UseG1GC", "-XX:AOTCacheOutput=" + draft);
       Process training =
-          new ProcessBuilder(JavaCommand.java(options, Rehearsal.class))
+          new ProcessBuilder(JavaCommand.java(options, Rehearsal.class, deploymentFile.toString()))
               .redirectErrorStream(true)
               .redirectOutput(log.toFile())
               .start();

@@ -21,7 +21,7 @@ public final class JavaCommand {
   private static final long LEAST_HEAP_LIMIT_MIB = 3 * 1024;
   private static final long MOST_HEAP_LIMIT_MIB = 8 * 1024;
 
-  /** A rehearsal takes some five seconds of a core, or more for a busy process. */
+  /** A rehearsal takes some ten seconds of a core, and three times that for a busy process. */
   private static final int MOST_REHEARSALS_TO_A_CORE = 3;
 
   /**
@@ -48,6 +48,21 @@ public final class JavaCommand {
           "-XX:MetaspaceSize=96m",
           "-XX:TrimNativeHeapInterval=20000");
 
+  /**
+   * A monitor's loops are long, but their methods are called only ten times a second. Left to
+   * itself, the JVM optimises each such loop where it runs, and its method once more a minute
+   * later. These settings compile just the method, and early. They also copy less into it, and
+   * guess less about its loops, so that a surprise undoes less work.
+   */
+  private static final List<String> COMPILERS =
+      List.of(
+          "-XX:Tier3MinInvocationThreshold=2",
+          "-XX:Tier4MinInvocationThreshold=20",
+          "-XX:Tier4BackEdgeThreshold=5000000",
+          "-XX:InlineSmallCode=1000",
+          "-XX:FreqInlineSize=120",
+          "-XX:-UseProfiledLoopPredicate");
+
   private final Path deploymentFile;
   private final boolean crowded;
   private final Class<?> main;
@@ -61,7 +76,9 @@ public final class JavaCommand {
     boolean rehearses =
         processes <= MOST_REHEARSALS_TO_A_CORE * cores && expectsLoad(deploymentFile);
     this.main = rehearses ? Rehearsal.class : Main.class;
-    this.cacheOptions = AotCache.options(rehearses || processes >= CACHED_FROM_TO_A_CORE * cores);
+    this.cacheOptions =
+        AotCache.options(
+            this.deploymentFile, rehearses || processes >= CACHED_FROM_TO_A_CORE * cores);
   }
 
   private static boolean expectsLoad(Path deploymentFile) {
@@ -72,6 +89,7 @@ public final class JavaCommand {
   public List<String> of(ProcessSpec process) {
     List<String> options = new ArrayList<>(cacheOptions);
     options.addAll(COLLECTOR);
+    options.addAll(COMPILERS);
     if (process.busy()) {
       options.add("-Xms256m");
     } else {

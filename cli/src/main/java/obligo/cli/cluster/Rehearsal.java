@@ -11,19 +11,25 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
+import obligo.cli.rehearsal.Miniature;
+import obligo.cli.rehearsal.Script;
 import obligo.client.Ledger;
+import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.client.Unavailable;
 import obligo.formats.VerdictQuery;
+import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Batch;
-import obligo.model.Event;
+import obligo.monitor.Tuning;
+import obligo.monitor.Tuning.Pooling;
 import obligo.node.Main;
 import obligo.node.Server;
+import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
@@ -31,65 +37,61 @@ import obligo.node.deployment.Placement;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ReportJson;
 
 /**
- * A tiny cluster inside this JVM, with made-up events, and rules that use each kind of claim once.
- * It takes the whole way from a ledger to a subscriber, so the first real epoch meets no class that
- * has yet to be loaded, and little code that has yet to be compiled.
+ * A tiny cluster inside this JVM, with the deployment's own rules and made-up events. It takes the
+ * whole way from a ledger to a subscriber, so the first real epoch meets no class that has yet to
+ * be loaded, and little code that has yet to be compiled.
  */
 final class Rehearsal {
-  private static final List<String> NAMES = List.of("a", "b", "c", "d");
-  private static final int NODES = NAMES.size();
-  private static final int EPOCHS = 60;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   /** A machine that is too slow for the whole of it must still come to serve. */
-  private static final Duration LIMIT = Duration.ofSeconds(35);
+  private static final Duration LIMIT = Duration.ofSeconds(45);
 
-  /** For each node and epoch. The optimising compiler needs the larger number. */
-  private static final int BUSY_ASKS = 300;
+  private static final int EPOCH_MS = 50;
+  private static final int CHECKPOINT_EPOCHS = 20;
 
-  private static final int QUIET_ASKS = 20;
-  private static final String TOPOLOGY = "{\"nodes\": [\"a\", \"b\", \"c\", \"d\"]}";
-  private static final String RULES =
-      """
-      event ask(id: uuid, to: node, size: int, tag: text)
-      event reply(id: uuid, to: node, size: int, tag: text)
-      event note(id: uuid, to: node, size: int, tag: text)
-      state asked() from ask to reply
-      rule replied on e: ask at all expect eventually[0,5] reply(id == e.id) at e.to
-      rule tagged on e: ask(tag == "t1") at all
-        expect eventually[0,9] (reply(id == e.id) at e.to or note(id == e.id) at e.to)
-      rule unnoted on e: ask(size > 50) at all expect always[0,8] not note(id == e.id) at e.to
-      rule single on e: ask at all expect count[0,6](reply(id == e.id) at e.to) <= 1
-      rule caused on e: note at all expect once[0,9] ask(id == e.id) at here
-      rule ordered on e: ask(size < 30) at all
-        expect (not note(id == e.id) at here) until[0,9] reply(id == e.id) at e.to
-      rule slow on e: ask(size == 7) at all expect count[0,9](ask(size == e.size) at here) <= 20
-      rule alone on epoch expect nodes(asked at all) <= 1
-      """;
+  /** Monitors that fall far behind would rehearse catching up, and not keeping up. */
+  private static final int MOST_EPOCHS_AHEAD = 30;
 
-  private final int asksAnEpoch;
+  /** How much is rehearsed. */
+  record Size(int nodes, int epochs, int eventsAnEpoch) {
+    /** Enough to load the classes, and for the quick compiler. */
+    static final Size QUIET = new Size(4, 30, 200);
+
+    /** Enough for the optimising compiler. Two kinds of node have three each, as a pool needs. */
+    static final Size BUSY = new Size(6, 120, 3_000);
+  }
+
+  private final RuleSet rules;
+  private final Settings settings;
+  private final Size size;
   private final long untilNanos;
 
-  Rehearsal(int asksAnEpoch, Duration limit) {
+  Rehearsal(RuleSet whole, Settings settings, Size size, Duration limit) {
     this.untilNanos = System.nanoTime() + limit.toNanos();
-    this.asksAnEpoch = asksAnEpoch;
+    this.rules = Miniature.of(whole, size.nodes);
+    this.settings = settings.withClientTls(true);
+    this.size = size;
   }
 
   /**
    * Takes the arguments of {@link Main}, and starts that process after rehearsing, unless it is
-   * restarting and so is awaited. With no arguments it only rehearses, for the {@link AotCache}.
+   * restarting and so is awaited. Given no process, it only rehearses, for the {@link AotCache}.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    if (arguments.length == 0) {
-      var _ = new Rehearsal(QUIET_ASKS, LIMIT).run();
+    if (arguments.length == 1) {
+      var _ = of(DeploymentFile.read(Path.of(arguments[0])), Size.QUIET).run();
       System.exit(0);
     }
     try {
-      ProcessSpec process = DeploymentFile.read(Path.of(arguments[0])).process(arguments[1]);
+      Deployment deployment = DeploymentFile.read(Path.of(arguments[0]));
+      ProcessSpec process = deployment.process(arguments[1]);
       if (!Files.exists(Path.of(process.data()))) {
-        attempt(process.busy());
+        attempt(deployment, process.busy() ? Size.BUSY : Size.QUIET);
         // Now, and not in the first epochs, and so that the heap starts small.
         System.gc();
       }
@@ -99,12 +101,20 @@ final class Rehearsal {
     Main.main(arguments);
   }
 
+  private static Rehearsal of(Deployment deployment, Size size) {
+    RuleSet whole = WorkloadFolder.load(Path.of(deployment.rules())).ruleSet();
+    return new Rehearsal(whole, deployment.settings(), size, LIMIT);
+  }
+
   /** Rehearses, logging nothing. A failure costs only a slower start, so it is merely reported. */
-  private static void attempt(boolean busy) throws InterruptedException {
+  private static void attempt(Deployment deployment, Size size) throws InterruptedException {
     PrintStream log = System.err;
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
     try {
-      var _ = new Rehearsal(busy ? BUSY_ASKS : QUIET_ASKS, LIMIT).run();
+      long beganMs = System.currentTimeMillis();
+      long verdicts = of(deployment, size).run();
+      log.printf(
+          "rehearsed %d verdicts in %d ms%n", verdicts, System.currentTimeMillis() - beganMs);
     } catch (IOException | RuntimeException e) {
       log.println("going on without a rehearsal: " + e);
     } finally {
@@ -117,31 +127,53 @@ final class Rehearsal {
     var folder = new DataFolder(Files.createTempDirectory("obligo-rehearsal-"));
     List<Server> servers = new ArrayList<>();
     try {
-      Deployment deployment = create(folder);
+      var workload = new WorkloadFolder(folder.path(), List.of(), rules);
+      Deployment deployment = folder.create(workload, place());
+      Cluster cluster = Cluster.of(deployment, workload);
       for (ProcessSpec process : deployment.processes()) {
-        servers.add(Server.start(folder.deploymentFile(), process.name()));
+        servers.add(
+            Server.start(fileFor(process, deployment, folder), process.name(), _ -> cluster));
       }
-      var connection = new Connection(deployment, folder.operatorToken(deployment));
-      play(connection);
-      return count(new Subscriber(connection.any(), VerdictQuery.ALL));
+      return play(new Connection(deployment, folder.operatorToken(deployment)));
     } finally {
-      servers.parallelStream().forEach(Server::close);
+      // All at once: each takes a second, in which the others would hold elections.
+      try (var closing = Executors.newCachedThreadPool()) {
+        servers.forEach(server -> closing.execute(server::close));
+      }
       folder.delete();
     }
   }
 
-  private static Deployment create(DataFolder folder) throws IOException {
-    Files.writeString(folder.path().resolve("rules.obl"), RULES);
-    Files.writeString(folder.path().resolve("topology.json"), TOPOLOGY);
+  private Deployment place() {
     List<Machine> here = List.of(stage());
-    return folder.create(
-        WorkloadFolder.load(folder.path()),
-        Placement.plan(
-            DataFolder.WORKLOAD,
-            Placement.spread(NAMES, Set.of(), here),
-            here,
-            Settings.DEFAULT.withClientTls(true),
-            PortPlan.free()));
+    return Placement.plan(
+        DataFolder.WORKLOAD,
+        Placement.spread(rules.topology().nodes(), Set.of(), here),
+        here,
+        settings,
+        PortPlan.free());
+  }
+
+  /** Whether a pool pays depends on the real load, so some nodes feed pools and some are asked. */
+  private Path fileFor(ProcessSpec process, Deployment deployment, DataFolder folder)
+      throws IOException {
+    Tuning real = settings.tuning();
+    boolean pools =
+        real.pooling() != Pooling.NEVER
+            && deployment.processes().indexOf(process) >= size.nodes / 2;
+    Tuning tuning =
+        new Tuning(
+            EPOCH_MS,
+            real.patiencePercent(),
+            real.relay(),
+            real.fingerprintBits(),
+            pools ? Pooling.ALWAYS : Pooling.NEVER,
+            real.liveCases(),
+            real.segmentEpochs(),
+            CHECKPOINT_EPOCHS);
+    Path file = folder.path().resolve(process.name() + ".json");
+    DeploymentFile.write(deployment.withSettings(settings.withTuning(tuning)), file);
+    return file;
   }
 
   /**
@@ -158,28 +190,52 @@ final class Rehearsal {
     }
   }
 
-  private void play(Connection connection) throws InterruptedException {
+  /**
+   * No node is closed: the flood of undecided verdicts would teach the compiler the wrong thing.
+   */
+  private long play(Connection connection) throws InterruptedException {
     var any = connection.any().withPatience(PATIENCE);
+    List<String> nodes = rules.topology().nodes();
+    VerdictQuery following = VerdictQuery.ALL.following();
     List<Ledger> ledgers = new ArrayList<>();
-    try (var subscriber = new Subscriber(any, VerdictQuery.ALL.following())) {
-      for (int node = 0; node < NODES; node++) {
+    var verdicts = new LongAdder();
+    try (var all = new Subscriber(any, following);
+        var some = new Subscriber(any, following.withNodes(nodes.getLast()))) {
+      for (int node = 0; node < nodes.size(); node++) {
         ledgers.add(
-            Ledger.open(connection.replicasOf(node).withPatience(PATIENCE), NAMES.get(node)));
+            Ledger.open(connection.replicasOf(node).withPatience(PATIENCE), nodes.get(node)));
       }
-      Thread.startVirtualThread(() -> count(subscriber));
-      for (int epoch = 0; epoch < EPOCHS && hasTime(); epoch++) {
-        for (int node = 0; node < NODES; node++) {
-          var _ = ledgers.get(node).send(batch(node, epoch));
-        }
-        ledgers.forEach(Ledger::flush);
-      }
-      if (hasTime()) {
-        ledgers.forEach(ledger -> ledger.closeNode().join());
-        connection.awaitSettled(() -> {});
-      }
+      Thread.startVirtualThread(() -> count(all, verdicts));
+      Thread.startVirtualThread(() -> count(some, new LongAdder()));
+      feed(ledgers, connection);
       var _ = connection.traffic();
     } finally {
       ledgers.forEach(Ledger::abort);
+    }
+    return verdicts.sum();
+  }
+
+  private void feed(List<Ledger> ledgers, Connection connection) throws InterruptedException {
+    Script script = new Script(rules, size.eventsAnEpoch);
+    for (int epoch = 1; epoch <= size.epochs && hasTime(); epoch++) {
+      long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(EPOCH_MS);
+      List<Batch> batches = script.next();
+      for (int node = 0; node < ledgers.size(); node++) {
+        var _ = ledgers.get(node).send(batches.get(node));
+      }
+      ledgers.forEach(Ledger::flush);
+      TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
+      if (epoch % MOST_EPOCHS_AHEAD == 0) {
+        awaitMonitors(new Operator(connection.any().withPatience(PATIENCE)));
+      }
+    }
+  }
+
+  private void awaitMonitors(Operator operator) throws InterruptedException {
+    while (hasTime()
+        && ReportJson.read(operator.get("/v1/status"), ClusterStatus.class).nodes().stream()
+            .anyMatch(node -> node.behindEpochs() == null || node.behindEpochs() > 1)) {
+      Thread.sleep(2L * EPOCH_MS);
     }
   }
 
@@ -187,35 +243,11 @@ final class Rehearsal {
     return untilNanos - System.nanoTime() > 0;
   }
 
-  private static long count(Subscriber subscriber) {
-    var verdicts = new LongAdder();
-    try (subscriber) {
+  private static void count(Subscriber subscriber, LongAdder verdicts) {
+    try {
       subscriber.run((_, _, _, _, _, _) -> verdicts.increment());
     } catch (Unavailable _) {
       // The ledgers meet the same, and throw it.
     }
-    return verdicts.sum();
-  }
-
-  /** Each node asks the next, which nearly always replies, and then notes what it asked. */
-  private Batch batch(int node, long epoch) {
-    int asker = (node + NODES - 1) % NODES;
-    List<Event> events =
-        IntStream.range(0, asksAnEpoch)
-            .mapToObj(
-                n ->
-                    List.of(
-                        event(0, node, epoch, n),
-                        event(1, asker, epoch - 1 - n % 4, n % 37 == epoch % 37 ? -1 : n),
-                        event(2, node, epoch - 6, n)))
-            .flatMap(List::stream)
-            .toList();
-    return Batch.sealed(epoch, events);
-  }
-
-  private static Event event(int type, int asker, long epoch, int serial) {
-    var random = new SplittableRandom((epoch * NODES + asker) * 1_000_000 + serial);
-    long[] words = {random.nextLong(), random.nextLong(), (asker + 1) % NODES, random.nextInt(100)};
-    return new Event(type, words, new String[] {"t" + random.nextInt(4)});
   }
 }

@@ -34,7 +34,11 @@ public record Cluster(
 
   /** Compiles the rules of a deployment whose paths are absolute. */
   public static Cluster of(Deployment deployment) {
-    WorkloadFolder folder = WorkloadFolder.load(Path.of(deployment.rules()));
+    return of(deployment, WorkloadFolder.load(Path.of(deployment.rules())));
+  }
+
+  /** With these rules, in place of those that the deployment names. */
+  public static Cluster of(Deployment deployment, WorkloadFolder folder) {
     RuleSet rules = folder.ruleSet();
     List<String> nodes = deployment.nodes().stream().map(Deployment.Node::name).toList();
     if (!nodes.equals(rules.topology().nodes())) {

@@ -86,6 +86,10 @@ public record Deployment(
         rules, secrets, settings, processes.stream().map(change).toList(), nodes, partitions);
   }
 
+  public Deployment withSettings(Settings other) {
+    return new Deployment(rules, secrets, other, processes, nodes, partitions);
+  }
+
   Deployment withPaths(UnaryOperator<String> change) {
     return new Deployment(
             change.apply(rules), change.apply(secrets), settings, processes, nodes, partitions)
