@@ -291,6 +291,22 @@ paths:
         "200": {description: The report., content: {application/json: {schema: {$ref: "#/components/schemas/Process"}}}}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/processes:
+    get:
+      operationId: processes
+      summary: The reports of some processes, as far as they answer within 700 ms. A large cluster's status is gathered this way.
+      x-role: reader
+      parameters:
+        - {name: names, in: query, required: true, description: "At most 64, with commas between.", example: "a,log-0", schema: {type: string}}
+        - {name: glance, in: query, description: As for one process., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The reports.
+          content:
+            application/json:
+              schema: {type: object, required: [reports], properties: {reports: {type: array, items: {$ref: "#/components/schemas/Process"}}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/processes/{process}/lost:
     post:
       operationId: giveUp

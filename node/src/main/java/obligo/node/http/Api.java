@@ -61,6 +61,7 @@ public final class Api implements HttpHandler {
                 (request, path) -> rules.show(request, Integer.parseInt(path.group(1)))),
             post("/v1/rules", OPERATOR, (request, _) -> rules.change(request)),
             get("/v1/process", READER, (request, _) -> status.process(request)),
+            get("/v1/processes", READER, (request, _) -> status.squad(request)),
             get("/v1/status", READER, (request, _) -> status.cluster(request)),
             post(
                 "/v1/processes/([^/]+)/lost",

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.URLEncoder;
+import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -15,6 +17,7 @@ import obligo.formats.VerdictFrame;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Depth;
+import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
@@ -57,9 +60,22 @@ final class Peers {
         .filter(report -> report.name().equals(process));
   }
 
+  /** The reports that a deputy can get of these processes. */
+  Optional<Muster.Squad> squad(String deputy, List<String> members, Depth depth, String token) {
+    String path =
+        "/v1/processes?glance=%s&names=%s"
+            .formatted(depth == Depth.GLANCE, URLEncoder.encode(String.join(",", members), UTF_8));
+    return ask(deputy, path, token, Muster.Squad.class, 2 * Muster.DEPUTY_MS);
+  }
+
   /** What a process knows by itself, or nothing if it does not answer in time. */
   <R extends Record> Optional<R> ask(String process, String path, String token, Class<R> type) {
-    try (InputStream body = connect(process, path, token, REPORT_MS).getInputStream()) {
+    return ask(process, path, token, type, REPORT_MS);
+  }
+
+  private <R extends Record> Optional<R> ask(
+      String process, String path, String token, Class<R> type, int silenceMs) {
+    try (InputStream body = connect(process, path, token, silenceMs).getInputStream()) {
       return Optional.of(ReportJson.read(new String(body.readAllBytes(), UTF_8), type));
     } catch (IOException | JacksonException down) {
       return Optional.empty();

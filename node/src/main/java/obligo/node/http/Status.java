@@ -13,6 +13,7 @@ import obligo.node.host.Depth;
 import obligo.node.host.Host;
 import obligo.node.report.Census;
 import obligo.node.report.ClusterStatus;
+import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 
@@ -48,6 +49,17 @@ final class Status {
             host.report("true".equals(asked.get("counters")) ? Depth.COUNTERS : depth)));
   }
 
+  void squad(Request request) throws IOException {
+    Map<String, String> asked = request.parameters();
+    List<String> names = List.of(asked.getOrDefault("names", "").split(",", -1));
+    if (names.size() > Muster.SQUAD) {
+      throw Problem.badRequest("name at most " + Muster.SQUAD + " processes");
+    }
+    names.forEach(directory::url);
+    Depth depth = "true".equals(asked.get("glance")) ? Depth.GLANCE : Depth.PROOF;
+    request.json(ReportJson.write(muster(depth, request.token()).asDeputy(names)));
+  }
+
   void cluster(Request request) throws IOException {
     if (!censuses.tryAcquire()) {
       throw Problem.busy("too many requests for the status are under way");
@@ -71,14 +83,22 @@ final class Status {
   }
 
   List<ProcessReport> reports(Deployment deployment, Depth depth, String token) {
-    List<CompletableFuture<Optional<ProcessReport>>> answers =
-        deployment.processes().stream()
-            .map(
-                process ->
-                    CompletableFuture.supplyAsync(
-                        () -> report(process.name(), depth, token), Thread::startVirtualThread))
-            .toList();
-    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+    return muster(depth, token).of(deployment.processes());
+  }
+
+  private Muster muster(Depth depth, String token) {
+    return new Muster(
+        new Muster.Caller() {
+          @Override
+          public Optional<ProcessReport> report(String process) {
+            return Status.this.report(process, depth, token);
+          }
+
+          @Override
+          public Optional<Muster.Squad> squad(String deputy, List<String> members) {
+            return peers.squad(deputy, members, depth, token);
+          }
+        });
   }
 
   private Optional<ProcessReport> report(String process, Depth depth, String token) {

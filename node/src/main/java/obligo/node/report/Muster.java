@@ -1,0 +1,97 @@
+package obligo.node.report;
+
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import obligo.node.deployment.ProcessSpec;
+
+/**
+ * Gets a report from every process. In a large cluster, a deputy in each squad of one site asks the
+ * others, so that no process needs a connection to all. Whoever a deputy does not bring is asked
+ * directly: a deputy that is down makes nobody else seem so.
+ */
+public final class Muster {
+  public static final int SQUAD = 64;
+
+  /** A deputy answers with what it has by then, so one silent process makes no others stale. */
+  public static final int DEPUTY_MS = 700;
+
+  /** What a deputy answers. */
+  public record Squad(List<ProcessReport> reports) {}
+
+  /** How processes are reached. Both give nothing if the process does not answer in time. */
+  public interface Caller {
+    Optional<ProcessReport> report(String process);
+
+    Optional<Squad> squad(String deputy, List<String> members);
+  }
+
+  private final Caller caller;
+
+  public Muster(Caller caller) {
+    this.caller = caller;
+  }
+
+  /** The reports of those that answer, in no order. */
+  public List<ProcessReport> of(List<ProcessSpec> processes) {
+    if (processes.size() <= SQUAD) {
+      return directly(namesOf(processes).stream());
+    }
+    return together(
+        processes.stream().collect(groupingBy(ProcessSpec::site)).values().stream()
+            .flatMap(site -> site.stream().gather(Gatherers.windowFixed(SQUAD)))
+            .map(squad -> soon(() -> throughDeputy(squad))));
+  }
+
+  /** A deputy's part. */
+  public Squad asDeputy(List<String> members) {
+    return new Squad(
+        together(
+            members.stream()
+                .map(this::ask)
+                .map(each -> each.completeOnTimeout(List.of(), DEPUTY_MS, TimeUnit.MILLISECONDS))));
+  }
+
+  private List<ProcessReport> throughDeputy(List<ProcessSpec> squad) {
+    String deputy = Collections.min(squad.reversed(), comparing(ProcessSpec::busy)).name();
+    List<String> members = namesOf(squad);
+    List<ProcessReport> brought =
+        caller.squad(deputy, members).map(Squad::reports).orElse(List.of());
+    Set<String> present = brought.stream().map(ProcessReport::name).collect(toSet());
+    List<ProcessReport> others = directly(members.stream().filter(name -> !present.contains(name)));
+    return Stream.concat(brought.stream(), others.stream()).toList();
+  }
+
+  private List<ProcessReport> directly(Stream<String> processes) {
+    return together(processes.map(this::ask));
+  }
+
+  private CompletableFuture<List<ProcessReport>> ask(String process) {
+    return soon(() -> caller.report(process).stream().toList());
+  }
+
+  private static <T> CompletableFuture<T> soon(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+  }
+
+  /** Starts them all before it waits for any. */
+  private static List<ProcessReport> together(
+      Stream<CompletableFuture<List<ProcessReport>>> parts) {
+    List<CompletableFuture<List<ProcessReport>>> started = parts.toList();
+    return started.stream().flatMap(part -> part.join().stream()).toList();
+  }
+
+  private static List<String> namesOf(List<ProcessSpec> processes) {
+    return processes.stream().map(ProcessSpec::name).toList();
+  }
+}
