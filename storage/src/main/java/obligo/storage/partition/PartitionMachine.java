@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class PartitionMachine implements Machine {
   private static final int BLOCK_BYTES = 64 << 10;
   private static final int SEGMENTS_IN_A_CHUNK = 16;
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final int SEGMENTS_TO_REPLAY = 2;
+  private static final int ENTRY_OVERHEAD_BYTES = 512;
 
   private final Settings settings;
   private final Clerk clerk;
@@ -81,8 +82,9 @@ final class PartitionMachine implements Machine {
   /** After a restart nobody leads until all the log since the snapshot has been applied again. */
   private void cutIfDue(Pieces.Span span) throws IOException {
     long logBytes = commandBytes + (span.last() - snapshotIndex) * ENTRY_OVERHEAD_BYTES;
-    long chunkBytes = (long) SEGMENTS_IN_A_CHUNK * settings.segmentBytes();
-    if (logBytes >= settings.segmentBytes() || archive.unsealedBytes() >= chunkBytes) {
+    long segment = settings.segmentBytes();
+    if (logBytes >= SEGMENTS_TO_REPLAY * segment
+        || archive.unsealedBytes() >= SEGMENTS_IN_A_CHUNK * segment) {
       TermIndex last = TermIndex.valueOf(span.term(), span.last());
       Snapshot snapshot = new Snapshot(last, archive.seal(settings.verdictBytes()), clerk.save());
       // The entries since the snapshot before stay, for a follower that is only a little behind.
