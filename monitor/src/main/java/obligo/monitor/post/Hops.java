@@ -65,6 +65,14 @@ final class Hops {
   void replace(int participant, int seat) {
     locate(participant, seat);
     routes.trust(participant);
+    Hop hop = hops.get(participant);
+    if (hop != null) {
+      List<Parcel> orphans = hop.custody.takeBack();
+      // Those for the participant itself were written to its old monitor.
+      orphans.stream()
+          .filter(parcel -> parcel.destination() != participant)
+          .forEach(this::sendAgain);
+    }
   }
 
   Hop to(int neighbour) {

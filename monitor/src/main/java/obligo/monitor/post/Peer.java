@@ -177,6 +177,13 @@ final class Peer {
     }
   }
 
+  void repeatWhatWasVouchedFor() {
+    if (timeouts == 0 && stream.unacknowledged() > 0 && sentPromptlyThrough < stream.sent()) {
+      stream.rewind();
+      hurry(pace.soonMs());
+    }
+  }
+
   /** If an acknowledgement is overdue, tries again by another route. */
   void checkResend() {
     if (pace.nowMs() < resendAtMs) {

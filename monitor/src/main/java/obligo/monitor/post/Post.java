@@ -127,6 +127,9 @@ public final class Post {
         peer.restart(itsIncarnation);
         watch(peer);
       }
+      if (layout.isHub(participant)) {
+        repeatWhatWentBy(participant);
+      }
     } else if (itsIncarnation == incarnations[participant] && seat != Address.EVERY_SEAT) {
       hops.locate(participant, seat);
     }
@@ -179,6 +182,16 @@ public final class Post {
       hops.flush(horizonMs, office::enclose);
     }
     return Math.min(peersDueMs, hops.dueMs());
+  }
+
+  /** A hub that is gone cannot make good what it had given receipts for, and then lost. */
+  private void repeatWhatWentBy(int hub) {
+    for (Peer peer : busyPeers) {
+      if (layout.hubOf(self) == hub || layout.hubOf(peer.participant) == hub) {
+        peer.repeatWhatWasVouchedFor();
+        noteTimers(peer);
+      }
+    }
   }
 
   private void writeLetters(long horizonMs) {

@@ -114,6 +114,17 @@ class PostTest {
   }
 
   @Test
+  void aLetterThatALostHubHadVouchedForGoesAgainAsSoonAsItHasASuccessor() {
+    network.lose((from, to) -> from == FAR_HUB && to == 2);
+    network.write(0, 2, "hello");
+    network.run(1_000);
+    network.lose((_, _) -> false);
+    network.replace(FAR_HUB);
+    network.run(200);
+    assertThat(network.readBy(2)).containsExactly("hello");
+  }
+
+  @Test
   void aDetourEndsSoonAfterTheTroubleDoes() {
     network.lose((from, to) -> from == FAR_HUB && to == 2);
     converse(6);

@@ -19,25 +19,34 @@ import obligo.monitor.time.Pace;
 /** Posts that all know each other, on a network that takes a millisecond. */
 final class PostalNetwork {
   private final Pace pace = new Pace(100, 100);
+  private final Layout layout;
   private final List<Post> posts = new ArrayList<>();
   private final List<List<String>> read = new ArrayList<>();
   private final Set<String> linksUsed = new HashSet<>();
   private BiPredicate<Integer, Integer> lost = (_, _) -> false;
 
   PostalNetwork(Integer... partitionOfNode) {
-    Layout layout = new Layout(Arrays.asList(partitionOfNode), 2);
+    layout = new Layout(Arrays.asList(partitionOfNode), 2);
     for (int i = 0; i < layout.participants(); i++) {
-      int self = i;
       read.add(new ArrayList<>());
-      Post post =
-          new Post(
-              layout, self, true, (to, packet) -> carry(self, to, packet), pace, new Desk(self));
-      post.open(1);
-      for (int other = 0; other < layout.participants(); other++) {
-        post.meet(other, 1, 0);
-      }
-      posts.add(post);
+      posts.add(open(i, 1));
     }
+  }
+
+  /** Gives a participant its second monitor, and tells everybody. */
+  void replace(int participant) {
+    posts.set(participant, open(participant, 2));
+    posts.forEach(post -> post.meet(participant, 2, 0));
+  }
+
+  private Post open(int self, int incarnation) {
+    Post post =
+        new Post(layout, self, true, (to, packet) -> carry(self, to, packet), pace, new Desk(self));
+    post.open(incarnation);
+    for (int other = 0; other < layout.participants(); other++) {
+      post.meet(other, 1, 0);
+    }
+    return post;
   }
 
   Post post(int participant) {
