@@ -60,7 +60,7 @@ final class Rehearsal {
   /** How much is rehearsed. */
   record Size(int nodes, int epochs, int eventsAnEpoch) {
     /** Enough to load the classes, and for the quick compiler. */
-    static final Size QUIET = new Size(4, 30, 200);
+    static final Size QUIET = new Size(4, 50, 200);
 
     /** Enough for the optimising compiler. Two kinds of node have three each, as a pool needs. */
     static final Size BUSY = new Size(6, 120, 3_000);
