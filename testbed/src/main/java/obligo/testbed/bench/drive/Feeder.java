@@ -23,13 +23,14 @@ import obligo.testbed.workload.NodeOracle;
 import obligo.testbed.workload.Sheet;
 
 /**
- * Plays one node's ledger. Each epoch is prepared a second ahead, so that it can be sent the moment
- * that it ends. Generating, judging, encoding and weighing a million events a second take three
- * cores, so they have different threads. The load is open: no batch waits for the answer to the one
- * before.
+ * Plays one node's ledger. Each epoch is prepared some seconds ahead, so that it can be sent the
+ * moment that it ends. Generating, judging, encoding and weighing a million events a second take
+ * three cores, so they have different threads. The load is open: no batch waits for the answer to
+ * the one before.
  */
 final class Feeder {
-  private static final int EPOCHS_AHEAD = 10;
+  /** A burst is then prepared before it comes, and does not take the node's cores when it does. */
+  private static final int EPOCHS_AHEAD = 50;
 
   /** Prepared before the start, so that the driver is not compiling when the processes are. */
   private static final int EPOCHS_IN_STOCK = 80;
