@@ -223,7 +223,7 @@ final class Rehearsal {
       for (int node = 0; node < ledgers.size(); node++) {
         var _ = ledgers.get(node).send(batches.get(node));
       }
-      ledgers.forEach(Ledger::flush);
+      ledgers.forEach(ledger -> ledger.flush(PATIENCE));
       TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
       if (epoch % MOST_EPOCHS_AHEAD == 0) {
         awaitMonitors(new Operator(connection.any().withPatience(PATIENCE)));

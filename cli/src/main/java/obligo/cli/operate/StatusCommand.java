@@ -1,6 +1,7 @@
 package obligo.cli.operate;
 
 import java.io.IOException;
+import java.time.Duration;
 import obligo.cli.ConnectionOptions;
 import obligo.cli.Subcommand;
 import obligo.client.Operator;
@@ -16,6 +17,11 @@ import picocli.CommandLine.Option;
     description = "Say which nodes are behind, and how many instances of which rules wait on each.",
     footer = {"", "Example:", "  ./obligo status --data /tmp/obligo"})
 public final class StatusCommand implements Subcommand {
+  /**
+   * The answer waits for every process that is silent, and in a large cluster for a deputy first.
+   */
+  private static final Duration SILENCE = Duration.ofSeconds(6);
+
   @Mixin ConnectionOptions cluster = new ConnectionOptions();
 
   @Option(names = "--all", description = "List every node and every rule.")
@@ -26,7 +32,7 @@ public final class StatusCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    String text = new Operator(cluster.endpoints()).get("/v1/status");
+    String text = new Operator(cluster.endpoints()).get("/v1/status", SILENCE);
     System.out.print(
         json
             ? text.strip() + "\n"
