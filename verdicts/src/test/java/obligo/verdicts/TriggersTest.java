@@ -73,7 +73,7 @@ class TriggersTest {
     if (expected.length > 0) {
       int axes = triggers.axes(event.type()).length;
       int[] floors = IntStream.range(0, axes).map(triggers::floor).toArray();
-      int count = triggers.find(event.type(), floors);
+      int count = triggers.find(event.type(), floors, 0);
       assertThat(Arrays.copyOf(triggers.found(), count)).as(where).isEqualTo(expected);
     }
   }

@@ -80,7 +80,12 @@ final class SentSlips {
   }
 
   void dropSpent() {
-    while (!lingering.isEmpty() && lingering.element().isSpent()) {
+    // They are counted first, in a loop that is short enough to fetch many at once.
+    int spent = 0;
+    for (var oldest = lingering.iterator(); oldest.hasNext() && oldest.next().isSpent(); ) {
+      spent++;
+    }
+    for (; spent > 0; spent--) {
       remove(lingering.remove());
     }
   }

@@ -20,6 +20,11 @@ public final class Forms {
   /** In place of a strand, for a form that takes no glance. */
   public static final int NO_STRAND = -1;
 
+  /** A form whose windows are longer, or that has a rarer shape, takes no glance either. */
+  static final int LONGEST_SPAN = 1 << 26;
+
+  private static final int MOST_SHAPES = Character.MAX_VALUE;
+
   private static final int STRAND = NEAR_PROBES;
   private static final int SHAPE = STRAND + 1;
   private static final int COUNT = SHAPE + 1;
@@ -28,7 +33,6 @@ public final class Forms {
   private final int[] byRule;
   private final List<Operands> wholes = new ArrayList<>();
   private final int[] rows;
-  private final long[] firstReads;
   private final int probes;
 
   /** Takes each rule's term, how many probes there are, and the number of each probe's strand. */
@@ -41,7 +45,6 @@ public final class Forms {
       }
     }
     byRule = terms.stream().mapToInt(numbers::get).toArray();
-    firstReads = wholes.stream().mapToLong(whole -> whole.reach().first()).toArray();
     rows = new int[ROW * wholes.size()];
     Map<String, Integer> shapes = new HashMap<>();
     for (int form = 0; form < wholes.size(); form++) {
@@ -50,10 +53,13 @@ public final class Forms {
         rows[ROW * form + place] = place < read.length ? read[place] : probes;
       }
       int[] strands = Arrays.stream(read).map(strandOf).distinct().toArray();
-      rows[ROW * form + STRAND] =
-          strands.length == 1 && read.length <= NEAR_PROBES ? strands[0] : NO_STRAND;
-      rows[ROW * form + SHAPE] =
-          shapes.computeIfAbsent(wholes.get(form).shape, _ -> shapes.size() + 1);
+      int shape = shapes.computeIfAbsent(wholes.get(form).shape, _ -> shapes.size() + 1);
+      boolean isSmall =
+          read.length <= NEAR_PROBES
+              && shape <= MOST_SHAPES
+              && wholes.get(form).reach().span() < LONGEST_SPAN;
+      rows[ROW * form + STRAND] = isSmall && strands.length == 1 ? strands[0] : NO_STRAND;
+      rows[ROW * form + SHAPE] = shape;
       rows[ROW * form + COUNT] = read.length;
     }
   }
@@ -85,7 +91,6 @@ public final class Forms {
   public void prefetch(int cases) {
     Prefetch.table(byRule, cases);
     Prefetch.table(rows, cases);
-    Prefetch.table(firstReads, cases);
   }
 
   Term term(int form) {
@@ -98,6 +103,6 @@ public final class Forms {
   }
 
   long firstRead(int form) {
-    return firstReads[form];
+    return wholes.get(form).reach().first();
   }
 }

@@ -2,8 +2,7 @@ package obligo.monitor.logic;
 
 import static obligo.model.Epochs.FOREVER;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import obligo.model.Prefetch;
 import obligo.monitor.logic.Term.Truth;
@@ -16,40 +15,43 @@ import org.jspecify.annotations.Nullable;
  * glance tells those two from a remembered forecast, and leaves all else to {@link Progression}.
  *
  * <pre>
- * row      = shape:32 sighted:32 | sighted:32 sighted:32 | due:63 holds:1
- * sighted  = sighting sighting                             those of one probe
- * sighting = epoch:12 amount:4
+ * row     = shape:16 sighted:16 sighted:16 sighted:16 | first-epoch-read:32 due:31 holds:1
+ * sighted = 0 epoch:11 amount:4 | 1 pair:15               what was sighted for one probe
  * </pre>
  */
 public final class Glances {
-  public static final long TRUE = -1;
-  public static final long UNCLEAR = -2;
-
-  private static final int ROW = 3;
   private static final int FIRST_ROW_BITS = 4;
   private static final int MOST_ROW_BITS = 12;
-  private static final int EPOCH_BITS = 12;
+  private static final int EPOCH_BITS = 11;
   private static final int AMOUNT_BITS = 4;
-  private static final int TOO_MUCH = -1;
+  private static final int FIRST_PAIR = 1 << (EPOCH_BITS + AMOUNT_BITS);
+  private static final int MOST_PAIRS = 1 << 12;
+  private static final char TOO_MUCH = Character.MAX_VALUE;
+
+  /** In a row, this stands for {@code FOREVER}: no form that takes a glance reaches so far. */
+  private static final int NEVER = 8 * Forms.LONGEST_SPAN;
+
+  /** Over at once, and not true. */
+  private static final long UNCLEAR = Integer.toUnsignedLong(-2 * NEVER);
 
   private final Forms forms;
   private final long stride;
   private final Forecasts forecasts;
-  private final int[] sighted;
-  private final IntArrayList probesSighted = new IntArrayList();
-  private long[] rows = new long[ROW << FIRST_ROW_BITS];
+  private final char[] sighted;
+  private final Int2IntOpenHashMap pairs = new Int2IntOpenHashMap(0);
+  private long[] rows = new long[2 << FIRST_ROW_BITS];
   private int rowBits = FIRST_ROW_BITS;
   private int misses;
   private long anchor;
-
-  /** The witness's progress mark, counted from the anchor. */
-  private long through;
+  private long met;
+  private long waiting;
+  private long awaited;
 
   Glances(Forms forms, long stride, Forecasts forecasts) {
     this.forms = forms;
     this.stride = stride;
     this.forecasts = forecasts;
-    this.sighted = new int[forms.probes() + 1];
+    this.sighted = new char[forms.probes() + 1];
   }
 
   /** For so many cases. */
@@ -58,79 +60,122 @@ public final class Glances {
     Prefetch.table(rows, cases);
   }
 
-  /** Turns to instances of this epoch, and a witness with no gaps in the epochs that they read. */
-  public void turnTo(Witness witness, long newAnchor) {
+  /**
+   * Glances at the own terms of some rules, for as long as they read the strand that the first
+   * does.
+   *
+   * @param places a bit for each of the rules from {@code from} on that is to be judged
+   * @param witness the strand's only one, with no gaps in the epochs that they read
+   * @return the places that it has not come to
+   */
+  public long take(int[] rules, int from, long places, Witness witness, long newAnchor) {
     anchor = newAnchor;
-    long mark = witness.through();
-    through = mark == FOREVER ? FOREVER : mark - anchor;
-    while (!probesSighted.isEmpty()) {
-      sighted[probesSighted.popInt()] = 0;
+    long through = Math.max(-NEVER, witness.through() - anchor);
+    int strand = forms.strand(forms.of(rules[from + Long.numberOfTrailingZeros(places)]));
+    note(witness.sightings());
+    long areTrue = 0;
+    long stay = 0;
+    long firstDue = NEVER;
+    for (; places != 0; places &= places - 1) {
+      int form = forms.of(rules[from + Long.numberOfTrailingZeros(places)]);
+      if (forms.strand(form) != strand) {
+        break;
+      }
+      long forecast = forecast(form, witness);
+      // No branches: which way they would go could not be predicted.
+      long due = (int) forecast >> 1;
+      long isOpen = (through - due) >> 63;
+      long waits = isOpen & (through - stride - (forecast >> Integer.SIZE)) >> 63;
+      areTrue |= Long.lowestOneBit(places) & ~isOpen & -(forecast & 1);
+      stay |= Long.lowestOneBit(places) & waits;
+      firstDue = Math.min(firstDue, NEVER + (waits & (due - NEVER)));
     }
-    Sightings all = witness.sightings();
+    forget(witness.sightings());
+    met = areTrue;
+    waiting = stay;
+    awaited = firstDue == NEVER ? FOREVER : anchor + firstDue;
+    return places;
+  }
+
+  /** The places that the last glance found true. */
+  public long met() {
+    return met;
+  }
+
+  /** Those whose terms stay as they are. Of any that are neither, it can tell nothing. */
+  public long waiting() {
+    return waiting;
+  }
+
+  /** The first progress mark that could change one of those that wait. */
+  public long awaited() {
+    return awaited;
+  }
+
+  private void note(Sightings all) {
     for (int i = 0; i < all.size(); i++) {
-      int before = sighted[all.probe(i)];
       long epoch = all.epoch(i) - anchor + (1 << (EPOCH_BITS - 1));
       long amount = all.amount(i) + 1L; // So that no sighting looks like none.
-      boolean fits =
-          (epoch >>> EPOCH_BITS | (amount + 1) >>> AMOUNT_BITS | before >>> Short.SIZE) == 0;
-      sighted[all.probe(i)] =
-          fits ? before << Short.SIZE | (int) (epoch << AMOUNT_BITS | amount) : TOO_MUCH;
-      probesSighted.add(all.probe(i));
+      int before = sighted[all.probe(i)];
+      int code = (int) (epoch << AMOUNT_BITS | amount);
+      if ((epoch >>> EPOCH_BITS | amount >>> AMOUNT_BITS) != 0 || before >= FIRST_PAIR) {
+        code = TOO_MUCH;
+      } else if (before != 0) {
+        code = pair(before << Character.SIZE | code);
+      }
+      sighted[all.probe(i)] = (char) code;
     }
   }
 
-  /**
-   * {@link #TRUE}, {@link #UNCLEAR}, or else that the form's own term stays as it is, and the first
-   * progress mark that could change that.
-   *
-   * @param witness the one that it has {@linkplain #turnTo turned to}
-   */
-  public long at(int form, Witness witness) {
-    long left = (long) sighted[forms.probe(form, 0)] << Integer.SIZE | forms.shape(form);
-    long right =
-        (long) sighted[forms.probe(form, 1)] << Integer.SIZE
-            | Integer.toUnsignedLong(sighted[forms.probe(form, 2)]);
-    int row = rowOf(left, right);
+  private int pair(int both) {
+    if (pairs.size() < MOST_PAIRS) {
+      pairs.putIfAbsent(both, FIRST_PAIR + pairs.size());
+    }
+    return pairs.getOrDefault(both, TOO_MUCH);
+  }
+
+  private void forget(Sightings all) {
+    for (int i = 0; i < all.size(); i++) {
+      sighted[all.probe(i)] = 0;
+    }
+  }
+
+  /** The second word of its row. */
+  private long forecast(int form, Witness witness) {
+    long key = forms.shape(form);
+    for (int place = 0; place < Forms.NEAR_PROBES; place++) {
+      key = key << Character.SIZE | sighted[forms.probe(form, place)];
+    }
+    int row = rowOf(key);
+    long found = rows[row + 1];
+    return rows[row] == key && anchor + (found >> Integer.SIZE) >= 0
+        ? found
+        : workOut(form, witness, key);
+  }
+
+  private int rowOf(long key) {
+    return 2 * (int) ((key * 0x9e37_79b9_7f4a_7c15L) >>> -rowBits);
+  }
+
+  private long workOut(int form, Witness witness, long key) {
     long firstRead = forms.firstRead(form);
-    if (rows[row] != left || rows[row + 1] != right || anchor + firstRead < 0) {
-      return workOut(form, witness, left, right);
+    boolean isUsual = anchor + firstRead >= 0; // Otherwise epoch 0 cuts its windows short.
+    for (int place = 0; place < Forms.NEAR_PROBES; place++) {
+      isUsual &= sighted[forms.probe(form, place)] != TOO_MUCH;
     }
-    return outcome(rows[row + 2], firstRead);
-  }
-
-  /** No branches: which way they would go could not be predicted. */
-  private long outcome(long forecast, long firstRead) {
-    long due = forecast >> 1;
-    long waits = (through - due) >> 63;
-    long mayStay = (through - firstRead - stride) >> 63;
-    long awaited = Math.min(anchor + due, FOREVER);
-    return (waits & (UNCLEAR + (mayStay & (awaited - UNCLEAR))))
-        | (~waits & (UNCLEAR + (forecast & 1)));
-  }
-
-  private int rowOf(long left, long right) {
-    return ROW * (int) (HashCommon.mix(HashCommon.mix(left) + right) >>> -rowBits);
-  }
-
-  private long workOut(int form, Witness witness, long left, long right) {
-    if (left >> Integer.SIZE == TOO_MUCH
-        || right >> Integer.SIZE == TOO_MUCH
-        || (int) right == TOO_MUCH) {
-      return UNCLEAR;
-    }
-    Forecast forecast = forecast(forms.term(form), _ -> new Witness[] {witness});
+    Forecast forecast = isUsual ? forecast(forms.term(form), _ -> new Witness[] {witness}) : null;
     if (forecast == null) {
       return UNCLEAR;
     }
-    boolean holds = forecast.truth() == Truth.TRUE && forecast.due() < FOREVER;
-    long[] words = {left, right, forecast.due() << 1 | (holds ? 1 : 0)};
+    int holds = forecast.truth() == Truth.TRUE && forecast.due() < FOREVER ? 1 : 0;
+    int due = Math.clamp(forecast.due(), -NEVER, NEVER);
+    long word = firstRead << Integer.SIZE | Integer.toUnsignedLong(due << 1 | holds);
     if (rowBits < MOST_ROW_BITS && ++misses >> rowBits > 0) {
-      rows = new long[ROW << ++rowBits];
+      rows = new long[2 << ++rowBits];
     }
-    if (anchor + forms.firstRead(form) >= 0) { // Otherwise epoch 0 cuts its windows short.
-      System.arraycopy(words, 0, rows, rowOf(left, right), ROW);
-    }
-    return outcome(words[2], forms.firstRead(form));
+    rows[rowOf(key)] = key;
+    rows[rowOf(key) + 1] = word;
+    return word;
   }
 
   /** Null for the unusual. An unknown truth is never due. */

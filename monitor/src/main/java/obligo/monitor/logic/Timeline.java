@@ -27,6 +27,7 @@ public final class Timeline {
   private final Map<Asked, EpochSet> known = new HashMap<>(4);
   private final Knowledge knowledge;
   private final long quietThrough;
+  private boolean remembers = true;
 
   public Timeline(Knowledge knowledge) {
     this(knowledge, -1);
@@ -36,6 +37,13 @@ public final class Timeline {
   Timeline(Knowledge knowledge, long quietThrough) {
     this.knowledge = knowledge;
     this.quietThrough = quietThrough;
+  }
+
+  /** For a rule's own term, which unlike a residual does not repeat its claims. */
+  public static Timeline forgetful(Knowledge knowledge) {
+    Timeline timeline = new Timeline(knowledge);
+    timeline.remembers = false;
+    return timeline;
   }
 
   /** {@code UNKNOWN} here only means that it is not known yet. */
@@ -55,9 +63,9 @@ public final class Timeline {
 
   public EpochSet where(Term term, Mode mode) {
     return switch (term) {
-      case Term.Nodes(int probe, boolean ofState, long at, long least) ->
+      case Term.Nodes(int probe, boolean ofState, long at, long least) when remembers ->
           remembered(new Term.Nodes(probe, ofState, 0, least), mode).seenWithin(at, at);
-      case Term.Until(var operands, long at, long from, long to) ->
+      case Term.Until(var operands, long at, long from, long to) when remembers ->
           remembered(new Term.Until(operands, 0, from - at, plus(to, -at)), mode)
               .seenWithin(at, at);
       default -> workOut(term, mode);

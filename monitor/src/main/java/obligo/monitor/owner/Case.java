@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class Case implements Knowledge, Obligation.Reader {
   static final long NOT_AWAITED = Long.MAX_VALUE;
 
+  private static final Obligation[] LET_GO = {};
+
   /** The cases of one epoch that are in memory, each at the place of its entry in the page. */
   static final class Sheet {
     final Page page;
+    final long anchor;
     final Plan plan;
     final Glances glances;
     final @Nullable Case[] cases;
@@ -33,6 +36,7 @@ final class Case implements Knowledge, Obligation.Reader {
     Sheet(Page page, Plan plan, Glances glances, List<Case> woken) {
       this.glances = glances;
       this.page = page;
+      this.anchor = page.epoch();
       this.plan = plan;
       this.cases = new Case[page.size()];
       this.woken = woken;
@@ -46,8 +50,11 @@ final class Case implements Knowledge, Obligation.Reader {
   /** By slot, the residuals that are no longer their rule's own term. Most cases have none. */
   private @Nullable Term @Nullable [] rewritten;
 
-  /** For each strand that an open instance reads, one obligation for each node of its place. */
-  Obligation[][] obligations;
+  /**
+   * For each strand that an open instance reads, one obligation for each node of its place. Those
+   * that it has let go of leave empty places at the end.
+   */
+  final Obligation[][] obligations;
 
   /** Whether a checkpoint holds it, so that the journal may no longer have its event. */
   boolean checkpointed;
@@ -55,6 +62,7 @@ final class Case implements Knowledge, Obligation.Reader {
   /** The earliest epoch that it has been woken for; negative while it sleeps. */
   private long newsEpoch = -1;
 
+  private int strandsKept;
   private boolean closed;
 
   Case(Sheet sheet, int entry, Event trigger, @Nullable Term @Nullable [] residuals, int strands) {
@@ -63,10 +71,11 @@ final class Case implements Knowledge, Obligation.Reader {
     this.trigger = trigger;
     this.rewritten = residuals;
     this.obligations = new Obligation[strands][];
+    this.strandsKept = strands;
   }
 
   long anchor() {
-    return sheet.page.epoch();
+    return sheet.anchor;
   }
 
   RulePlan rule(int slot) {
@@ -75,6 +84,10 @@ final class Case implements Knowledge, Obligation.Reader {
 
   int ruleNumber(int slot) {
     return sheet.page.rule(entry, slot);
+  }
+
+  int strands() {
+    return strandsKept;
   }
 
   int slots() {
@@ -180,7 +193,8 @@ final class Case implements Knowledge, Obligation.Reader {
    */
   void await(long[] awaited, long lastChance) {
     int kept = 0;
-    for (int place = 0; place < obligations.length; place++) {
+    int strands = strandsKept;
+    for (int place = 0; place < strands; place++) {
       Obligation[] strand = obligations[place];
       boolean needed = awaited[place] != NOT_AWAITED;
       for (Obligation obligation : strand) {
@@ -194,9 +208,8 @@ final class Case implements Knowledge, Obligation.Reader {
         kept++;
       }
     }
-    if (kept < obligations.length) {
-      obligations = Arrays.copyOf(obligations, kept);
-    }
+    Arrays.fill(obligations, kept, strands, LET_GO);
+    strandsKept = kept;
   }
 
   /** Whether more than one node could decide this instance. In a chain, each needs the others. */
@@ -270,7 +283,7 @@ final class Case implements Knowledge, Obligation.Reader {
   @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
   int placeOf(int probe) {
     Strand strand = sheet.plan.strands()[probe];
-    for (int place = 0; place < obligations.length; place++) {
+    for (int place = 0; place < strandsKept; place++) {
       if (obligations[place][0].question().strand() == strand) {
         return place;
       }

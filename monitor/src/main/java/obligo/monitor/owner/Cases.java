@@ -100,9 +100,7 @@ final class Cases {
     int[] rules = sheet.page.entries().rules();
     int first = sheet.page.entries().firstRule()[entry];
     for (int from = 0; from < sheet.page.slots(entry); from += Long.SIZE) {
-      for (long slots = sheet.page.openSlots(entry, from); slots != 0; slots &= slots - 1) {
-        questions.add(rules[first + from + Long.numberOfTrailingZeros(slots)]);
-      }
+      questions.add(rules, first + from, sheet.page.openSlots(entry, from));
     }
     Question[] asked = questions.take();
     Case opened = new Case(sheet, entry, trigger, residuals, asked.length);
@@ -193,15 +191,15 @@ final class Cases {
       sum += each.isClosed() ? 0 : each.sheet.page.prefetch(each.entry);
     }
     for (int i = from; i < to; i++) {
-      Obligation[][] strands = woken.get(i).obligations;
-      sum += strands.length == 0 ? 0 : strands[0][0].sightings().size();
+      Case each = woken.get(i);
+      sum += each.strands() == 0 ? 0 : each.obligations[0][0].sightings().size();
     }
     Prefetch.keep(sum);
   }
 
   /** To ask whole groups about all that is open, at once, could stop this monitor for seconds. */
   private void replaceDissolved(Case open, Shelf shelf) {
-    for (int i = 0; i < open.obligations.length; i++) {
+    for (int i = 0; i < open.strands(); i++) {
       Obligation orphan = open.obligations[i][0];
       if (orphan.source().isDissolved() && !orphan.isReleased()) {
         if (orphan.source().isGroup()

@@ -87,31 +87,20 @@ final class Examiner {
     int first = open.sheet.page.entries().firstRule()[open.entry] + from;
     long met = 0;
     long unclear = slots;
-    // Neighbouring rules mostly read the same strand.
-    int strand = Forms.NO_STRAND;
-    Obligation witness = null;
-    int place = 0;
-    for (long left = open.asWritten(from, slots); left != 0; left &= left - 1) {
+    // Neighbouring rules mostly read the same strand, and are taken together.
+    for (long left = open.asWritten(from, slots); left != 0; ) {
       int form = forms.of(rules[first + Long.numberOfTrailingZeros(left)]);
-      if (forms.strand(form) == Forms.NO_STRAND) {
+      int place = forms.strand(form) == Forms.NO_STRAND ? -1 : open.placeOf(forms.probe(form, 0));
+      Obligation witness = place < 0 ? null : open.soleWitness(place);
+      if (witness == null) {
+        left &= left - 1;
         continue;
       }
-      if (forms.strand(form) != strand) {
-        strand = forms.strand(form);
-        place = open.placeOf(forms.probe(form, 0));
-        witness = open.soleWitness(place);
-        if (witness != null) {
-          table.turnTo(witness, open.anchor());
-        }
-      }
-      if (witness != null) {
-        // No branches: the outcomes could not be predicted.
-        long outcome = table.at(form, witness);
-        long waits = ~outcome >> 63;
-        long isTrue = ~waits & -(outcome - Glances.UNCLEAR);
-        awaited[place] = Math.min(awaited[place], (outcome | ~waits) & Case.NOT_AWAITED);
-        met |= Long.lowestOneBit(left) & isTrue;
-        unclear ^= Long.lowestOneBit(left) & (waits | isTrue);
+      left = table.take(rules, first, left, witness, open.anchor());
+      met |= table.met();
+      unclear &= ~(table.met() | table.waiting());
+      if (table.waiting() != 0) {
+        awaited[place] = Math.min(awaited[place], table.awaited());
       }
     }
     if (met != 0) {

@@ -166,7 +166,7 @@ abstract sealed class GlobalRule {
       if (open.isEmpty()) {
         return;
       }
-      Timeline timeline = new Timeline(knowledge);
+      Timeline timeline = Timeline.forgetful(knowledge);
       decide(timeline.where(rule.term(), Mode.SURELY), Verdict.MET, false);
       if (!open.isEmpty()) {
         decide(timeline.where(rule.term(), Mode.POSSIBLY).complement(), Verdict.BROKEN, false);

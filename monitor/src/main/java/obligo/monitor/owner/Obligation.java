@@ -45,6 +45,9 @@ public final class Obligation extends Agenda.Entry implements Witness {
   private Sightings sightings = Sightings.NONE;
   private @Nullable Ticket ticket;
 
+  /** Whether the ticket has been seen to be admitted, which spares a look at it. */
+  private boolean admitted;
+
   /** How far it was answered before its present ticket, if it has one. */
   private long answeredThrough;
 
@@ -86,10 +89,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
 
   @Override
   public long through() {
-    long through =
-        ticket != null && ticket.admitted()
-            ? Math.max(answeredThrough, source.mark())
-            : answeredThrough;
+    long through = isAdmitted() ? Math.max(answeredThrough, source.mark()) : answeredThrough;
     return through >= last() ? FOREVER : through;
   }
 
@@ -117,6 +117,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
 
   public void issue(Ticket issued) {
     ticket = issued;
+    admitted = false;
   }
 
   /**
@@ -125,6 +126,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
   public void suspend() {
     answeredThrough = through();
     ticket = null;
+    admitted = false;
     if (question.ofState() && sightings.size() > 0) {
       // A settler says nothing of a key that starts off.
       sightings.setState(resume(), question.probes().getFirst().id(), Sightings.OFF);
@@ -160,7 +162,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
    * When it falls due; or its own epoch, however far off that is, until its node has taken it on.
    */
   long lateAfter() {
-    return ticket != null && ticket.admitted() ? due() : Math.min(due(), anchor);
+    return isAdmitted() ? due() : Math.min(due(), anchor);
   }
 
   Source source() {
@@ -185,6 +187,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
       answeredThrough = through();
       source.release(this);
       ticket = null;
+      admitted = false;
     }
   }
 
@@ -198,6 +201,11 @@ public final class Obligation extends Agenda.Entry implements Witness {
       forgetBefore(first);
       pruneAt = Math.max(SIGHTINGS_WORTH_PRUNING, 2 * sightings.size());
     }
+  }
+
+  private boolean isAdmitted() {
+    admitted = admitted || (ticket != null && ticket.admitted());
+    return admitted;
   }
 
   void forgetBefore(long epoch) {

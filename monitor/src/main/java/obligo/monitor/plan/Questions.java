@@ -1,7 +1,6 @@
 package obligo.monitor.plan;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,17 +19,16 @@ public final class Questions {
   private final Plans plans;
   private final Plan plan;
   private final @Nullable Gathered[] recent = new Gathered[SLOTS];
-  private int[] wanted = new int[16];
+  private final int[] wanted;
   private int count;
 
   /** A bit for each probe. */
   private final long[] isWanted;
 
-  private int hash;
-
   public Questions(Plans plans, Plan plan) {
     this.plans = plans;
     this.plan = plan;
+    this.wanted = new int[plan.probes().size() + 1];
     this.isWanted = new long[plan.probes().size() / Long.SIZE + 1];
     clear(new int[0]);
   }
@@ -39,32 +37,35 @@ public final class Questions {
     return plan;
   }
 
-  public void add(int rule) {
+  /** Adds the rules at the places {@code from} on whose bits are set. */
+  public void add(int[] rules, int from, long places) {
     Forms forms = plan.forms();
-    int form = forms.of(rule);
-    int read = forms.probesRead(form);
-    if (count + read + 2 >= wanted.length) {
-      wanted = IntArrays.grow(wanted, count + read + 3);
+    int found = count;
+    for (; places != 0; places &= places - 1) {
+      int form = forms.of(rules[from + Long.numberOfTrailingZeros(places)]);
+      // Most rules read one probe or two. This way neither takes a loop, whose end is hard to
+      // predict.
+      found = want(forms.probe(form, 1), want(forms.probe(form, 0), found));
+      for (int place = 2; place < forms.probesRead(form); place++) {
+        found = want(forms.probe(form, place), found);
+      }
     }
-    // Most rules read one probe or two. This way neither takes a loop, whose end is hard to
-    // predict.
-    want(forms.probe(form, 0));
-    want(forms.probe(form, 1));
-    for (int place = 2; place < read; place++) {
-      want(forms.probe(form, place));
-    }
+    count = found;
   }
 
-  private void want(int probe) {
-    int isNew = (int) (~isWanted[probe >>> 6] >>> probe) & 1;
-    isWanted[probe >>> 6] |= 1L << probe;
-    wanted[count] = probe;
-    count += isNew;
-    hash += isNew * HashCommon.murmurHash3(probe + 1);
+  private int want(int probe, int found) {
+    long word = isWanted[probe >>> 6];
+    isWanted[probe >>> 6] = word | 1L << probe;
+    wanted[found] = probe;
+    return found + ((int) (~word >>> probe) & 1);
   }
 
   /** The questions for the rules added since the last call. Nobody changes the array. */
   public Question[] take() {
+    int hash = 0;
+    for (int i = 0; i < count; i++) {
+      hash += HashCommon.murmurHash3(wanted[i] + 1);
+    }
     int slot = hash & (SLOTS - 1);
     Gathered gathered = recent[slot];
     if (gathered == null || !isAllThatIsWanted(gathered.probes)) {
@@ -83,7 +84,6 @@ public final class Questions {
     int spare = plan.forms().probes();
     isWanted[spare >>> 6] |= 1L << spare;
     count = 0;
-    hash = 0;
   }
 
   private boolean isAllThatIsWanted(int[] probes) {

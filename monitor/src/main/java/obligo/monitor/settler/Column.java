@@ -142,8 +142,8 @@ final class Column {
   /** The rows from {@code start} up to {@code end}. */
   record Stretch(Chains chains, int start, int end) {
     /**
-     * Leaves in {@code hopeful} the watches that are worth a search, and {@linkplain Prefetch
-     * fetches} the rows at which their searches begin.
+     * Leaves in {@code hopeful} the watches that are worth a search: the newest row of their bucket
+     * is in the stretch, and either has their hash or leads to another that is.
      */
     void sift(List<Watch> alike, List<Watch> hopeful) {
       hopeful.clear();
@@ -152,19 +152,29 @@ final class Column {
         return;
       }
       int[] newest = new int[alike.size()];
+      long[] hashes = new long[alike.size()];
       for (int i = 0; i < newest.length; i++) {
-        newest[i] = chains.newest[chains.bucket(alike.get(i).keyHash)] - 1;
+        hashes[i] = alike.get(i).keyHash;
+        newest[i] = chains.newest[chains.bucket(hashes[i])] - 1;
+      }
+      // No branches, so that all the links are waited for at once.
+      int unknownBits =
+          Math.max(Integer.SIZE, Watch.WHOLE - alike.getFirst().asked.fingerprintBits());
+      int[] places = new int[newest.length];
+      int count = 0;
+      for (int i = 0; i < newest.length; i++) {
+        int row = newest[i];
+        long link = chains.links[Math.max(row, start)];
+        long isAlike = (((link ^ hashes[i]) >>> unknownBits) - 1) >>> 63;
+        places[count] = i;
+        count += (start - 1 - row) >>> 31 & ((int) isAlike | (start - (int) link) >>> 31);
       }
       long sum = 0;
-      for (int row : newest) {
-        sum += chains.links[Math.max(row, start)];
+      for (int i = 0; i < count; i++) {
+        hopeful.add(alike.get(places[i]));
+        sum += chains.prefetch(newest[places[i]], start);
       }
       Prefetch.keep(sum);
-      for (int i = 0; i < newest.length; i++) {
-        if (newest[i] >= start) {
-          hopeful.add(alike.get(i));
-        }
-      }
     }
 
     /** Leaves in {@code rows}, newest first, those whose hash begins as the watch's does. */
@@ -223,6 +233,12 @@ final class Column {
         links[linked] = (links[linked] & -1L << Integer.SIZE) | newest[bucket];
         newest[bucket] = linked + 1;
       }
+    }
+
+    /** Reads what a search that begins at this row will next: see {@link Prefetch}. */
+    long prefetch(int row, int start) {
+      return links[Math.max(older(row), start)]
+          + (words.length == 0 ? 0 : words[row * kept.words().length]);
     }
 
     int older(int row) {

@@ -203,9 +203,9 @@ public final class Settler {
     List<Event> toMatch = watched ? epoch.events() : List.of();
     hands.run(
         List.of(
+            () -> takeStates(epoch),
             () -> lookups.fill(toMatch),
-            () -> histories.forEach(history -> history.append(epoch)),
-            () -> takeStates(epoch)),
+            () -> histories.forEach(history -> history.append(epoch))),
         epoch.events().size());
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();

@@ -46,7 +46,11 @@ final class Shard implements Settling {
   public long admit(List<? extends Watch> watches) {
     long work = watches.size() + settler.recall(watches);
     Question noted = null;
-    for (Watch watch : watches) {
+    for (int i = 0; i < watches.size(); i++) {
+      if (i % Prefetch.BUNCH == 0 && !eventWatches.isEmpty()) {
+        eventWatches.prefetch(watches, i);
+      }
+      Watch watch = watches.get(i);
       boolean over = watch.asked.last() <= through() || watch.satisfied();
       if (watch.asked.question().ofState()) {
         stateWatches.add(watch, closed() ? settler.next() : through());
@@ -161,7 +165,14 @@ final class Shard implements Settling {
     }
     boolean onlyThose = epoch.end() == Batch.End.SEAL && !epoch.restate();
     stateWatches.review(onlyThose ? touched : stateWatches.keys(), epoch.epoch());
-    expiries.forEachDueBy(epoch.through(), this::finish);
+    List<Watch> expired = new ArrayList<>();
+    expiries.forEachDueBy(epoch.through(), expired::add);
+    for (int i = 0; i < expired.size(); i++) {
+      if (i % Prefetch.BUNCH == 0) {
+        eventWatches.prefetch(expired, i);
+      }
+      finish(expired.get(i));
+    }
   }
 
   /** The node has closed, and all epochs from this one on are gaps. */

@@ -58,6 +58,21 @@ final class WatchTable {
     link(place);
   }
 
+  /** {@linkplain Prefetch Fetches} what adding or removing a bunch of these will touch. */
+  void prefetch(List<? extends Watch> coming, int from) {
+    int[] places = new int[Math.min(Prefetch.BUNCH, coming.size() - from)];
+    long sum = 0;
+    for (int i = 0; i < places.length; i++) {
+      Watch watch = coming.get(from + i);
+      places[i] = heads[bucket(leadingHalf(watch.keyHash))];
+      sum += rows[ROW * watch.place + NEXT] + (watches[watch.place] == null ? 0 : 1);
+    }
+    for (int place : places) {
+      sum += rows[ROW * place + PREVIOUS];
+    }
+    Prefetch.keep(sum);
+  }
+
   void remove(Watch watch) {
     int place = watch.place;
     int next = rows[ROW * place + NEXT];

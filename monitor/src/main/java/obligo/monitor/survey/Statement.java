@@ -4,6 +4,11 @@ import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Sightings;
 import obligo.monitor.logic.Witness;
 
-/** What one node is known to have said of one standing probe, at the moment. */
-public record Statement(int node, long through, EpochSet gaps, Sightings sightings)
-    implements Witness {}
+/** What one node is known to have said of one standing probe. Only its mark moves on. */
+public record Statement(int node, Statements among, EpochSet gaps, Sightings sightings)
+    implements Witness {
+  @Override
+  public long through() {
+    return among.mark(node);
+  }
+}

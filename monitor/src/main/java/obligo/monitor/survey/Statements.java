@@ -2,6 +2,8 @@ package obligo.monitor.survey;
 
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,6 +26,7 @@ import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Probe;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.StandingProbes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an owner has heard of the probes that its rules read, under one version.
@@ -42,6 +45,9 @@ public final class Statements implements Knowledge {
     final SortedMap<Integer, Sightings> byNode = new TreeMap<>();
     int slowestNeeded = LEAST_WITNESSES;
 
+    /** They serve until other nodes must be called. */
+    Witness @Nullable [] called;
+
     Matter(Probe probe) {
       this.probe = probe;
     }
@@ -59,14 +65,16 @@ public final class Statements implements Knowledge {
 
   private record Slowest(String place, int count) {}
 
+  private record Stragglers(List<Integer> members, List<Integer> slowest) {}
+
   private static final Blemish NO_BLEMISH = new Blemish();
 
   private final Plan plan;
   private final long[] marks;
-  private final Map<Integer, Matter> byProbe = new TreeMap<>();
+  private final Int2ObjectMap<Matter> byProbe = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, Blemish> blemishes = new TreeMap<>();
-  private final Map<Slowest, List<Integer>> slowest = new HashMap<>();
-  private final Map<Integer, Witness[]> called = new HashMap<>();
+  private final Map<Slowest, Stragglers> slowest = new HashMap<>();
+  private boolean marksMoved;
 
   /**
    * Knows nothing yet of the epochs from {@code first} on, and cannot be asked about earlier ones.
@@ -89,12 +97,22 @@ public final class Statements implements Knowledge {
 
   @Override
   public Witness[] witnesses(int probe) {
-    return called.computeIfAbsent(probe, _ -> call(Objects.requireNonNull(byProbe.get(probe))));
+    if (marksMoved) {
+      marksMoved = false;
+      if (!slowest.entrySet().stream().allMatch(this::stillHolds)) {
+        dismissAll();
+      }
+    }
+    Matter matter = Objects.requireNonNull(byProbe.get(probe));
+    if (matter.called == null) {
+      matter.called = call(matter);
+    }
+    return matter.called;
   }
 
   /** Drops what cannot matter from this epoch on. */
   public void forgetBefore(long epoch) {
-    called.clear();
+    dismissAll();
     for (Blemish blemish : blemishes.values()) {
       blemish.gaps = blemish.gaps.intersection(EpochSet.of(epoch, FOREVER));
       blemish.states.forgetBefore(epoch, true);
@@ -110,19 +128,19 @@ public final class Statements implements Knowledge {
   }
 
   int[] probes() {
-    return byProbe.keySet().stream().mapToInt(Integer::intValue).toArray();
+    return byProbe.keySet().intStream().sorted().toArray();
   }
 
   /** Takes an instalment for each of these nodes. */
   void add(int[] nodes, List<Instalment> bulletin) {
-    called.clear();
-    slowest.clear();
+    marksMoved = true;
     for (int i = 0; i < nodes.length; i++) {
       int node = nodes[i];
       Instalment instalment = bulletin.get(i);
       if (!instalment.gaps().isEmpty()) {
         Blemish blemish = blemishes.computeIfAbsent(node, _ -> new Blemish());
         blemish.gaps = blemish.gaps.union(instalment.gaps());
+        dismissAll();
       }
       for (DiaryEntry entry : instalment.entriesAfter(marks[node])) {
         add(node, entry);
@@ -136,6 +154,7 @@ public final class Statements implements Knowledge {
     if (entry.isReset()) {
       reset(node, entry.epoch(), entry.amount());
     } else if (matter != null && StandingProbes.looksAt(matter.probe, node)) {
+      matter.called = null;
       Sightings sightings = matter.byNode.computeIfAbsent(node, _ -> usual(matter, node));
       if (matter.ofState()) {
         sightings.setState(entry.epoch(), entry.probe(), entry.amount());
@@ -146,6 +165,7 @@ public final class Statements implements Knowledge {
   }
 
   private void reset(int node, long epoch, int value) {
+    dismissAll();
     if (value != Sightings.OFF || blemishes.containsKey(node)) {
       blemishes.computeIfAbsent(node, _ -> new Blemish()).states.setState(epoch, 0, value);
     }
@@ -171,6 +191,21 @@ public final class Statements implements Knowledge {
     return copy;
   }
 
+  private boolean stillHolds(Map.Entry<Slowest, Stragglers> known) {
+    return known
+        .getValue()
+        .slowest
+        .equals(slowestOf(known.getValue().members, known.getKey().count));
+  }
+
+  /** Whoever has been called has a place in {@link #slowest}. */
+  private void dismissAll() {
+    if (!slowest.isEmpty()) {
+      slowest.clear();
+      byProbe.values().forEach(matter -> matter.called = null);
+    }
+  }
+
   private Witness[] call(Matter matter) {
     Place.Named place = (Place.Named) matter.probe.strand().place();
     List<Integer> nodes = new ArrayList<>(matter.byNode.keySet());
@@ -179,8 +214,11 @@ public final class Statements implements Knowledge {
         .forEach(nodes::add);
     nodes.addAll(
         slowest.computeIfAbsent(
-            new Slowest(place.name(), matter.slowestNeeded),
-            _ -> slowestOf(place.members(), matter.slowestNeeded)));
+                new Slowest(place.name(), matter.slowestNeeded),
+                _ ->
+                    new Stragglers(
+                        place.members(), slowestOf(place.members(), matter.slowestNeeded)))
+            .slowest);
     return nodes.stream()
         .sorted()
         .distinct()
@@ -188,7 +226,7 @@ public final class Statements implements Knowledge {
             node ->
                 new Statement(
                     node,
-                    marks[node],
+                    this,
                     blemishes.getOrDefault(node, NO_BLEMISH).gaps,
                     matter.byNode.containsKey(node)
                         ? matter.byNode.get(node)
@@ -206,7 +244,7 @@ public final class Statements implements Knowledge {
         furthestFirst.add(node);
       }
     }
-    return List.copyOf(furthestFirst);
+    return furthestFirst.stream().sorted().toList();
   }
 
   private void provideFor(Term term) {

@@ -25,8 +25,9 @@ class GlanceTest {
     Glances glances = new Progression(64).glances(forms);
     int told = 0;
     for (int seed = 0; seed < 50_000; seed++) {
-      int form = forms.of(seed % terms.size());
-      told += forms.strand(form) == 0 && tells(glances, form, forms.term(form), seed) ? 1 : 0;
+      int rule = seed % terms.size();
+      told +=
+          forms.strand(forms.of(rule)) == 0 && tells(glances, rule, terms.get(rule), seed) ? 1 : 0;
     }
     assertThat(told).isGreaterThan(15_000);
   }
@@ -37,7 +38,7 @@ class GlanceTest {
     assertThat(operands(1, 2).shape).isNotEqualTo(operands(1, 1).shape);
   }
 
-  private boolean tells(Glances glances, int form, Term term, int seed) {
+  private boolean tells(Glances glances, int rule, Term term, int seed) {
     var random = new SplittableRandom(seed);
     long anchor = random.nextInt(20);
     long through = anchor - 3 + random.nextInt(12);
@@ -49,17 +50,19 @@ class GlanceTest {
     }
     var node = new Node(Math.max(-1, through), EpochSet.NONE, sightings);
     Knowledge knowledge = _ -> new Witness[] {node};
-    glances.turnTo(node, anchor);
 
-    long outcome = glances.at(form, node);
+    glances.take(new int[] {rule}, 0, 1, node, anchor);
 
-    if (outcome != Glances.UNCLEAR) {
-      long quietThrough = outcome == Glances.TRUE ? -1 : Math.min(outcome - 1, FOREVER / 2);
+    if (glances.met() != 0) {
+      assertThat(new Timeline(knowledge).truthAt(term, anchor)).as("seed %d", seed).isEqualTo(TRUE);
+    }
+    if (glances.waiting() != 0) {
+      long quietThrough = Math.min(glances.awaited() - 1, FOREVER / 2);
       assertThat(new Timeline(knowledge, quietThrough).truthAt(term, anchor))
           .as("seed %d", seed)
-          .isEqualTo(outcome == Glances.TRUE ? TRUE : UNKNOWN);
+          .isEqualTo(UNKNOWN);
     }
-    return outcome != Glances.UNCLEAR;
+    return (glances.met() | glances.waiting()) != 0;
   }
 
   private static Operands operands(int hold, int goal) {

@@ -47,10 +47,18 @@ public final class Spread {
     return starts[symbol];
   }
 
-  /** The symbol whose share has this point, found without a branch to mispredict. */
+  /** The symbol whose share has this point, found with few branches to mispredict. */
   int symbolAt(int point) {
     int low = 0;
-    for (int left = counts.length; left > 1; left -= left >> 1) {
+    int left = counts.length;
+    // Three comparisons at once take hardly longer than one.
+    for (; left >= 4; left -= 3 * (left >> 2)) {
+      int step = left >> 2;
+      int above = (point - starts[low + step]) >> 31;
+      above += ((point - starts[low + 2 * step]) >> 31) + ((point - starts[low + 3 * step]) >> 31);
+      low += (3 + above) * step;
+    }
+    for (; left > 1; left -= left >> 1) {
       low += (left >> 1) & ~((point - starts[low + (left >> 1)]) >> 31);
     }
     return low;

@@ -65,23 +65,24 @@ public final class Docket {
       throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
     }
     Triggers triggers = triggersAt(epoch);
-    triggers.prefetch(events.size());
-    var builder = new Page.Builder(events.size() / 2);
-    IntList cells = new IntArrayList(3 * events.size());
-    int index = 0;
-    for (Event event : events) {
-      int count = triggers.find(event);
+    int[] places = triggers.placesWithRules(events);
+    int[] cells = triggers.cellsOf(events, places);
+    triggers.prefetch(places.length);
+    var builder = new Page.Builder(places.length);
+    IntList floors = new IntArrayList(places.length + cells.length);
+    for (int i = 0; i < places.length; i++) {
+      int type = events.get(places[i]).type();
+      int count = triggers.find(type, cells, i * triggers.mostAxes());
       if (count > 0) {
-        builder.add(index, triggers.found(), count);
-        cells.add(event.type());
-        for (int axis = 0; axis < triggers.axes(event.type()).length; axis++) {
-          cells.add(triggers.floor(axis));
+        builder.add(places[i], triggers.found(), count);
+        floors.add(type);
+        for (int axis = 0; axis < triggers.axes(type).length; axis++) {
+          floors.add(triggers.floor(axis));
         }
       }
-      index++;
     }
     next = epoch + 1;
-    return announce(builder, epoch, cells);
+    return announce(builder, epoch, floors);
   }
 
   /**

@@ -106,7 +106,9 @@ public final class Page {
   /** Reads what a turn of this entry will: see {@link obligo.model.Prefetch}. */
   public long prefetch(int entry) {
     Entries all = entries();
-    return all.open()[all.firstInstance()[entry] >>> 6] + all.rules()[all.firstRule()[entry]];
+    return all.open()[all.firstInstance()[entry] >>> 6]
+        + all.rules()[all.firstRule()[entry]]
+        + all.rules()[all.firstRule()[entry + 1] - 1];
   }
 
   public boolean isOpen(int entry) {

@@ -7,6 +7,7 @@ import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.model.Prefetch;
 import obligo.verdicts.coding.Coder;
 import obligo.verdicts.coding.Odds;
 import obligo.verdicts.docket.Bits;
@@ -149,6 +150,9 @@ final class DecisionCodec {
      * slots of those that are touched.
      */
     void sweep() {
+      Prefetch.table(outlooks, outlooks.length);
+      Prefetch.table(firstRule, outlooks.length);
+      Prefetch.table(stillOpen, outlooks.length);
       int stirring = stirringPhases();
       for (int from = 0; from < outlooks.length; from += Long.SIZE) {
         long found = 0;
@@ -156,10 +160,20 @@ final class DecisionCodec {
           int place = Long.numberOfTrailingZeros(left);
           found |= (long) isTouched(from + place) << place;
         }
+        prefetch(from, found);
         for (; found != 0; found &= found - 1) {
           slots(from + Long.numberOfTrailingZeros(found));
         }
       }
+    }
+
+    private void prefetch(int from, long found) {
+      long sum = 0;
+      for (; found != 0; found &= found - 1) {
+        int entry = from + Long.numberOfTrailingZeros(found);
+        sum += rules[firstRule[entry]] + rules[firstRule[entry + 1] - 1];
+      }
+      Prefetch.keep(sum);
     }
 
     /** A bit for each of 64 entries, set if it is open and in one of these phases. */

@@ -91,7 +91,7 @@ public final class EntryCodec {
       for (int axis = 0; axis < spreads[type].length; axis++) {
         cells[axis] = cell(coder, type, axis, 0);
       }
-      int count = triggers.find(type, cells);
+      int count = triggers.find(type, cells, 0);
       if (count == 0) {
         throw new BadInput("it has an event that triggers no rule");
       }

@@ -88,31 +88,54 @@ public final class Triggers {
   public void prefetch(int events) {
     for (Sieve[] ofType : sieves) {
       for (Sieve sieve : ofType) {
-        sieve.prefetch(events / 4);
+        sieve.prefetch(events);
       }
     }
   }
 
   /** The rules that an event triggers, in ascending order. */
   public int[] rulesOf(Event event) {
-    int count = find(event);
+    List<Event> alone = List.of(event);
+    int[] places = placesWithRules(alone);
+    int count = places.length == 0 ? 0 : find(event.type(), cellsOf(alone, places), 0);
     return Arrays.copyOf(found, count);
   }
 
-  /** Leaves the same at the start of {@link #found}, and returns how many they are. */
-  public int find(Event event) {
-    int type = event.type();
-    if (type < 0 || type >= sieves.length || sieves[type].length == 0) {
-      return 0;
+  /** Where those events are whose types have rules at this owner. */
+  public int[] placesWithRules(List<Event> events) {
+    int[] places = new int[events.size()];
+    int count = 0;
+    for (int place = 0; place < places.length; place++) {
+      int type = events.get(place).type();
+      places[count] = place;
+      count += type < 0 || type >= sieves.length ? 0 : -sieves[type].length >>> 31;
     }
-    for (int axis = 0; axis < axes[type].length; axis++) {
-      cells[axis] = axes[type][axis].cellOf(event);
-    }
-    return find(type, cells);
+    return Arrays.copyOf(places, count);
   }
 
-  /** The same for an event in these cells. */
-  public int find(int type, int[] at) {
+  /**
+   * The cells of the events at these places, {@link #mostAxes} for each. It takes an axis at a
+   * time, so that the searches of many events overlap.
+   */
+  public int[] cellsOf(List<Event> events, int[] places) {
+    int[] all = new int[Math.multiplyExact(places.length, cells.length)];
+    for (int axis = 0; axis < cells.length; axis++) {
+      for (int i = 0; i < places.length; i++) {
+        Event event = events.get(places[i]);
+        if (axis < axes[event.type()].length) {
+          all[i * cells.length + axis] = axes[event.type()][axis].cellOf(event);
+        }
+      }
+    }
+    return all;
+  }
+
+  /**
+   * Leaves the rules of an event at the start of {@link #found}, ascending, and returns how many
+   * they are. Its cells are those from {@code from} on.
+   */
+  public int find(int type, int[] at, int from) {
+    System.arraycopy(at, from, cells, 0, axes[type].length);
     Arrays.fill(floors, 0);
     int count = 0;
     for (Sieve sieve : sieves[type]) {
@@ -120,7 +143,7 @@ public final class Triggers {
         sifted = Arrays.copyOf(sifted, count + sieve.room());
         found = new int[sifted.length];
       }
-      count = sieve.sift(at, floors, sifted, count);
+      count = sieve.sift(cells, floors, sifted, count);
     }
     sort(sifted, count, found);
     return count;
