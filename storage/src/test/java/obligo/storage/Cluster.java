@@ -44,6 +44,7 @@ final class Cluster<R> implements AutoCloseable {
   private final Opener<R> opener;
   private final Map<Integer, Running<R>> running = new ConcurrentHashMap<>();
   private final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+  private volatile Set<Integer> parted = Set.of();
 
   Cluster(Path root, int seats, Opener<R> opener) {
     this.root = root;
@@ -110,6 +111,11 @@ final class Cluster<R> implements AutoCloseable {
 
   void cutOff(int seat) {
     cutOff.add(seat);
+  }
+
+  /** The two no longer reach each other, but both reach the third. */
+  void part(int one, int other) {
+    parted = Set.of(one, other);
   }
 
   /** Starts the process if it is dead, and lets it reach the others. */
@@ -211,7 +217,10 @@ final class Cluster<R> implements AutoCloseable {
   private CompletableFuture<byte[]> call(int from, String process, byte[] request) {
     int to = group.seats().indexOf(process);
     Running<R> callee = running.get(to);
-    if (callee == null || cutOff.contains(from) || cutOff.contains(to)) {
+    if (callee == null
+        || cutOff.contains(from)
+        || cutOff.contains(to)
+        || parted.equals(Set.of(from, to))) {
       return CompletableFuture.failedFuture(new IOException("cannot reach " + process));
     }
     count(request);

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,35 @@ class JournalTest {
       feed(cluster, 3, 6);
       answers.forEach(answer -> assertThat(answer.join()).isInstanceOf(Outcome.Unavailable.class));
       await("the old leader is told", () -> cluster.termLed(old) == 0);
+    }
+  }
+
+  @Test
+  void aFollowerThatAloneMissesTheLeaderBeginsNoTerm() {
+    try (var cluster = Journals.cluster(root, 3)) {
+      cluster.tuning =
+          settings ->
+              new Settings(
+                  settings.process(),
+                  settings.directory(),
+                  40,
+                  Long.MAX_VALUE,
+                  0,
+                  Duration.ofSeconds(1),
+                  4096);
+      feed(cluster.startAll(), 0, 3);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 3));
+      int leader = cluster.leader();
+      long term = cluster.termLed(leader);
+      int follower = (leader + 1) % 3;
+
+      cluster.part(leader, follower);
+      await(
+          "it has given up on the leader",
+          () -> cluster.at(follower).status().leaderSeat().isEmpty());
+
+      assertThat(cluster.at(follower).status().term()).isEqualTo(term);
+      assertThat(cluster.termLed(leader)).isEqualTo(term);
     }
   }
 

@@ -103,6 +103,16 @@ class PartitionTest {
   }
 
   @Test
+  void aLongLogOfFewVerdictsIsNotLeftForARestartToApplyAgain() {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      LongStream.rangeClosed(1, 20).forEach(end -> logUpTo(cluster, end));
+
+      await("there is a snapshot", () -> !cluster.files(0, "snapshot").isEmpty());
+      assertHolds(cluster.at(0), 0, 20);
+    }
+  }
+
+  @Test
   void retentionDropsTheOldestChunks() {
     try (var cluster = Partitions.cluster(root)) {
       // A chunk and a half: these verdicts take eight bytes each.
