@@ -23,7 +23,7 @@ The changes below were measured together, except the election. None has been mea
   and has Ratis stand at once. Thirty failovers of `StorageBenchmark`: median 968 and worst 1,540 ms before, **672 and 684** after. The price: a leader that
   stalls for 0.7 s is now always replaced, where it used to have an even chance. A shorter timeout in Ratis was not tried, since a leader steps down by the same one.
 - **Replaying the journal.** A successor works through all events since the last checkpoint, which could be 30 s old. So the cost depends on
-  *when* the machine is lost. The run that took 2.6 s was cut in its tenth second, and the slower ones later. That the lanes and receipts were to blame was our first
+  *when* the machine is lost. The run that took 2.6 s was cut in its tenth second, and the slower one at full size near its end. That the lanes and receipts were to blame was our first
   guess, and we found nothing for it; that the checkpoint's age was is an inference. A node with replicas now takes one after 250,000 events.
   Followers that run the settler all the time would triple its work, and were not built.
 - **Subscribers.** A relay gave a silent leader 1.5 s. If the others then still refused, it went back to the silent one for 1.5 s more. Now a
@@ -55,14 +55,14 @@ against 1.5 allowed. Those asked a settlement node whose own hub it was.
 ## After a power loss
 
 The log was not slow to elect. A leader counts only once it has applied its log since the last snapshot, with cold code, and a quiet partition took one only every 16 MiB: about
-a quarter of an hour. We restarted the three replicas of a partition with 140 s of the fault check's log and 15 changes of rules, on one core together.
+a quarter of an hour. We restarted the three replicas of a partition with two minutes of the fault check's log and 15 changes of rules, on one core together.
 
 | | they listen | one leads |
 | --- | --- | --- |
 | as 0ac0ee1 | 9.4 s | 22.1 s |
 | with a snapshot after 2 MiB or 4,096 entries | 10.2 s | 18.0 s |
 
-So the wait after listening fell from 12.7 to 7.7 s, and no longer grows with the time since the start. On four cores it fell from 3.9 to 2.1 s, with the first limit below. In a third restart,
+So the wait after listening fell from 12.7 to 7.7 s, and no longer grows with the time since the start. On four cores it fell from 3.4 to 2.1 s, with the first limit below. In a third restart,
 about half of what is left went into starting Ratis, before any vote. These had no start-up cache.
 
 The first limit was 1 MiB (0226a96). Each snapshot seals a chunk, so by arithmetic that would have doubled a busy partition's files. Now only quiet ones have more:
