@@ -76,6 +76,12 @@ final class Slip implements Obligation.Ticket, Asks.Item {
     return slot < Objects.requireNonNull(asked).question().probes().size();
   }
 
+  /** At least as many characters as its key and its parameters have. */
+  long textLength() {
+    Question question = Objects.requireNonNull(obligation).question();
+    return question.hasTexts() ? Values.textLength(trigger) : 0;
+  }
+
   void writeKey(BitWriter out) {
     Values.write(trigger, Objects.requireNonNull(asked).question().strand().key(), out);
   }

@@ -78,7 +78,7 @@ final class UnsentSlips {
     purge();
     long sum = 0;
     for (Slip slip : slips) {
-      sum += epochOf(slip) + slip.trigger().texts().length;
+      sum += epochOf(slip) + slip.trigger().words().length;
     }
     Prefetch.keep(sum);
     slips.sort(Comparator.comparingLong(UnsentSlips::epochOf));
@@ -88,7 +88,7 @@ final class UnsentSlips {
     while (count < Math.min(slips.size(), Asks.MOST_OBLIGATIONS)
         && text < TEXT_A_LETTER
         && epochOf(slips.get(count)) - epochOf(slips.getFirst()) < span) {
-      text += Values.textLength(slips.get(count++).trigger());
+      text += slips.get(count++).textLength();
     }
     Map<Kind, List<Slip>> kinds = new LinkedHashMap<>();
     for (Slip slip : slips.subList(0, count)) {

@@ -43,11 +43,13 @@ record Forecast(Truth truth, long due) {
     }
     // Nearly always it is the end of the claim's own window, so the search looks there first.
     long likely = claim instanceof Term.Until until ? plus(anchor, until.to()) : latest;
-    while (earliest < latest) {
+    // With no deadline it is mostly soon, so then the search begins with short strides.
+    long stride = reach.bounded() ? FOREVER : 1;
+    for (; earliest < latest; stride = Math.min(2 * stride + 1, FOREVER)) {
       long middle =
           earliest <= likely && likely <= latest
               ? Math.min(likely, latest - 1)
-              : earliest + (latest - earliest) / 2;
+              : earliest + Math.min(stride, (latest - earliest) / 2);
       if (new Timeline(knowledge, middle).proves(claim, truth, anchor)) {
         latest = middle;
       } else {

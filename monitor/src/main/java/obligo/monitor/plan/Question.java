@@ -1,5 +1,6 @@
 package obligo.monitor.plan;
 
+import obligo.model.FieldType;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.model.Field;
@@ -20,6 +21,7 @@ public final class Question {
   private final boolean ofState;
   private final boolean keysRepeat;
   private final boolean mayEndEarly;
+  private final boolean hasTexts;
   private final int indexes;
   private final int hash;
   private @Nullable Abridgement abridgement;
@@ -55,6 +57,7 @@ public final class Question {
       sum = 1009 * sum + probe.id();
     }
     this.parameters = List.copyOf(told);
+    this.hasTexts = anyText(strand.key()) || anyText(told);
     this.first = from;
     this.last = to;
     this.everyMark = marks;
@@ -109,6 +112,11 @@ public final class Question {
     return parameters;
   }
 
+  /** Whether its key or one of its parameters is a text. */
+  public boolean hasTexts() {
+    return hasTexts;
+  }
+
   /** The first epoch that it asks about, counted from the trigger's. */
   public long first() {
     return first;
@@ -135,6 +143,15 @@ public final class Question {
             && hash == that.hash
             && version == that.version
             && hasProbes(that.probes));
+  }
+
+  private static boolean anyText(List<Field> fields) {
+    for (Field field : fields) {
+      if (field.type() == FieldType.TEXT) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Within one version a probe's number tells it apart, and a record's equals reads all of it. */

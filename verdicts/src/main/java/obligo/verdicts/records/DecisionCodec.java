@@ -65,6 +65,9 @@ final class DecisionCodec {
   /** How entries have fared in this record, for each situation: answers lag alike on all pages. */
   private final byte[] history = new byte[SITUATIONS];
 
+  /** Touched entries whose slots are yet to be coded. */
+  private final int[] found = new int[Prefetch.BUNCH];
+
   void save(ByteWriter out) {
     odds().forEach(each -> each.save(out));
     customs.save(out);
@@ -154,36 +157,39 @@ final class DecisionCodec {
       Prefetch.table(firstRule, outlooks.length);
       Prefetch.table(stillOpen, outlooks.length);
       int stirring = stirringPhases();
+      int count = 0;
       for (int from = 0; from < outlooks.length; from += Long.SIZE) {
-        long found = 0;
         for (long left = entriesIn(stirring, from); left != 0; left &= left - 1) {
-          int place = Long.numberOfTrailingZeros(left);
-          found |= (long) isTouched(from + place) << place;
+          found[count] = from + Long.numberOfTrailingZeros(left);
+          count += isTouched(found[count]);
         }
-        prefetch(from, found);
-        for (; found != 0; found &= found - 1) {
-          slots(from + Long.numberOfTrailingZeros(found));
+        if (count > found.length - Long.SIZE) {
+          foundSlots(count);
+          count = 0;
         }
       }
+      foundSlots(count);
     }
 
-    private void prefetch(int from, long found) {
+    private void foundSlots(int count) {
       long sum = 0;
-      for (; found != 0; found &= found - 1) {
-        int entry = from + Long.numberOfTrailingZeros(found);
-        sum += rules[firstRule[entry]] + rules[firstRule[entry + 1] - 1];
+      for (int i = 0; i < count; i++) {
+        sum += rules[firstRule[found[i]]] + rules[firstRule[found[i] + 1] - 1];
       }
       Prefetch.keep(sum);
+      for (int i = 0; i < count; i++) {
+        slots(found[i]);
+      }
     }
 
     /** A bit for each of 64 entries, set if it is open and in one of these phases. */
     private long entriesIn(int wantedPhases, int from) {
-      long found = 0;
+      long bits = 0;
       for (int entry = Math.min(from + Long.SIZE, outlooks.length) - 1; entry >= from; entry--) {
         long outlook = outlook(entry);
-        found = found << 1 | (wantedPhases >> phase(outlook) & ~outlook >>> 63);
+        bits = bits << 1 | (wantedPhases >> phase(outlook) & ~outlook >>> 63);
       }
-      return found;
+      return bits;
     }
 
     private int isTouched(int entry) {
@@ -265,11 +271,11 @@ final class DecisionCodec {
     }
 
     private int kindsOf(int from, long slots) {
-      int found = 0;
+      int seen = 0;
       for (; slots != 0; slots &= slots - 1) {
-        found |= 1 << (habits[rules[from + Long.numberOfTrailingZeros(slots)]] & (Habit.KINDS - 1));
+        seen |= 1 << (habits[rules[from + Long.numberOfTrailingZeros(slots)]] & (Habit.KINDS - 1));
       }
-      return found;
+      return seen;
     }
 
     private long oneByOne(long outlook, int from, long open, long given, boolean anyDecided) {

@@ -28,7 +28,7 @@ final class Sieve {
 
   private static final int SHORT_LIST = 32;
 
-  /** A node's first so many rules are copied whether it has them or not, which takes no branch. */
+  /** A node's first so many rules are copied whether it has them or not, which takes no loop. */
   private static final int COPIED = 8;
 
   /** The cells of one axis in which a rule is triggered. */
@@ -74,7 +74,10 @@ final class Sieve {
 
   private int sift(int node, int[] cells, int[] floors, int[] found, int count) {
     int passed = table[node];
-    System.arraycopy(table, node + 1, found, count, Math.max(passed, COPIED));
+    System.arraycopy(table, node + 1, found, count, COPIED);
+    if (passed > COPIED) {
+      System.arraycopy(table, node + 1, found, count, passed);
+    }
     count += passed;
     int at = node + 1 + passed;
     for (int splits = table[at++]; splits > 0; splits--) {
