@@ -11,10 +11,19 @@ public final class BitWriter {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private byte[] bytes = new byte[32];
+  private byte[] bytes;
   private int size;
   private long pending;
   private int pendingBits;
+
+  public BitWriter() {
+    this(0);
+  }
+
+  /** With room for about so many bytes. */
+  public BitWriter(int expectedBytes) {
+    bytes = new byte[expectedBytes + 32];
+  }
 
   public void write(boolean bit) {
     write(bit ? 1 : 0, 1);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The owner's half of a conversation. */
 public final class Asker extends Source {
   private static final int SIGHTINGS_OF_A_REPEATED_KEY = 4;
+  private static final int USUAL_KEY_BYTES = 16;
   private static final int MOST_UNSENT = 50_000;
 
   /** What the two monitors at the ends of one stream have said to each other. */
@@ -159,7 +160,7 @@ public final class Asker extends Source {
   /** Returns the triggers of the obligations that it wrote, in their order. */
   public List<Event> write(BitWriter out) {
     List<Asks.Group> groups = unsent.take(session.rateBits, session.sent, !session.keysRepeat);
-    List<Slip> slips = new ArrayList<>();
+    List<Slip> slips = new ArrayList<>(groups.stream().mapToInt(group -> group.items().size()).sum());
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
     boolean dueSoon = false;
     for (Slip slip : slips) {
@@ -216,7 +217,7 @@ public final class Asker extends Source {
 
   /** No sighting of a fingerprint is believed unless the settler saw the very keys that we hold. */
   private List<Slip> doubted(Answers answers, @Nullable Slip[] sighted, BitReader in) {
-    BitWriter keys = new BitWriter();
+    BitWriter keys = new BitWriter(USUAL_KEY_BYTES * sighted.length);
     boolean anyFingerprint = false;
     int next = 0;
     for (Answers.Run run : answers.runs()) {

@@ -87,7 +87,7 @@ final class UnsentSightings {
 
   private Told sort(long serials, long near) {
     int[] order = Sorting.order(size, row -> roughOrder(row, serials, near), this::compare);
-    BitWriter keysInOrder = new BitWriter();
+    BitWriter keysInOrder = new BitWriter((int) (keys.bits() / Byte.SIZE));
     List<Answers.Run> runs = new ArrayList<>();
     for (int from = 0, to = 0; from < size; from = to) {
       int first = order[from];

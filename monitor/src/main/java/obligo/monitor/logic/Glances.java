@@ -28,6 +28,9 @@ public final class Glances {
   private static final int MOST_PAIRS = 1 << 12;
   private static final char TOO_MUCH = Character.MAX_VALUE;
 
+  /** A row that must make room moves to its neighbour, and stays until that must too. */
+  private static final int NEIGHBOUR = 2;
+
   /** In a row, this stands for {@code FOREVER}: no form that takes a glance reaches so far. */
   private static final int NEVER = 8 * Forms.LONGEST_SPAN;
 
@@ -147,6 +150,7 @@ public final class Glances {
       key = key << Character.SIZE | sighted[forms.probe(form, place)];
     }
     int row = rowOf(key);
+    row ^= rows[row] == key ? 0 : NEIGHBOUR;
     long found = rows[row + 1];
     return rows[row] == key && anchor + (found >> Integer.SIZE) >= 0
         ? found
@@ -173,8 +177,10 @@ public final class Glances {
     if (rowBits < MOST_ROW_BITS && ++misses >> rowBits > 0) {
       rows = new long[2 << ++rowBits];
     }
-    rows[rowOf(key)] = key;
-    rows[rowOf(key) + 1] = word;
+    int row = rowOf(key);
+    System.arraycopy(rows, row, rows, row ^ NEIGHBOUR, 2);
+    rows[row] = key;
+    rows[row + 1] = word;
     return word;
   }
 
@@ -187,7 +193,7 @@ public final class Glances {
       case Term.Since since -> nested(since, since.operands(), knowledge);
       case Term.Not(var claim) -> {
         Forecast inner = forecast(claim, knowledge);
-        yield inner == null ? null : new Forecast((Truth) Terms.not(inner.truth()), inner.due());
+        yield inner == null ? null : new Forecast(inner.truth().opposite(), inner.due());
       }
       case Term.And(var terms) -> forecast(terms, Truth.TRUE, knowledge);
       case Term.Or(var terms) -> forecast(terms, Truth.FALSE, knowledge);
@@ -215,7 +221,7 @@ public final class Glances {
       lastNeutral = Math.max(lastNeutral, isNeutral ? part.due() : FOREVER);
     }
     return firstDecisive < FOREVER
-        ? new Forecast((Truth) Terms.not(neutral), firstDecisive)
+        ? new Forecast(neutral.opposite(), firstDecisive)
         : new Forecast(lastNeutral < FOREVER ? neutral : Truth.UNKNOWN, lastNeutral);
   }
 }

@@ -8,11 +8,17 @@ import java.util.List;
  * builds them, simplified.
  */
 public sealed interface Term {
-  /** {@code UNKNOWN} is final: a gap or a close has put the truth out of reach. */
+  /**
+   * {@code UNKNOWN} is final: a gap or a close has put the truth out of reach.
+   */
   enum Truth implements Term {
     TRUE,
     FALSE,
-    UNKNOWN
+    UNKNOWN;
+
+    Truth opposite() {
+      return this == UNKNOWN ? this : this == TRUE ? FALSE : TRUE;
+    }
   }
 
   /** A term that reads probes. Only these are ever negated. */

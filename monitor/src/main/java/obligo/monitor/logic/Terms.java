@@ -27,9 +27,7 @@ public final class Terms {
 
   public static Term not(Term term) {
     return switch (term) {
-      case TRUE -> FALSE;
-      case FALSE -> TRUE;
-      case UNKNOWN -> UNKNOWN;
+      case Truth truth -> truth.opposite();
       case Claim claim -> new Not(claim);
       case Not(var claim) -> claim;
       case And(var terms) -> new Or(map(terms, Terms::not));

@@ -85,9 +85,10 @@ public final class Timeline {
 
   private EpochSet workOut(Term term, Mode mode) {
     return switch (term) {
-      case Truth.TRUE -> EpochSet.ALL;
-      case Truth.FALSE -> EpochSet.NONE;
-      case Truth.UNKNOWN -> mode == Mode.SURELY ? EpochSet.NONE : EpochSet.ALL;
+      case Truth truth ->
+          truth == Truth.TRUE || (truth == Truth.UNKNOWN && mode == Mode.POSSIBLY)
+              ? EpochSet.ALL
+              : EpochSet.NONE;
       case Term.Count count -> whereCounted(count, mode);
       case Term.Nodes nodes -> whereNodes(nodes, mode).seenWithin(nodes.at(), nodes.at());
       case Term.Until(var operands, long at, long from, long to) ->

@@ -17,6 +17,8 @@ public final class LocalSource extends Source {
   /** By question, because the settler recalls alike watches together if they are neighbours. */
   private final Map<Question, List<OwnWatch>> asked = new LinkedHashMap<>();
 
+  private int waiting;
+
   public LocalSource(int node, Settler settler) {
     super(node);
     this.settler = settler;
@@ -39,7 +41,8 @@ public final class LocalSource extends Source {
 
   /** Hands over what has been asked, and wakes what the settler has reached. Returns its work. */
   long settle() {
-    List<OwnWatch> watches = new ArrayList<>();
+    List<OwnWatch> watches = new ArrayList<>(waiting);
+    waiting = 0;
     asked.values().forEach(watches::addAll);
     long work = watches.isEmpty() ? 0 : settler.admit(watches);
     asked.clear();
@@ -58,6 +61,7 @@ public final class LocalSource extends Source {
     OwnWatch watch = new OwnWatch(what, obligation);
     obligation.issue(watch);
     alike.add(watch);
+    waiting++;
   }
 
   @Override

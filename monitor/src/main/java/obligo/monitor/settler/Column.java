@@ -67,11 +67,9 @@ final class Column {
     }
   }
 
-  /** An event with the fields that probes test. */
-  Event event(int row) {
-    Event event = kept.blank();
-    fill(event, row);
-    return event;
+  /** An event to {@link #fill} with the fields that probes test. */
+  Event blank() {
+    return kept.blank();
   }
 
   long epoch(int row) {
@@ -83,7 +81,7 @@ final class Column {
     return epochs.getLong(low);
   }
 
-  private void fill(Event blank, int row) {
+  void fill(Event blank, int row) {
     int[] slots = kept.words();
     for (int i = 0; i < slots.length; i++) {
       blank.words()[slots[i]] = words[row * slots.length + i];
@@ -142,39 +140,34 @@ final class Column {
   /** The rows from {@code start} up to {@code end}. */
   record Stretch(Chains chains, int start, int end) {
     /**
-     * Leaves in {@code hopeful} the watches that are worth a search: the newest row of their bucket
-     * is in the stretch, and either has their hash or leads to another that is.
+     * A bit for each of up to 64 watches, set if it is worth a search: the newest row of its bucket
+     * is in the stretch, and either has its hash or leads to another that is.
      */
-    void sift(List<Watch> alike, List<Watch> hopeful) {
-      hopeful.clear();
+    long sift(List<Watch> alike, int from) {
+      int count = Math.min(Long.SIZE, alike.size() - from);
       if (start >= end || spareBits(alike.getFirst()) > 0) {
-        hopeful.addAll(start >= end ? List.of() : alike);
-        return;
+        return start >= end ? 0 : -1L >>> -count;
       }
-      int[] newest = new int[alike.size()];
-      long[] hashes = new long[alike.size()];
-      for (int i = 0; i < newest.length; i++) {
-        hashes[i] = alike.get(i).keyHash;
-        newest[i] = chains.newest[chains.bucket(hashes[i])] - 1;
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += chains.newestFor(alike.get(from + i));
       }
       // No branches, so that all the links are waited for at once.
       int unknownBits =
           Math.max(Integer.SIZE, Watch.WHOLE - alike.getFirst().asked.fingerprintBits());
-      int[] places = new int[newest.length];
-      int count = 0;
-      for (int i = 0; i < newest.length; i++) {
-        int row = newest[i];
-        long link = chains.links[Math.max(row, start)];
-        long isAlike = (((link ^ hashes[i]) >>> unknownBits) - 1) >>> 63;
-        places[count] = i;
-        count += (start - 1 - row) >>> 31 & ((int) isAlike | (start - (int) link) >>> 31);
-      }
-      long sum = 0;
+      long hopeful = 0;
       for (int i = 0; i < count; i++) {
-        hopeful.add(alike.get(places[i]));
-        sum += chains.prefetch(newest[places[i]], start);
+        Watch watch = alike.get(from + i);
+        int row = chains.newestFor(watch);
+        long link = chains.links[Math.max(row, start)];
+        long isAlike = (((link ^ watch.keyHash) >>> unknownBits) - 1) >>> 63;
+        hopeful |= ((start - 1 - row) >>> 31 & (isAlike | (start - (int) link) >>> 31)) << i;
+      }
+      for (long left = hopeful; left != 0; left &= left - 1) {
+        sum += chains.prefetch(alike.get(from + Long.numberOfTrailingZeros(left)), start);
       }
       Prefetch.keep(sum);
+      return hopeful;
     }
 
     /** Leaves in {@code rows}, newest first, those whose hash begins as the watch's does. */
@@ -235,8 +228,13 @@ final class Column {
       }
     }
 
-    /** Reads what a search that begins at this row will next: see {@link Prefetch}. */
-    long prefetch(int row, int start) {
+    int newestFor(Watch watch) {
+      return newest[bucket(watch.keyHash)] - 1;
+    }
+
+    /** Reads what a search that has found a first row will next: see {@link Prefetch}. */
+    long prefetch(Watch watch, int start) {
+      int row = newestFor(watch);
       return links[Math.max(older(row), start)]
           + (words.length == 0 ? 0 : words[row * kept.words().length]);
     }

@@ -15,7 +15,6 @@ import obligo.monitor.plan.Probe;
 final class Recall {
   private final History history;
   private final IntArrayList rows = new IntArrayList();
-  private final List<Watch> hopeful = new ArrayList<>();
 
   Recall(History history) {
     this.history = history;
@@ -85,22 +84,29 @@ final class Recall {
       if (column == null) {
         continue;
       }
-      Column.Stretch stretch = column.stretch(target.index(), first, last);
-      stretch.sift(group, hopeful);
-      for (Watch watch : hopeful) {
+      search(group, slot, target, column, column.stretch(target.index(), first, last), latest);
+    }
+  }
+
+  private void search(
+      List<Watch> group, int slot, Probe.Events target, Column column, Column.Stretch stretch, boolean latest) {
+    Event scratch = column.blank();
+    for (int from = 0; from < group.size(); from += Long.SIZE) {
+      for (long hopeful = stretch.sift(group, from); hopeful != 0; hopeful &= hopeful - 1) {
+        Watch watch = group.get(from + Long.numberOfTrailingZeros(hopeful));
         if (!watch.hasEnough(slot)) {
           stretch.find(watch, rows);
-          tell(watch, slot, target, column, latest);
+          tell(watch, slot, target, column, scratch, latest);
         }
       }
     }
   }
 
-  private void tell(Watch watch, int slot, Probe.Events target, Column column, boolean latest) {
+  private void tell(Watch watch, int slot, Probe.Events target, Column column, Event event, boolean latest) {
     for (int i = 0; i < rows.size() && !watch.hasEnough(slot); i++) {
       int row = rows.getInt(latest ? i : rows.size() - 1 - i);
       long epoch = column.epoch(row);
-      Event event = column.event(row);
+      column.fill(event, row);
       if ((watch.hasWholeKey() || watch.mayHaveKey(Keys.hash(event, target.index().fields())))
           && watch.matches(target, event)
           && watch.take(slot, epoch, true)) {

@@ -65,7 +65,7 @@ public abstract class Watch extends Agenda.Entry {
     this.trigger = trigger;
   }
 
-  /** One more event matches the probe in this slot of the question. */
+  /** One more event matches the probe in this slot of the question. It must not be kept. */
   protected abstract void sighted(long epoch, int slot, Event event);
 
   /** From this epoch on, the state has this value. A later word on one epoch overrides. */

@@ -113,7 +113,11 @@ final class WatchTable {
     }
     for (int i = 0; i < kept; i++) {
       Watch watch = watchAt(places[i]);
-      sum += watch.keyHash + watch.trigger.words().length;
+      sum += watch.keyHash + watch.place + rows[ROW * rows[ROW * places[i] + NEXT] + HASH];
+    }
+    for (int i = 0; i < kept; i++) {
+      Watch watch = watchAt(places[i]);
+      sum += watch.lane + watch.trigger.words().length;
     }
     for (int i = 0; i < kept; i++) {
       sum += lookups.event(wanted[i]).words().length;

@@ -38,6 +38,7 @@ public final class Docket {
   private final NavigableMap<Long, Page> pages = new ConcurrentSkipListMap<>();
 
   private final News news = new News();
+  private final Page.Builder nextPage = new Page.Builder();
   private Rulebook rulebook;
   private long next;
   private long nextFolding;
@@ -68,13 +69,12 @@ public final class Docket {
     int[] places = triggers.placesWithRules(events);
     int[] cells = triggers.cellsOf(events, places);
     triggers.prefetch(places.length);
-    var builder = new Page.Builder(places.length);
     IntList floors = new IntArrayList(places.length + cells.length);
     for (int i = 0; i < places.length; i++) {
       int type = events.get(places[i]).type();
       int count = triggers.find(type, cells, i * triggers.mostAxes());
       if (count > 0) {
-        builder.add(places[i], triggers.found(), count);
+        nextPage.add(places[i], triggers.found(), count);
         floors.add(type);
         for (int axis = 0; axis < triggers.axes(type).length; axis++) {
           floors.add(triggers.floor(axis));
@@ -82,7 +82,7 @@ public final class Docket {
       }
     }
     next = epoch + 1;
-    return announce(builder, epoch, floors);
+    return announce(nextPage, epoch, floors);
   }
 
   /**
@@ -212,7 +212,7 @@ public final class Docket {
   public Page.Builder global(long key) {
     Triggers triggers = triggersAt(key);
     int[] rules = key == Page.START ? triggers.onStart() : triggers.globalAt(key);
-    return new Page.Builder(1).add(VerdictSink.NONE, rules, rules.length);
+    return new Page.Builder().add(VerdictSink.NONE, rules, rules.length);
   }
 
   /** Takes over what a saved docket or a report has declared. */

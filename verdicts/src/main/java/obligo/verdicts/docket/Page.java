@@ -1,5 +1,6 @@
 package obligo.verdicts.docket;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
@@ -203,19 +204,12 @@ public final class Page {
 
   /** Gathers the entries of a page, by ascending index. */
   public static final class Builder {
-    private static final int USUAL_RULES = 12;
+    /** Room for more rules than this is given back after use. */
+    private static final int KEPT_ROOM = 1 << 14;
 
-    private final IntArrayList indices;
-    private final IntArrayList firstRule;
-    private final IntArrayList rules;
-
-    /** It has room for about so many entries to begin with. */
-    public Builder(int entries) {
-      indices = new IntArrayList(entries);
-      firstRule = new IntArrayList(entries + 1);
-      rules = new IntArrayList(USUAL_RULES * entries);
-      firstRule.add(0);
-    }
+    private final IntArrayList indices = new IntArrayList();
+    private final IntArrayList firstRule = IntArrayList.of(0);
+    private final IntArrayList rules = new IntArrayList();
 
     /** Takes the first so many of these rules. */
     public Builder add(int index, int[] triggered, int count) {
@@ -232,8 +226,15 @@ public final class Page {
       return rules.isEmpty();
     }
 
+    /** Leaves it empty, to be used again. */
     public Page build(long key) {
-      return new Page(key, indices.toIntArray(), rules.toIntArray(), firstRule.toIntArray());
+      Page page = new Page(key, indices.toIntArray(), rules.toIntArray(), firstRule.toIntArray());
+      for (IntArrayList column : List.of(indices, firstRule, rules)) {
+        column.clear();
+        column.trim(KEPT_ROOM);
+      }
+      firstRule.add(0);
+      return page;
     }
   }
 }

@@ -25,9 +25,6 @@ public final class EntryCodec {
   /** Longer runs of events that trigger nothing are coded as numbers. */
   private static final int USUAL_SKIPS = 16;
 
-  /** A page that says it has more entries must show them before it gets the room. */
-  private static final int MOST_EXPECTED = 1 << 12;
-
   private final Triggers triggers;
   private final Odds numbers = new Odds(3 * Coder.NUMBER_CONTEXTS);
   private final Spread skips = new Spread(USUAL_SKIPS);
@@ -38,6 +35,7 @@ public final class EntryCodec {
   private final Spread[][] spreads;
 
   private final int[][] cellCounts;
+  private final Page.Builder builder = new Page.Builder();
   private int lastType;
 
   EntryCodec(Triggers triggers) {
@@ -78,14 +76,12 @@ public final class EntryCodec {
     if (triggers.types() == 0) {
       throw new BadInput("it has an event, but none is declared");
     }
-    long size = 1 + coder.number(numbers, SIZE, Page.MAX_ENTRIES, 0);
-    int expected = (int) Math.min(size, MOST_EXPECTED);
-    var builder = new Page.Builder(expected);
-    prefetch(expected);
-    triggers.prefetch(expected);
+    int size = 1 + (int) coder.number(numbers, SIZE, Page.MAX_ENTRIES, 0);
+    prefetch(size);
+    triggers.prefetch(size);
     int[] cells = new int[triggers.mostAxes()];
     int index = -1;
-    for (long left = size; left > 0; left--) {
+    for (int left = size; left > 0; left--) {
       index += 1 + skipped(coder, index, 0);
       int type = type(coder, 0);
       for (int axis = 0; axis < spreads[type].length; axis++) {
