@@ -160,7 +160,8 @@ public final class Asker extends Source {
   /** Returns the triggers of the obligations that it wrote, in their order. */
   public List<Event> write(BitWriter out) {
     List<Asks.Group> groups = unsent.take(session.rateBits, session.sent, !session.keysRepeat);
-    List<Slip> slips = new ArrayList<>(groups.stream().mapToInt(group -> group.items().size()).sum());
+    List<Slip> slips =
+        new ArrayList<>(groups.stream().mapToInt(group -> group.items().size()).sum());
     groups.forEach(group -> group.items().forEach(item -> slips.add((Slip) item)));
     boolean dueSoon = false;
     for (Slip slip : slips) {

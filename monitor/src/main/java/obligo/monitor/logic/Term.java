@@ -8,9 +8,7 @@ import java.util.List;
  * builds them, simplified.
  */
 public sealed interface Term {
-  /**
-   * {@code UNKNOWN} is final: a gap or a close has put the truth out of reach.
-   */
+  /** {@code UNKNOWN} is final: a gap or a close has put the truth out of reach. */
   enum Truth implements Term {
     TRUE,
     FALSE,

@@ -3,7 +3,6 @@ package obligo.monitor.logic;
 import static obligo.model.Epochs.plus;
 import static obligo.monitor.logic.Term.Truth.FALSE;
 import static obligo.monitor.logic.Term.Truth.TRUE;
-import static obligo.monitor.logic.Term.Truth.UNKNOWN;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package obligo.monitor.plan;
 
-import obligo.model.FieldType;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.model.Field;
+import obligo.model.FieldType;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -89,7 +89,12 @@ final class Recall {
   }
 
   private void search(
-      List<Watch> group, int slot, Probe.Events target, Column column, Column.Stretch stretch, boolean latest) {
+      List<Watch> group,
+      int slot,
+      Probe.Events target,
+      Column column,
+      Column.Stretch stretch,
+      boolean latest) {
     Event scratch = column.blank();
     for (int from = 0; from < group.size(); from += Long.SIZE) {
       for (long hopeful = stretch.sift(group, from); hopeful != 0; hopeful &= hopeful - 1) {
@@ -102,7 +107,8 @@ final class Recall {
     }
   }
 
-  private void tell(Watch watch, int slot, Probe.Events target, Column column, Event event, boolean latest) {
+  private void tell(
+      Watch watch, int slot, Probe.Events target, Column column, Event event, boolean latest) {
     for (int i = 0; i < rows.size() && !watch.hasEnough(slot); i++) {
       int row = rows.getInt(latest ? i : rows.size() - 1 - i);
       long epoch = column.epoch(row);

@@ -1,8 +1,8 @@
 package obligo.verdicts.docket;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
