@@ -78,6 +78,9 @@ final class AotCache {
       } finally {
         training.destroyForcibly();
       }
+      try (var lines = Files.lines(log)) {
+        lines.filter(line -> line.startsWith(Rehearsal.GOING_ON)).forEach(System.err::println);
+      }
       Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
     }
   }

@@ -11,9 +11,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import obligo.cli.rehearsal.Miniature;
 import obligo.cli.rehearsal.Script;
 import obligo.client.Ledger;
@@ -46,10 +51,15 @@ import obligo.node.report.ReportJson;
  * be loaded, and little code that has yet to be compiled.
  */
 final class Rehearsal {
+  /** How the report of a failed one begins. */
+  static final String GOING_ON = "going on without ";
+
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   /** A machine that is too slow for the whole of it must still come to serve. */
   private static final Duration LIMIT = Duration.ofSeconds(45);
+
+  private static final Duration TIME_TO_END = Duration.ofSeconds(15);
 
   private static final int EPOCH_MS = 50;
   private static final int CHECKPOINT_EPOCHS = 20;
@@ -58,12 +68,12 @@ final class Rehearsal {
   private static final int MOST_EPOCHS_AHEAD = 30;
 
   /** How much is rehearsed. */
-  record Size(int nodes, int epochs, int eventsAnEpoch) {
-    /** Enough to load the classes, and for the quick compiler. */
-    static final Size QUIET = new Size(4, 50, 200);
+  record Size(int nodes, int partitions, int rules, int epochs, int eventsAnEpoch) {
+    /** Enough for the quick compiler. Each replica more would raise the peak of its memory. */
+    static final Size QUIET = new Size(2, 1, 500, 50, 200);
 
     /** Enough for the optimising compiler. Two kinds of node have three each, as a pool needs. */
-    static final Size BUSY = new Size(6, 120, 3_000);
+    static final Size BUSY = new Size(6, 2, 10_000, 120, 3_000);
   }
 
   private final RuleSet rules;
@@ -73,7 +83,7 @@ final class Rehearsal {
 
   Rehearsal(RuleSet whole, Settings settings, Size size, Duration limit) {
     this.untilNanos = System.nanoTime() + limit.toNanos();
-    this.rules = Miniature.of(whole, size.nodes);
+    this.rules = Miniature.of(whole, size.nodes, size.rules);
     this.settings = settings.withClientTls(true);
     this.size = size;
   }
@@ -82,9 +92,10 @@ final class Rehearsal {
    * Takes the arguments of {@link Main}, and starts that process after rehearsing, unless it is
    * restarting and so is awaited. Given no process, it only rehearses, for the {@link AotCache}.
    */
-  public static void main(String[] arguments) throws IOException, InterruptedException {
+  public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length == 1) {
-      var _ = of(DeploymentFile.read(Path.of(arguments[0])), Size.QUIET).run();
+      // Even a failed rehearsal has loaded classes that are worth keeping.
+      attempt(DeploymentFile.read(Path.of(arguments[0])), Size.QUIET);
       System.exit(0);
     }
     try {
@@ -101,24 +112,41 @@ final class Rehearsal {
     Main.main(arguments);
   }
 
-  private static Rehearsal of(Deployment deployment, Size size) {
-    RuleSet whole = WorkloadFolder.load(Path.of(deployment.rules())).ruleSet();
-    return new Rehearsal(whole, deployment.settings(), size, LIMIT);
-  }
-
   /** Rehearses, logging nothing. A failure costs only a slower start, so it is merely reported. */
   private static void attempt(Deployment deployment, Size size) throws InterruptedException {
+    RuleSet whole = WorkloadFolder.load(Path.of(deployment.rules())).ruleSet();
     PrintStream log = System.err;
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));
     try {
-      long beganMs = System.currentTimeMillis();
-      long verdicts = of(deployment, size).run();
-      log.printf(
-          "rehearsed %d verdicts in %d ms%n", verdicts, System.currentTimeMillis() - beganMs);
-    } catch (IOException | RuntimeException e) {
-      log.println("going on without a rehearsal: " + e);
+      log.println(
+          outcome(
+              () -> new Rehearsal(whole, deployment.settings(), size, LIMIT).run(),
+              LIMIT.plus(TIME_TO_END)));
     } finally {
       System.setErr(log);
+    }
+  }
+
+  /** Waits no longer than the limit, whatever the rehearsal is waiting for. */
+  static String outcome(Callable<Long> rehearsal, Duration limit) throws InterruptedException {
+    long beganMs = System.currentTimeMillis();
+    var task = new FutureTask<>(rehearsal);
+    Thread thread = Thread.ofPlatform().name("rehearsal").daemon().start(task);
+    try {
+      long verdicts = task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+      return "rehearsed %d verdicts in %d ms"
+          .formatted(verdicts, System.currentTimeMillis() - beganMs);
+    } catch (ExecutionException e) {
+      return GOING_ON + "a rehearsal: " + e.getCause();
+    } catch (TimeoutException _) {
+      String where =
+          Stream.of(thread.getStackTrace())
+              .map(StackTraceElement::toString)
+              .filter(frame -> frame.contains("obligo."))
+              .findFirst()
+              .orElse("its end");
+      thread.interrupt();
+      return GOING_ON + "the rest of the rehearsal, which waits at " + where;
     }
   }
 
@@ -146,12 +174,22 @@ final class Rehearsal {
 
   private Deployment place() {
     List<Machine> here = List.of(stage());
-    return Placement.plan(
-        DataFolder.WORKLOAD,
-        Placement.spread(rules.topology().nodes(), Set.of(), here),
-        here,
+    Deployment usual =
+        Placement.plan(
+            DataFolder.WORKLOAD,
+            Placement.spread(rules.topology().nodes(), Set.of(), here),
+            here,
+            settings,
+            PortPlan.free());
+    return new Deployment(
+        usual.rules(),
+        usual.secrets(),
         settings,
-        PortPlan.free());
+        usual.processes(),
+        usual.nodes().stream()
+            .map(it -> new Deployment.Node(it.name(), it.partition() % size.partitions, it.seats()))
+            .toList(),
+        usual.partitions().subList(0, size.partitions));
   }
 
   /** Whether a pool pays depends on the real load, so some nodes feed pools and some are asked. */

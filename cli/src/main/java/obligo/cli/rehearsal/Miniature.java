@@ -55,15 +55,19 @@ public final class Miniature {
             .toList();
   }
 
-  /** The same rules under the same numbers. Their sources are still those of the whole. */
-  public static RuleSet of(RuleSet whole, int nodes) {
+  /** Keeps an even sample of the rules, if there are too many. It has no sources. */
+  public static RuleSet of(RuleSet whole, int nodes, int mostRules) {
     var miniature = new Miniature(whole.topology(), nodes);
+    List<Rule> rules = whole.rules();
+    int stride = Math.ceilDiv(rules.size(), mostRules);
     return new RuleSet(
         new Topology(IntStream.range(0, nodes).mapToObj(part -> "n" + part).toList(), Map.of()),
         whole.schema(),
         whole.states(),
-        whole.rules().stream().map(miniature::rule).toList(),
-        whole.sources());
+        IntStream.iterate(0, rule -> rule < rules.size(), rule -> rule + stride)
+            .mapToObj(rule -> miniature.rule(rules.get(rule)))
+            .toList(),
+        List.of());
   }
 
   /** Nodes of a kind are in the same groups. The most numerous come first. */

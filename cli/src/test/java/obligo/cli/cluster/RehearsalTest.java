@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import obligo.language.RuleSet;
 import obligo.language.WorkloadFolder;
 import obligo.node.deployment.Settings;
@@ -13,9 +14,17 @@ class RehearsalTest {
   @Test
   void theDeploymentsOwnRulesGetVerdictsFromRealServers() throws Exception {
     RuleSet rules = WorkloadFolder.load(Path.of("../examples/response")).ruleSet();
-    var size = new Rehearsal.Size(4, 60, 200);
+    var size = new Rehearsal.Size(2, 1, 10, 60, 200);
 
     assertThat(new Rehearsal(rules, Settings.DEFAULT, size, Duration.ofMinutes(5)).run())
         .isGreaterThan(1_000);
+  }
+
+  @Test
+  void oneThatIsStuckDoesNotHoldUpTheStart() throws Exception {
+    var never = new CompletableFuture<Long>();
+
+    assertThat(Rehearsal.outcome(never::join, Duration.ofMillis(1))).startsWith("going on");
+    never.complete(0L);
   }
 }

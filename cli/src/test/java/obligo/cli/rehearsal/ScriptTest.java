@@ -61,7 +61,7 @@ class ScriptTest {
   }
 
   private static long[] play(RuleSet whole) {
-    RuleSet rules = Miniature.of(whole, CAST);
+    RuleSet rules = Miniature.of(whole, CAST, 100);
     List<List<Batch>> epochs = Stream.generate(new Script(rules, 400)::next).limit(60).toList();
     long[] verdicts = new long[Verdict.values().length];
     Backtest.run(
