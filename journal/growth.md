@@ -76,14 +76,65 @@ events a second for pairs of nodes, and 1,200 at 1,800,000 for a settler and a h
 
 Not built: larger partitions for larger clusters. That would quarter the packets between hubs for each doubling, but doubles what a hub logs.
 
+## Every process holds every rule
+
+An idle process's live heap grew 2.9 times from 400 nodes to 4,000, against an aim of two. I expected the compiled rules to be to blame, and meant to compile
+them on demand. A class histogram said otherwise: the plan was a tenth of the growth, and the rules' *text* a third.
+
+| step | 400 nodes, MB | 4,000 nodes, MB | ratio |
+| --- | --- | --- | --- |
+| before (`948c3d6`) | 15.5 | 44.4 | 2.87 |
+| the text is kept compressed; equal tests and variables are shared (`7664aaf`) | 14.0 | 29.7 | 2.12 |
+| rules of one formula share one `RulePlan`; a deployment's names are interned | 13.7 | 27.4 | 2.00 |
+| equal triggers are shared (`1b3ecd2`) | 13.7 | 26.7 | 1.95 |
+| with the engine's changes (`02c8d67`) | 13.7 | 26.4 | 1.93 |
+
+Not built: holding only the rules that a node can trigger or be asked. Here a region can trigger four rules in five, and is asked by the rest.
+Nor dropping the text: a change of the rules is a patch to it.
+
+## The last epoch was late
+
+In three runs of four at 4,000 nodes, about 500 verdicts took up to 518 ms, the slowest always of the last epoch. It was not the size of the cluster. A close
+makes every open instance `undecided`, each with its evidence, and the verdicts that the last epoch proves were still on their way. They queued behind
+it for the log. Only a busy node has enough open for that, so 80 nodes at 4,000,000 events a second show it better.
+
+| design | max at 80 nodes | at 4,000 |
+| --- | --- | --- |
+| a node takes its close at once (`64a7671`; `65494dc` at 4,000) | 1,379 ms, 362 late | 518 ms, 484 late |
+| **it takes it when the last epoch's record is due** (`99221a7`; `02c8d67` at 4,000) | 423 ms | 457 ms |
+| the simulator waits a second before it closes, as the benchmark does | not built: it would only hide it | |
+| records put `undecided` last | not built: the flood is in the window before the other verdicts exist | |
+
+The price is that what a close ends is `undecided` up to half a second later. A flood of `broken` verdicts would still hold up those behind it.
+
+## Diaries while a node is away
+
+A hub kept its nodes' diaries back to the floor, and the floor stands still while any node is away. `GathererTest` showed it: one node that sights
+100 probes in each epoch had left 501,000 entries at its hub after 500 s. A reading owner that falls silent did the same.
+
+Now, every five seconds, a diary of over 32,768 entries loses what all listening owners have heard (`1b3ecd2`). An owner that wants more has it read from
+the node's journal again, as after a hub's restart. The other owners wait for that node meanwhile.
+
+Not built: making the node wait until the slowest owner has heard. One lost hub would then stop every other hub's rules.
+With the limit set to nothing and a cut every 400 ms, 600 seeds held every invariant.
+
+This bounds the gatherer, not the owner. An instance that waits for the absent node needs what the others said of its epochs, so its owner keeps that:
+16 bytes for each node, probe and epoch with a sighting or a change. A node that is asked about a long stretch also reads all of it at once.
+
+## The status
+
+One process asked all the others, which took 7.7 s at 1,224 processes, and 2.5 s once it had its connections. Now a deputy for each 64 processes of a site asks
+those (`39a5f93`). It answers after 700 ms at most, and whoever it did not bring is asked directly, so a lost deputy hides nobody. The hubs would have been
+the natural deputies, but they are the busiest processes. This was tried with made-up reports of 1,000 processes, and on six real ones in squads of two;
+it has not been timed at size. A silent process now costs 700 ms more, which was more than the command would wait, until that was changed too.
+
 ## What still grows
 
-- **A hub's and a settler's links**, by about one for every 25 or 50 nodes. A hub also keeps a mark for each node, and reads them when it decides.
-- **Conversations are never forgotten.** A wire goes to any region, so after some ten minutes a region has written to nearly all. At 400 nodes, the
-  idlest one grew from 39 peers and 322 kB after 14 s to 212 peers and 887 kB after 204 s. That is at most 3.3 kB a peer, so I expect
-  about 12 MB at 4,000 nodes, which the short runs do not show. Forgetting needs a farewell that both ends agree on.
-- **Every process holds every rule**, with its text.
-- **The status and the console** ask every process from one.
-- **The busiest region** has 266,000 events a second of its own. Its monitor took 1.2 to 2.1 s of CPU a second in the simulator, with cold caches, and
-  it is one thread. In three runs of four, about 500 verdicts took up to 518 ms. The slowest was always of its last epoch, when
-  all ledgers close; I did not find the cause.
+- **A hub's packets**, from 1,276 a second to 3,878, since every hub writes to every other. At a tenth of the rate, 4,000 nodes' hubs still had 2,667, and
+  took 48 ms a second in all, so this is about a twentieth of a core. Not built: a second level of hubs. It would add two hops to thin flows, which have
+  neither the time nor the bytes to spare.
+- **A settler's links**, by about one for every 150 nodes.
+- **Conversations are never forgotten.** After three minutes at 1,200 nodes, a quiet region had 1,198 peers, in a live heap of 38 MB. A peer took at most 3.3 kB.
+  One at rest now gives up its agenda, which by arithmetic is 0.7 kB of that, so I expect about 10 MB at 4,000 nodes. Forgetting was not built. Both ends' codecs
+  must drop their state together, which takes a farewell and its acknowledgement, and at 4,000 nodes that would be paid for nearly every wire.
+- **The busiest region** has 266,000 events a second of its own. Its monitor took 0.9 s of CPU a second in the simulator, and it is one thread.
