@@ -89,7 +89,7 @@ them on demand. A class histogram said otherwise: the plan was a tenth of the gr
 | equal triggers are shared (`1b3ecd2`) | 13.7 | 26.7 | 1.95 |
 | with the engine's changes (`02c8d67`) | 13.7 | 26.4 | 1.93 |
 
-Not built: holding only the rules that a node can trigger or be asked. Here a region can trigger four rules in five, and is asked by the rest.
+Not built: holding only the rules that a node can trigger or be asked. Here a region can trigger four rules in five, and is asked by most of the rest.
 Nor dropping the text: a change of the rules is a patch to it.
 
 ## The last epoch was late
