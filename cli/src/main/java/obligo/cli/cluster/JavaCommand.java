@@ -1,8 +1,6 @@
 package obligo.cli.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,14 +11,8 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.ProcessSpec;
 
-/**
- * The argument list that starts a process. Every process begins small and may grow large, since any
- * replica may take over from a busy node. {@code OBLIGO_PROCESS_OPTS} adds options, which win.
- */
+/** The argument list that starts a process. {@code OBLIGO_PROCESS_OPTS} adds options, which win. */
 public final class JavaCommand {
-  private static final long LEAST_HEAP_LIMIT_MIB = 3 * 1024;
-  private static final long MOST_HEAP_LIMIT_MIB = 8 * 1024;
-
   /** A rehearsal takes some ten seconds of a core, and three times that for a busy process. */
   private static final int MOST_REHEARSALS_TO_A_CORE = 3;
 
@@ -28,25 +20,6 @@ public final class JavaCommand {
    * With fewer processes to a core, and no rehearsal, making a cache takes longer than it saves.
    */
   private static final int CACHED_FROM_TO_A_CORE = 8;
-
-  /**
-   * Events live for seconds, so nearly all are promoted and then die. Left to itself, any collector
-   * fills the heap to its limit with them; these settings keep the heap near what is alive. Marking
-   * must begin below the share that is kept in use (35% against 45%), or a heap that has once grown
-   * never shrinks.
-   */
-  private static final List<String> COLLECTOR =
-      List.of(
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=30",
-          "-XX:MaxTenuringThreshold=1",
-          "-XX:GCTimeRatio=1",
-          "-XX:-G1UseAdaptiveIHOP",
-          "-XX:InitiatingHeapOccupancyPercent=35",
-          "-XX:MinHeapFreeRatio=20",
-          "-XX:MaxHeapFreeRatio=55",
-          "-XX:MetaspaceSize=96m",
-          "-XX:TrimNativeHeapInterval=20000");
 
   /**
    * A monitor's loops are long, but their methods are called only ten times a second. Left to
@@ -64,12 +37,15 @@ public final class JavaCommand {
           "-XX:-UseProfiledLoopPredicate");
 
   private final Path deploymentFile;
+  private final List<ProcessSpec> onMachine;
   private final boolean crowded;
   private final Class<?> main;
   private final List<String> cacheOptions;
 
-  /** For a machine that runs this many processes. */
-  public JavaCommand(Path deploymentFile, int processes) throws InterruptedException {
+  /** For a machine that runs these processes. */
+  public JavaCommand(Path deploymentFile, List<ProcessSpec> onMachine) throws InterruptedException {
+    int processes = onMachine.size();
+    this.onMachine = onMachine;
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
     int cores = Runtime.getRuntime().availableProcessors();
     this.crowded = processes > cores;
@@ -88,12 +64,11 @@ public final class JavaCommand {
 
   public List<String> of(ProcessSpec process) {
     List<String> options = new ArrayList<>(cacheOptions);
-    options.addAll(COLLECTOR);
+    options.addAll(Heap.here().optionsFor(process, onMachine));
+    options.addAll(List.of("-XX:MetaspaceSize=96m", "-XX:TrimNativeHeapInterval=20000"));
     options.addAll(COMPILERS);
-    if (process.busy()) {
-      options.add("-Xms256m");
-    } else {
-      options.addAll(List.of("-Xms96m", "-XX:ActiveProcessorCount=2"));
+    if (!process.busy()) {
+      options.add("-XX:ActiveProcessorCount=2");
       if (crowded) {
         // Several optimising compilers to a core would starve the work that they are to speed up.
         options.add("-XX:TieredStopAtLevel=1");
@@ -108,7 +83,7 @@ public final class JavaCommand {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
         List.of(
-            "-Xmx" + heapLimitMib() + "m",
+            Heap.here().limit(),
             "-XX:+UseCompactObjectHeaders",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
@@ -135,11 +110,5 @@ public final class JavaCommand {
         .splitAsStream(System.getProperty("java.class.path"))
         .map(entry -> Path.of(entry).toAbsolutePath())
         .toList();
-  }
-
-  private static long heapLimitMib() {
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    long memoryMib = system.getTotalMemorySize() >> 20;
-    return Math.clamp(memoryMib / 2, LEAST_HEAP_LIMIT_MIB, MOST_HEAP_LIMIT_MIB);
   }
 }

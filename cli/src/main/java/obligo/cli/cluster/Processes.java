@@ -49,7 +49,7 @@ public final class Processes implements AutoCloseable {
   static Processes start(Path deploymentFile, List<ProcessSpec> specs, Runnable cleanUp)
       throws IOException, InterruptedException {
     Path logs = Files.createDirectories(deploymentFile.toAbsolutePath().resolveSibling("logs"));
-    var java = new JavaCommand(deploymentFile, specs.size());
+    var java = new JavaCommand(deploymentFile, specs);
     var processes = new Processes(cleanUp);
     Runtime.getRuntime().addShutdownHook(processes.stopOnExit);
     try {
