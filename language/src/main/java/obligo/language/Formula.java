@@ -1,6 +1,7 @@
 package obligo.language;
 
 import java.util.List;
+import java.util.stream.Stream;
 import obligo.model.EventType;
 
 /**
@@ -8,6 +9,27 @@ import obligo.model.EventType;
  * Eventually} and {@link Once}.
  */
 public sealed interface Formula {
+  /** Every atom in it, in the order of the text. */
+  default Stream<Atom> atoms() {
+    return switch (this) {
+      case Atom atom -> Stream.of(atom);
+      case Nodes nodes -> Stream.of(nodes.atom());
+      case Count count -> Stream.of(count.atom());
+      case Not(var operand) -> operand.atoms();
+      case And(var operands) -> operands.stream().flatMap(Formula::atoms);
+      case Or(var operands) -> operands.stream().flatMap(Formula::atoms);
+      case Implies(var premise, var conclusion) ->
+          Stream.concat(premise.atoms(), conclusion.atoms());
+      case Eventually(_, var operand) -> operand.atoms();
+      case Always(_, var operand) -> operand.atoms();
+      case Once(_, var operand) -> operand.atoms();
+      case Historically(_, var operand) -> operand.atoms();
+      case Until(var hold, _, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
+      case Unless(var hold, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
+      case Since(var hold, _, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
+    };
+  }
+
   /** Something that holds or not at each node in each epoch. */
   sealed interface Atom extends Formula {
     List<FieldTest> tests();

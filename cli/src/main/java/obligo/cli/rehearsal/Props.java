@@ -7,11 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import obligo.language.Comparison;
 import obligo.language.FieldTest;
-import obligo.language.Formula;
-import obligo.language.Formula.Atom;
 import obligo.language.Literal;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
@@ -35,29 +32,8 @@ final class Props {
       if (rule.trigger() instanceof Trigger.OnEvent trigger) {
         trigger.tests().forEach(this::note);
       }
-      atomsOf(rule.formula()).forEach(atom -> atom.tests().forEach(this::note));
+      rule.formula().atoms().forEach(atom -> atom.tests().forEach(this::note));
     }
-  }
-
-  static Stream<Atom> atomsOf(Formula formula) {
-    List<Formula> parts =
-        switch (formula) {
-          case Atom _ -> List.of();
-          case Formula.Nodes nodes -> List.of(nodes.atom());
-          case Formula.Count count -> List.of(count.atom());
-          case Formula.Not(var operand) -> List.of(operand);
-          case Formula.And(var operands) -> operands;
-          case Formula.Or(var operands) -> operands;
-          case Formula.Implies(var premise, var conclusion) -> List.of(premise, conclusion);
-          case Formula.Eventually(_, var operand) -> List.of(operand);
-          case Formula.Always(_, var operand) -> List.of(operand);
-          case Formula.Once(_, var operand) -> List.of(operand);
-          case Formula.Historically(_, var operand) -> List.of(operand);
-          case Formula.Until(var hold, _, var goal) -> List.of(hold, goal);
-          case Formula.Unless(var hold, var goal) -> List.of(hold, goal);
-          case Formula.Since(var hold, _, var goal) -> List.of(hold, goal);
-        };
-    return formula instanceof Atom atom ? Stream.of(atom) : parts.stream().flatMap(Props::atomsOf);
   }
 
   static Literal valueOf(Event event, Field field) {

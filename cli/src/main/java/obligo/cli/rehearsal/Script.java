@@ -66,7 +66,7 @@ public final class Script {
     this.surveyed =
         rules.rules().stream()
             .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
-            .flatMap(rule -> Props.atomsOf(rule.formula()))
+            .flatMap(rule -> rule.formula().atoms())
             .distinct()
             .toList();
   }
