@@ -57,11 +57,82 @@ compiled with a whole core, against 16% above. Earlier on those machines, `unadd
 machines' slowing, the later code, and one change of ours: in the row above, a busy process did the backtest as well, and now it sends more events through the real servers in its place.
 Forbidding the optimising compiler its speculation (`PerMethodTrapLimit=0`) was tried in one of those runs, and changed less than the runs differed.
 
-**What is left.** The first 2 to 16 seconds are late, by up to 6 s. In the first row one driver's subscriber got nothing for 17 s, while its
+**What was left.** The first 2 to 16 seconds were late, by up to 6 s. In the first row one driver's subscriber got nothing for 17 s, while its
 machine was saturated and the other drivers got their verdicts; we did not find why, and did not see it again.
 
-**Not built.** Rehearsing on the deployment's own rules needs events that trigger them. Lower compiler thresholds were not tried: the
+**Not built then.** Rehearsing on the deployment's own rules needs events that trigger them. Lower compiler thresholds were not tried: the
 machines that were late had no CPU to spare for more compiling.
 
 **What failed.** We first compared on one shared machine, with 12 nodes. Two runs without a rehearsal had longest delays of
 0.8 and 2.0 s, and two with it 1.9 and 11.8 s, while other work took the load average from 65 to 175. That measured the other work.
+
+## What was being compiled
+
+All the above guessed. This time we logged the compilers (`-XX:+LogCompilation`) of a region at 50,000 events a second, at `3f6b3a8`. In the first 10 s of load C2 worked
+for 3.9 s, and **2.7 s of that was on methods that the rehearsal had compiled already**. About a hundred guesses had failed: 61 branches never taken before, and 39 classes never
+seen. Each failure threw away a method of 15 to 40 KB, with all that had been copied into it. And many were compiled twice: once for the loop that was running, and once whole.
+A monitor's methods loop over an epoch, and are called ten times a second, while the JVM wants 600 calls before it compiles one whole.
+
+So there were two levers: make compiling cheaper, and guess better.
+
+### Cheaper
+
+Four nodes and the log, seven JVMs on six cores of a shared machine, 160,000 events a second, the old rehearsal. One run each. The engine's speed is from `bench-engine`, all rows at once on different cores.
+
+| settings | C2 in the first 8 s, all processes, % of a core | worst delay in the first 4 s, ms | engine, thousand events a second |
+| --- | --- | --- | --- |
+| the JVM's own | 300 | 1,535 | 335 |
+| no guessing (`PerMethodTrapLimit=0`) | 295 | 2,559 | |
+| less inlining of compiled code (`InlineSmallCode=800`) | 166 | 575 | |
+| less inlining of every kind, no unrolling | 92 | 463 | 310 |
+| the same, and no guessing | 78 | 479 | |
+| still less | 47 | 431 | 315 |
+| methods and not loops: no replacement on the stack, and whole methods after 20 calls | 104 | 463 | 355 |
+| the same, with `InlineSmallCode=1000` | 76 | 447 | |
+| the same, with less inlining of every kind | 36 | 415 | 286 |
+| C1 alone | 0 | 399 | 238 |
+
+- Forbidding guesses only makes every method larger. Compiling methods and not loops costs nothing. Less inlining costs 6 to 19%.
+- **Chosen:** methods and not loops, though a loop of five million turns is still compiled where it runs; `InlineSmallCode=1000`; `FreqInlineSize=120`; and no loop predicates from profiles, which were
+  the most common failed guess once the rehearsal was better. In a second trial the engine did 294 and 298 with the JVM's settings, 317 and 354 with methods and not loops, and 290 and 316 with
+  `InlineSmallCode` as well. The last two settings were not timed on it.
+- We tried to do without the limits on inlining, for the engine's sake. Then the rehearsal below did not finish in its time on these cores, and the region's C2 was back at 65%.
+- Without the cache's method profiles (`-XX:-AOTReplayTraining`) the region's C2 was 63% against 102%, in one pair; plain runs range from 69 to 102. We did not follow that up.
+- A lower priority for compilers was not tried again.
+
+### Better guesses: the deployment's own rules (bded8a5)
+
+"Needs events that trigger them" turned out to be 650 lines, in `cli/rehearsal`.
+
+- A **miniature** moves the rules onto a cast of six nodes, taken in turn from each kind of node that the groups tell apart.
+- A **story** is an event that triggers some rule, and the events that the triggered rules hope for, one of each type. It solves nothing. Values come from the rules' own constants.
+- The **script** retells 1,500 stories with new keys, with bursts, heavy and thin flows, and states that move.
+- Half the cast feeds pools and half is asked, since only the real load can say which pays. There are checkpoints, and a subscriber with a filter. No node is closed.
+
+Its first version chose rules evenly. That gave 16 instances an event, where `meridian` has 2.6, and 7% broken. Rules are mostly about rare events, so stories with few instances are now told more often:
+7 instances, and 2.5% broken. On the four other businesses, 0.3 to 7% of the decided instances are broken.
+
+The same four nodes, with a region, a settlement node and a log process marked busy. Three pairs, alternately, `3f6b3a8` against 821b5d7:
+
+| | before | after |
+| --- | --- | --- |
+| C2 in the first 8 s, % of a core: the region | 75, 94, 86 | 13, 6, 16 |
+| the settlement node | 67, 67, 44 | 5, 8, 13 |
+| the log process | 26, 25, 22 | 3, 7, 6 |
+| worst delay in the first 4 s, ms | 543, 479, 639 | 431, 383, 447 |
+| worst steady delay, which was in a burst, ms | 541, 1,291, 553 | 552, 493, 490 |
+| all serve after, s | 22, 21, 20 | 39 (making the cache), 25, 27 |
+| largest RSS, MiB | 754, 731, 757 | **1,155, 1,150, 1,083** |
+
+At full size, one run of `unaddressed` at bfc27c2 took at most 607 ms in second 0 and 545 ms after the warm-up, against 3,951. C2 took 16 to 21% of a core in two log processes, against 50 and 101. That run also had
+[cheaper subscriptions](filtering-subscriptions.md), and other work on the engine.
+
+### What went wrong
+
+- **The rehearsal became the peak of a quiet process's memory**: a median of 359 to 419 MiB at full size, against 283 under load. We blamed the heap, which did swell where pauses were long, but limiting its growth
+  changed nothing, nor did rehearsing a tenth of the rules. It was the 18 replicas, with 300 threads and their buffers. A quiet process now rehearses two nodes and one partition. With two such to a core, the peak is
+  256 to 293 MiB, against 368 and 373 (and 311 and 323 with the old rehearsal), and it takes 9 s of CPU against 15.
+- **On one machine of 132 the cache's training run never ended**, and its log was lost. It did not exit if the rehearsal threw, which may be all there was to it. We could not make it happen again in 246 rehearsals on
+  two cores. Now any rehearsal is abandoned after 60 s, and says where it was.
+
+**What is left.** Some verdicts of the first seconds still take 500 to 700 ms at full size. A process that restarts does not rehearse, and new rules are not rehearsed. On a machine too slow to finish in 45 s, the rest is compiled under load.
