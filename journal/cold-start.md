@@ -70,7 +70,7 @@ machines that were late had no CPU to spare for more compiling.
 
 All the above guessed. This time we logged the compilers (`-XX:+LogCompilation`) of a region at 50,000 events a second, at `3f6b3a8`. In the first 10 s of load C2 worked
 for 3.9 s, and **2.7 s of that was on methods that the rehearsal had compiled already**. About a hundred guesses had failed: 61 branches never taken before, and 39 classes never
-seen. Each failure threw away a method of 15 to 40 KB, with all that had been copied into it. And many were compiled twice: once for the loop that was running, and once whole.
+seen. A failure throws away a whole method, with all that was copied into it, and the dearest were of 15 to 40 KB. And many were compiled twice: once for the loop that was running, and once whole.
 A monitor's methods loop over an epoch, and are called ten times a second, while the JVM wants 600 calls before it compiles one whole.
 
 So there were two levers: make compiling cheaper, and guess better.
