@@ -80,6 +80,21 @@ So both stay: columns are 3 to 6% shorter for uuids, and `Series` cannot wait fo
 `Series` for texts, and for numbers where rows are few (`9833d74`). In the simulator, with 4 nodes that look for serial texts at a group of 12,
 the bytes between nodes and hubs fell from 51.9% to 14.5% of central forwarding. `unaddressed` at 40 nodes and the four other businesses showed no change.
 
+### The changes from `3f6b3a8` to `ffafecc`
+
+The same reader went through these as they landed, looking for a wrong, missing or repeated verdict, a lost event or a race: the settler's shards,
+glances by table, stretches of verdicts, early elections, cut diaries and the rehearsal. None was found. Beside that, 4,200 fresh seeds held every invariant,
+at three of those commits, with the shards on real threads.
+
+| found | done |
+| --- | --- |
+| A snapshot after each MiB of log would have made up to 16 times as many chunks, and every snapshot lists them all | it is taken less often (`9f1c2c8`). The list still grows for as long as the archive is kept |
+| A rehearsal waited for its ledgers without limit | it has one (`6da0895`) |
+| `status` gave up after 3 s, but a deputy and then a paused process take 3.2 | it waits for 6 |
+| The rehearsal walked formulas with a copy of the baseline's code | `Formula.atoms` (`ffafecc`) |
+
+The hot loops now hold much arithmetic in place of branches (`Glances`, `Column`, `Sieve`). It is right as far as reading and the simulator can tell, but it is the hardest code here to read.
+
 ## Inputs at the edges
 
 The simulator drew texts from six harmless ones, no key came more than a few times an epoch, and no look-back was
