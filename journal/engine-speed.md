@@ -3,8 +3,77 @@
 **The aim** is 500,000 events a second on one core with Meridian's 5,000 rules, and at most twice the time an event
 with ten times the rules, a hundred times the shapes, or deadlines a thousand times longer.
 
-**The rate is missed, at about 350,000; the three ratios hold.** A 32-core AMD EPYC virtual machine that ran nothing else, though
-its host did. Three runs of each commit in turn, in thousands of events a second, the log's register included:
+**The rate is missed, at about 440,000; the three ratios hold.** A 32-core AMD EPYC virtual machine that ran nothing else, though
+its host did. Three rounds of each commit in turn, each of six runs side by side on a core of their own, collector and compiler included:
+
+    taskset -c N ./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 30 --strain NAME
+
+| thousands of events a second | before (3f6b3a8) | after (6c3c8b3) | time an event against none, after |
+| --- | --- | --- | --- |
+| **as written**, the median of each round's three | 328, 333, 361 | **444, 421, 480** | |
+| the least and the most of all nine | 321, 385 | 397, 483 | |
+| ten times the rules | 352, 344, 351 | 421, 428, 438 | 1.05, 0.98, 1.10 |
+| a hundred times the shapes | 262, 271, 281 | 333, 319, 381 | 1.33, 1.32, 1.26 |
+| deadlines 1,000 times longer | 188, 195, 211 | 249, 231, 254 | 1.78, 1.83, 1.89 |
+
+No verdict was wrong; with the longer deadlines they are not checked. That last ratio has little room left. The benchmark and its
+heap are as they were. The two commits also differ by the settler's shards, whose part in the gain was not measured apart.
+
+## The third round
+
+We set out to avoid work rather than tune it, and mostly failed: what paid was again the layout of memory.
+
+The work was done on a busy Intel Xeon machine, where the same commit gave 340,000 to 424,000. Side by side there, the end of this round was 19%
+faster than its start (461,000 against 388,000), where on the EPYC it is 33%. On the Xeon a read that misses the caches takes 145 ns, or
+1.5% of all that a payment costs; many at once take 7 to 14 ns each. A payment has 3.8 turns and 22 glances. At each end of a record its entry
+is swept past 15 times, takes 6.5 bits to say whether it was touched, and has its slots visited 3.7 times.
+
+Single profiles of the timed part (async-profiler, 0.7 ms, 3 million events). Parts that did not change differ by up to a tenth.
+
+| design | commit | samples in that part, before and after |
+| --- | --- | --- |
+| **The sieve as one table** of numbers, read through once before an epoch, in place of a tree of objects | 9dd6790 | with the next, declaring 820 to 615 |
+| **A page's rules in one row.** Entries no longer share lists, and the register no longer remembers lookups | 9dd6790 | reading entries 545 to 498, with a class fewer |
+| **Glances by table:** the forecast of a rule's whole term, by its shape and sightings. It need no longer be flat | 9dd6790 | progressing cases 1,794 to 1,775: nothing |
+| The same with a key of one word, and a strand's rules in one run; a case keeps its array of obligations | 02c8d67, 572d48f | with fetching ahead, 1,775 to 1,563 |
+| A diary reads only the states that had events in the last epoch | 9dd6790 | 94 to 9 |
+| A survey's witnesses are kept until others must be called | 02c8d67 | hubs 399 to 312 |
+| Sent slips in pads by serial number, each found once for a letter; texts are measured only if some travel | 9dd6790, 89795a6 | reading answers 664 to 625, writing letters 288 to 250 |
+| **The search for an endless claim's forecast begins at its near end.** In samples it lay within 7 epochs, of some 200 | 89795a6 | `./obligo simulate --seed 605` on two cores, 32 s to 23 |
+
+Bytes did not move: 2.938 a payment before and after, by `RecordsBenchmark MERIDIAN 5000 140 37`. At 40 nodes and 200,000 events a second,
+the links carried 2.694 bytes an event before and 2.697 after.
+
+The price is memory in pages: 4 bytes for each instance, until the page is folded. That is about what the lists cost with ten rules
+to an event, and more if hundreds of rules have the very same trigger.
+
+### What failed, or gave little
+
+- **Judging by table, as first built** (9dd6790, replaced in 02c8d67). We reckoned on 6% and got none. Its rows were cold again in every epoch,
+  so a look cost what the glance had. Halving the instructions then gave far less than half. We think that a run is too short to
+  hide the wait for its first row.
+- **Coding decisions is as dear as it was** (1,285 to 1,234), after sweeps without branches and two ways of fetching ahead.
+- **Searching the history** is too (455 to 466), though false hopes are now dropped without a branch. The wait only moved.
+- **Cells an axis at a time,** and a four-way search for a symbol, are within the noise.
+- **The compiler's settings:** no unrolling, no range-check elimination, AVX2, deeper or shallower inlining, further prefetch of new objects, plain
+  object headers. None stood out from the 7% between two cores. No unrolling gave 6% in one pair of runs, and nothing in the next two.
+- **Looking only 16 epochs ahead for a busy claim** left seed 605 as it was: its claims are not busy.
+- **Trusting a profile's lines.** It blamed 2.8% on a switch over the three truths. With the switch gone the time turned up next door.
+  Only whole parts can be trusted; `perf` and a disassembly of the running code showed which reads really wait.
+
+### What is left
+
+By the last profile: progressing cases 19%, coding decisions 15%, matching events and the history 12%, triggers 8%, reading answers 8%, coding entries 7%,
+local questions 6%, opening cases 4%, global rules 4%. The aim needs 11% less. These were reckoned on paper, and not built:
+
+- Coding an entry's decisions by classes of habit, and not by slots: 3%, but rule sets with over 64 deadlines would pay in bytes.
+- Local questions about the past with no watch: 1 to 2%. Most of their cost is the search itself.
+- Deadlines met from a page's own agenda, without waking the case: 2.5%, for a second way to reach a verdict.
+- Nested windows on very hot keys are untouched: each open instance is still judged anew in each epoch.
+
+## The second round
+
+The rate was then about 350,000, on the same kind of machine. Three runs of each commit in turn, in thousands of events a second:
 
     taskset -c 0 ./obligo bench-engine --nodes 8 --rate 100000 --rules 5000 --seconds 30 --strain NAME
 
@@ -31,8 +100,6 @@ run: it does not show hours of them.
 **Some of the gain is the benchmark's own,** and we did not measure how much. It now warms up for 60 seconds of events within
 the run that is timed. Its journals keep old epochs as bytes, packed outside the timed part, as real ones keep them on disk;
 before, the collector copied every event. The first row leaves out what the heap's settings gave: with the old ones, one core did 150,000.
-
-## The second round
 
 On one core the compiler took 21 of a short run's 54 seconds, so much of the old figure was warm-up. With that over, an event
 took 3.5 microseconds, 0.3 of them in the collector. The profile was still flat.
@@ -71,7 +138,7 @@ an obligation went from 88 bytes to 72. An entry of a page gained 4, and a watch
 - **The first round's "deadlines cost 0.94"** was of a run too short to reach a checkpoint. That rewrites every old case, and was
   a quarter of the time before alike ones shared the work.
 
-### What is left
+### What was left
 
 By the last profile: progressing cases 20%, coding decisions 14%, matching events and the history 9%, triggers 8%, coding entries 7%,
 reading answers 7%, writing letters 6%, local questions 5%, global rules 5%, opening cases 4%. The collector comes on top.
