@@ -31,6 +31,9 @@ final class Salvage {
   private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
   private static final int CHECKSUM_BYTES = 4;
 
+  /** If its buffer has grown to this limit, Ratis's reader fails on the padding of an open file. */
+  private static final SizeInBytes READ_LIMIT = SizeInBytes.valueOf(2L * Pieces.ENTRY_BYTES);
+
   private final Path directory;
   private final TermIndex snapshot;
   private final Disk.Damaged damaged;
@@ -108,7 +111,7 @@ final class Salvage {
       LogSegment.readSegmentFile(
           segment.toFile(),
           LogSegmentPath.matchLogSegment(segment).getStartEnd(),
-          SizeInBytes.valueOf(Pieces.ENTRY_BYTES),
+          READ_LIMIT,
           CorruptionPolicy.EXCEPTION,
           null,
           this::take);

@@ -1,0 +1,70 @@
+package obligo.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SalvageTest {
+  private static final int SEGMENT_BYTES = 1 << 20;
+  private static final RaftGroupId GROUP = RaftGroupId.randomId();
+
+  @TempDir Path root;
+
+  @Test
+  void paddingAfterTheLargestEntryIsNoDamage() throws IOException {
+    byte[] written = writeLargestEntry();
+    Files.write(segment(), Arrays.copyOf(written, SEGMENT_BYTES));
+
+    new Disk(root, GROUP).recover();
+
+    assertThat(root.resolve("damaged")).doesNotExist();
+    assertThat(segment()).hasBinaryContent(written);
+  }
+
+  @Test
+  void aStrayByteInThePaddingIsDamageThatCostsNoEntry() throws IOException {
+    byte[] written = writeLargestEntry();
+    byte[] torn = Arrays.copyOf(written, SEGMENT_BYTES);
+    torn[SEGMENT_BYTES - 1] = 1;
+    Files.write(segment(), torn);
+
+    new Disk(root, GROUP).recover();
+
+    assertThat(root.resolve("damaged")).isNotEmptyDirectory();
+    assertThat(segment()).hasBinaryContent(written);
+  }
+
+  private byte[] writeLargestEntry() throws IOException {
+    Files.createDirectories(segment().getParent());
+    var data = ByteString.copyFrom(new byte[Pieces.PIECE_BYTES]);
+    try (var out =
+        new SegmentedRaftLogOutputStream(
+            segment().toFile(),
+            false,
+            SEGMENT_BYTES,
+            SEGMENT_BYTES,
+            ByteBuffer.allocateDirect(SEGMENT_BYTES))) {
+      out.write(
+          LogEntryProto.newBuilder()
+              .setTerm(1)
+              .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setLogData(data))
+              .build());
+    }
+    return Files.readAllBytes(segment());
+  }
+
+  private Path segment() {
+    return root.resolve("raft/" + GROUP.getUuid() + "/current/log_inprogress_0");
+  }
+}
