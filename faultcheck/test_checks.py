@@ -98,6 +98,10 @@ class ChecksTest(unittest.TestCase):
         self.assertTrue(all(i.epoch < 20 for i in either))
         self.assertTrue(any(i.rule == "crew_ships_some_day" and i.epoch < 20 and i not in either for i in owed))
 
+    def test_a_subscription_that_outlives_its_token(self):
+        self.streams["revocations"] = [{"status": 200, "cut": False, "then": 401}]
+        self.assert_caught("only-those-who-belong")
+
     def test_a_position_that_goes_back(self):
         self.streams["exchanges-r0"].append(self.exchange("position", 70, (3, 0)))
         self.assert_caught("position-never-goes-back")

@@ -118,7 +118,7 @@ def check_stories(record, owed, violations):
 
 
 def check_secrets(deployment, violations):
-    for log in deployment.folder.glob("logs/*"):
+    for log in deployment.folder.glob("**/logs/*"):
         text = log.read_text(errors="replace")
         if "PRIVATE KEY" in text or any(token in text for token in deployment.tokens.values()):
             violations.add("secrets-stay-out-of-logs", str(log))
@@ -139,6 +139,9 @@ def check(deployment, record, owed):
     for rival in record.read("rivals"):
         if rival["status"] not in (200 if rival["dry_run"] else 409, *TRY_AGAIN):
             violations.add("rules-change-once", str(rival))
+    for entry in record.read("revocations"):
+        if entry["status"] != 200 or not entry["cut"] or entry["then"] not in (401, 403, *TRY_AGAIN):
+            violations.add("only-those-who-belong", f"a new token, revoked while it followed the log: {entry}")
     for entry in record.read("stuck"):
         violations.add("recovers", entry["why"])
     if not complete and not record.read("stuck"):

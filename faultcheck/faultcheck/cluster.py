@@ -9,10 +9,12 @@ from .network import sh
 
 # A modest heap, so that a queue with no bound shows as a process that dies.
 JAVA_OPTIONS = "-Xmx768m -XX:+ExitOnOutOfMemoryError -XX:ActiveProcessorCount=2"
+BUSY_JAVA_OPTIONS = "-Xmx2300m -XX:+ExitOnOutOfMemoryError -XX:ActiveProcessorCount=4"
 
 
 class Cluster:
-    def __init__(self, obligo, deployment, network, recorder):
+    def __init__(self, obligo, deployment, network, recorder, as_machines):
+        self._as_machines = as_machines
         self._obligo, self._deployment, self._network, self._recorder = obligo, deployment, network, recorder
         self._running = {}
         self._logs = deployment.folder / "logs"
@@ -23,11 +25,19 @@ class Cluster:
 
     def start(self, *names):
         for name in names:
+            (command, target), environment = self._launch(self._deployment.processes[name])
             with open(self._logs / f"{name}.log", "a") as log:
                 print(f"--- started at {self._recorder.now():.1f}", file=log, flush=True)
                 self._running[name] = subprocess.Popen(
-                    [*self._network.enter(*self._hosts([name])), self._obligo, "node", self._deployment.file, name],
-                    stdout=log, stderr=log, start_new_session=True, env={"OBLIGO_JAVA_OPTS": JAVA_OPTIONS, **os.environ})
+                    [*self._network.enter(*self._hosts([name])), self._obligo, command, self._deployment.file, target],
+                    stdout=log, stderr=log, start_new_session=True, env={**environment, **os.environ})
+
+    def _launch(self, process):
+        """`obligo machine` chooses the JVM's options itself, for a machine of this many cores, and has its process rehearse."""
+        if self._as_machines:
+            cores = f"-XX:ActiveProcessorCount={4 if process['busy'] else 2}"
+            return ("machine", process["machine"]), {"OBLIGO_JAVA_OPTS": cores, "OBLIGO_PROCESS_OPTS": cores}
+        return ("node", process["name"]), {"OBLIGO_JAVA_OPTS": BUSY_JAVA_OPTIONS if process["busy"] else JAVA_OPTIONS}
 
     def _signal(self, names, number):
         for name in names:

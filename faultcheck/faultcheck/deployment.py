@@ -20,7 +20,8 @@ def prepare(obligo, folder, business, journal, machines, retention, pooling):
             raise SystemExit(done.stderr)
         return done.stdout.strip()
 
-    run("place", workload, "--data", cluster, "--journal", journal, *(f"--machine={m}" for m in machines))
+    run("place", workload, "--data", cluster, "--journal", journal, *(f"--machine={m}" for m in machines),
+        *(f"--busy={node}" for node in business.busy))
     plan = json.loads((cluster / "deployment.json").read_text())
     if pooling:
         plan["settings"]["tuning"]["pooling"] = pooling

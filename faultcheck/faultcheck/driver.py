@@ -9,7 +9,7 @@ from .amender import Amender
 from .inquirer import Inquirer
 from .ledger import Ledger
 from .prober import Prober
-from .subscriber import Subscriber
+from .subscriber import CommandSubscriber, Subscriber
 from .web import NO_ANSWER, Caller
 
 # The only limit in time that can fail a run. It is there to tell 'never' from 'late', so it is far above every target.
@@ -69,7 +69,8 @@ class Driver:
             name: round(sum(float(count) for page in pages for count in re.findall(rf"^obligo_{name}_total\S* (\S+)$", page, re.M)))
             for name in ("sent_datagrams", "link_fallbacks")})
 
-    def start(self):
+    def start(self, obligo):
+        """With `obligo`, the program's own subscriber reads too."""
         self.await_health()
         self.recorder.write("clock", unix=time.time())
         origin = self.recorder.now()
@@ -79,6 +80,8 @@ class Driver:
             self._subscriber("restless", stay_s=0.4),
             self._subscriber("stalling", stay_s=5, stall_s=20),
             self._subscriber("filtered", stay_s=1, query={"only": "broken,undecided"})]
+        if obligo:
+            self._subscribers.append(CommandSubscriber(obligo, self.deployment, self.recorder, self._seed))
         probers = [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
         if self._explain:
             self._inquirers = [Inquirer(list(self.ledgers.values()), self.deployment, self.recorder, self._seed)]

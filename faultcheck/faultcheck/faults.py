@@ -1,15 +1,17 @@
 """The faults, and the scenarios that string them together. Each stays within what the contract says is survived."""
 import json
 import random
+import shutil
 import socket
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 
 from .driver import PATIENCE_S
 from .ledger import encode
-from .web import Caller
+from .web import FAILURES, Caller, bearer, connect
 from .workload import EPOCH_S
 
 OUTAGE_S = 7  # longer than the 5 s within which another machine should have taken over
@@ -415,6 +417,36 @@ class Nemesis:
             ledger.ahead_through = ledger.position()[0] + round(100 / EPOCH_S)
             time.sleep(OUTAGE_S)
 
+    def revoke_token(self):
+        """A new reader follows the log at every process, and then the file of tokens is put back as it was."""
+        file = self._deployment.file.parent / "secrets" / "tokens"
+        before = file.with_name("tokens.before")
+        shutil.copyfile(file, before)
+        token, recorder = self._cluster.command("token", self._deployment.file, "reader").stdout.strip(), self._driver.recorder
+        give_up = recorder.now() + PATIENCE_S
+
+        def follow(process):
+            with closing(connect(self._deployment, process, PATIENCE_S)) as connection:
+                connection.request("GET", "/v1/verdicts?follow=true&rule=one_primary_0", headers=bearer(token))
+                response = connection.getresponse()
+                following.release()
+                with suppress(*FAILURES):
+                    while response.read1(1 << 16) and recorder.now() < give_up:
+                        pass
+                return response.status, recorder.now()
+
+        following = threading.Semaphore(0)
+        with self._fault("a token is revoked", []), ThreadPoolExecutor(len(self._everyone)) as pool:
+            ends = pool.map(follow, self._everyone)
+            for _ in self._everyone:
+                following.acquire(timeout=10)
+            time.sleep(2)
+            revoked = recorder.now()
+            before.replace(file)
+            afterwards = [Caller(self._deployment).call(process, "/v1/process", token).status for process in self._everyone]
+            for process, (status, ended), then in zip(self._everyone, ends, afterwards):
+                recorder.write("revocations", process=process, status=status, lasted=ended - revoked, cut=ended < give_up, then=then)
+
     def flood(self):
         """An old batch, swollen with payload, from many connections at once; and connections that say nothing."""
         ledger = self._driver.ledgers[self._random.choice(self._deployment.groups["settlement"])]
@@ -474,6 +506,7 @@ SCENARIOS = {
     "replace": each(N.replace),
     "full": [*each(N.full_disks, KINDS[1:], count=1), *each(N.full_disks, KINDS[1:], count=3)],
     "overload": [N.flood, partial(N.ledger_ahead, group="regions"), partial(N.ledger_ahead, group="settlement")],
+    "revoke": [N.revoke_token, *each(N.pause, ["log"]), N.revoke_token],
     "loss": [*each(N.lose_only_disk, KINDS[:2], how="empty", repair="resend"), *each(N.lose_only_disk, KINDS[:2], how="old", repair="resend")],
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
     "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],

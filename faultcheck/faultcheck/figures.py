@@ -4,6 +4,7 @@ from collections import Counter
 PROMISE_S = 0.5
 WARM_UP_S = 6
 AFTERMATH_S = 5
+LARGE = 4000  # events of one node in one epoch
 
 
 def spread(delays):
@@ -68,12 +69,15 @@ def status_figures(record):
 
 
 def ingest_figures(deployment, record):
-    statuses, waits = Counter(), {}
+    statuses, waits, sizes = Counter(), {}, Counter()
     for node in deployment.seats:
+        for entry in record.read(f"batches-{node}"):
+            sizes[node, entry["batch"]["epoch"]] += len(entry["batch"]["events"])
         exchanges = record.read(f"exchanges-{node}")
         statuses.update(exchange["status"] for exchange in exchanges)
         saved = [x["at"] for x in exchanges if x["kind"] == "send" and x["status"] == 200]
         waits[node] = round(max((b - a for a, b in zip(saved, saved[1:])), default=0), 1)
+    yield f"largest epoch: {max(sizes.values())} events; over {LARGE}: {dict(Counter(n for (n, _), size in sizes.items() if size > LARGE))}"
     yield f"answers by status (0 is none): {dict(sorted(statuses.items()))}"
     yield f"longest time between acknowledgements, in seconds: {waits}"
 
@@ -93,6 +97,12 @@ def datagram_figures(record):
         yield f"{entry['when']}: {entry['sent_datagrams']} datagrams sent, {entry['link_fallbacks']} fallbacks to TCP"
 
 
+def revocation_figures(record):
+    if revocations := record.read("revocations"):
+        yield f"subscriptions outlived their token by: {spread([entry['lasted'] for entry in revocations])}"
+
+
 def figures(deployment, record, owed, first_heard):
     return [*delay_figures(deployment, record, owed, first_heard), *status_figures(record), *story_figures(record),
-            *change_figures(record), *datagram_figures(record), *ingest_figures(deployment, record)]
+            *change_figures(record), *datagram_figures(record), *revocation_figures(record),
+            *ingest_figures(deployment, record)]

@@ -38,10 +38,13 @@ def parse_options():
     option("--rate", type=int, default=2000, help="events a second")
     option("--logins", type=int, default=0, metavar="RATE", help="add this many triggers a second that each ask a whole group")
     option("--orders", type=int, default=0, metavar="RATE", help="add this many orders a second: serial keys, any node, changing groups")
+    option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
     option("--sites", type=int, default=1, help="each has a partition of the log")
     option("--retention", type=int, default=0, metavar="EPOCHS", help="shorten the journal's, so that a short run purges too")
     option("--change-rules", action="store_true", help="apply a new version of the rules every few seconds")
     option("--explain", action="store_true", help="keep asking for the stories of recent instances")
+    option("--as-machines", action="store_true", help="start each process with `obligo machine`, not `obligo node`")
+    option("--client", action="store_true", help="add `obligo verdicts --follow` to the subscribers")
     option("--pooling", help="the tuning of that name: whether a hub is asked in place of a group")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
     option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
@@ -52,7 +55,7 @@ def parse_options():
     if options.journal and ONLY_WITH.get(options.scenario, options.journal) != options.journal:
         parser.error(f"{options.scenario} needs --journal {ONLY_WITH[options.scenario]}")
     options.change_rules |= options.scenario == "amend"
-    options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders)
+    options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts)
     return options
 
 
@@ -77,7 +80,7 @@ def drive(options):
     deployment = Deployment(options.folder)
     driver = Driver(deployment, Recorder(options.folder / "record"), options.seed, options.rate, options.change_rules, options.explain)
     try:
-        driver.start()
+        driver.start(options.obligo if options.client else None)
         driver.say("the load has begun; to end it early, create the file 'stop' in the folder")
         end = time.monotonic() + options.seconds
         while time.monotonic() < end and not (options.folder / "stop").exists():
@@ -95,19 +98,20 @@ def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
     print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
           f" --nodes {options.nodes} --rate {options.rate} --logins {options.logins} --retention {options.retention}"
-          f" --orders {options.orders} --sites {options.sites}"
+          f" --orders {options.orders} --bursts {options.bursts} --sites {options.sites}"
           f"{' --change-rules' * options.change_rules}{' --explain' * options.explain}"
+          f"{' --as-machines' * options.as_machines}{' --client' * options.client}"
           f"{f' --pooling {options.pooling}' if options.pooling else ''}", flush=True)
     hosts = network.Network()
     sites = ["main", *(f"site{n}" for n in range(1, options.sites))]
     machines = [f"m{n},{sites[n % len(sites)]},{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES_A_SITE * len(sites))]
     prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.pooling)
     deployment, recorder = Deployment(folder), Recorder(folder / "record")
-    cluster = Cluster(options.obligo, deployment, hosts, recorder)
+    cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines)
     driver = Driver(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain)
     try:
         cluster.start(*deployment.processes)
-        driver.start()
+        driver.start(options.obligo if options.client else None)
         Nemesis(cluster, driver, options.seed, options.seconds).run(options.scenario)
         driver.finish()
         # The log must outlive a crash, and list every instance with no node's help.

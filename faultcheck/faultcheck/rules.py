@@ -92,14 +92,19 @@ def changing_rules(version):
 
 @dataclass(frozen=True)
 class Business:
-    """What a run monitors: always payments, and perhaps so many logins and orders a second."""
+    """What a run monitors: always payments, and perhaps so many logins and orders a second, or payments in a burst."""
     groups: dict
     logins: int = 0
     orders: int = 0
+    bursts: int = 0
 
     @property
     def nodes(self):
         return self.groups["regions"] + self.groups["settlement"]
+
+    @property
+    def busy(self):
+        return self.groups["regions"][:1] + self.groups["settlement"] if self.bursts else []
 
     def lasting_rules(self):
         return [*payment_rules(), *global_rules(), *(login_rules() if self.logins else ()), *(orders.order_rules() if self.orders else ())]
@@ -117,5 +122,5 @@ class Business:
 
     def workload(self, seed, rate):
         if self.orders:
-            return orders.OrderWorkload(self.groups, seed, rate, self.logins, self.orders)
-        return Workload(self.groups, seed, rate, self.logins)
+            return orders.OrderWorkload(self.groups, seed, rate, self.logins, self.orders, self.bursts)
+        return Workload(self.groups, seed, rate, self.logins, self.bursts)

@@ -1,6 +1,7 @@
 """Subscribers: read the verdict log, move from process to process by cursor, and record every line."""
 import json
 import random
+import subprocess
 import threading
 import time
 from math import inf
@@ -69,3 +70,22 @@ class Subscriber(threading.Thread):
                 if leaving:
                     break
         return False
+
+
+class CommandSubscriber(Subscriber):
+    """`obligo verdicts --follow`, which must move between processes by itself. If it gives up, that is recorded as a death."""
+
+    def __init__(self, obligo, deployment, recorder, seed):
+        super().__init__("command", deployment, recorder, seed)
+        with open(deployment.folder / "command.log", "w") as log:
+            self._command = subprocess.Popen([obligo, "verdicts", "--follow", "--data", deployment.file.parent],
+                                             stdout=subprocess.PIPE, stderr=log)
+
+    def run(self):
+        self._take(self._command.stdout, "command", inf)
+        if not self._stopping.is_set():
+            self._recorder.write("deaths", process="obligo verdicts", exit=self._command.wait())
+
+    def stop(self):
+        super().stop()
+        self._command.kill()

@@ -2,13 +2,15 @@
 import random
 import threading
 import uuid
-from collections import defaultdict
+from collections import defaultdict, namedtuple
 
 EPOCH_S = 0.1
 SHARDS = 4
 EVENTS_PER_PAYMENT = 4
 USERS = 1000
 BLOCKS_AN_EPOCH = 2
+EPOCHS_A_BURST = 50
+Step = namedtuple("Step", "region payee settle held settled posted")
 
 
 def topology(nodes):
@@ -18,8 +20,8 @@ def topology(nodes):
 
 
 class Workload:
-    def __init__(self, groups, seed, rate, logins=0):
-        self._random, self._logins = random.Random(seed), round(logins * EPOCH_S)
+    def __init__(self, groups, seed, rate, logins=0, bursts=0):
+        self._random, self._logins, self._bursts = random.Random(seed), round(logins * EPOCH_S), bursts
         self._regions, self._settlement = groups["regions"], groups["settlement"]
         self._payments = max(1, round(rate * EPOCH_S / EVENTS_PER_PAYMENT))
         self._epoch = 0
@@ -48,6 +50,8 @@ class Workload:
     def _next_epoch(self):
         for _ in range(self._payments):
             self._plan_payment()
+        if self._bursts and self._chance(1 / EPOCHS_A_BURST):
+            self._plan_burst()
         if self._logins:
             self._plan_logins()
         for shard in range(SHARDS):
@@ -59,18 +63,25 @@ class Workload:
                 self._batches[node] += self._cut(node, events)
         self._epoch += 1
 
-    def _plan_payment(self):
+    def _plan_burst(self):
+        """Most of these payments keep in step, so that the first region, a settlement node and a payee each get a very large epoch."""
         r = self._random
-        region, payee, settle = r.choice(self._regions), r.choice(self._regions), r.choice(self._settlement)
+        step = Step(self._regions[0], r.choice(self._regions[:2]), r.choice(self._settlement), r.randrange(4), r.randrange(12), r.randrange(6))
+        for _ in range(self._bursts):
+            self._plan_payment(step if self._chance(0.95) else None)
+
+    def _plan_payment(self, step=None):
+        r = self._random
+        region, payee, settle = step[:3] if step else (r.choice(self._regions), r.choice(self._regions), r.choice(self._settlement))
         key, amount = str(uuid.UUID(int=r.getrandbits(128), version=4)), r.randrange(1000)
         ref = r.choice(("hot", "")) if self._chance(0.002) else f"réf-{r.randrange(10**7)}"
-        account = r.randrange(5) if self._chance(0.1) else r.randrange(10**12)
-        held = r.randrange(4)
+        account = r.randrange(5) if self._chance(0.01 if step else 0.1) else r.randrange(10**12)
+        held = step.held if step else r.randrange(4)
         self._plan(region, 0, "authorised", id=key)
         self._plan(region, held, "hold", id=key, account=account, amount=amount, ref=ref, settle=settle, payee=payee, memo="payload")
         if self._chance(0.04):
             return
-        settled = held + (r.choice((19, 20, 21, 31, 200)) if self._chance(0.08) else r.randrange(12))
+        settled = held + (r.choice((19, 20, 21, 31, 200)) if self._chance(0.08) else step.settled if step else r.randrange(12))
         if self._chance(0.12):
             self._plan(settle, settled, "release", id=key)
             if self._chance(0.7):
@@ -79,7 +90,7 @@ class Workload:
             self._plan(settle, settled + again * r.randrange(5), "capture", id=key.upper() if self._chance(0.1) else key,
                        amount=amount + self._chance(0.05), origin=payee if self._chance(0.05) else region)
         if self._chance(0.95):
-            self._plan(payee, settled + r.randrange(6), "posted", ref=ref)
+            self._plan(payee, settled + (step.posted if step else r.randrange(6)), "posted", ref=ref)
 
     def _plan_logins(self):
         """Two regions take most logins, so that owners with many triggers and owners with few ask about the same events."""
