@@ -1,6 +1,7 @@
 """Drives real Obligo processes under load and faults, records all that the clients see, and checks it against the promises."""
 import argparse
 import contextlib
+import gc
 import json
 import random
 import shutil
@@ -61,6 +62,7 @@ def parse_options():
 
 def report(folder):
     """Checks a record, and says whether every promise held."""
+    gc.disable()  # it would keep scanning millions of instances, none of them garbage
     deployment, record = Deployment(folder), Record(folder / "record")
     oracle = Oracle(deployment.business, record)
     owed = oracle.judge()
