@@ -25,6 +25,20 @@ up. Collector pauses of 40 to 56 ms at those nodes are too few to explain them a
 
 A mistake of mine: I started the flight recorder in nine processes at second 140, and the drivers of 29 machines then saw delays of up to 608 ms.
 
+## Again, after those (3f196e4)
+
+The same plan and seed, on another 320 machines. Again no verdict was wrong and no leader changed.
+
+| | before | after |
+| --- | --- | --- |
+| the start: how long verdicts were late, and by how much | 23 s; 6.4 s | 13 s; 2.3 s |
+| the busiest region's burst | 2.3 s | 575 ms |
+| verdicts over 500 ms | 1 in 115 | 1 in 690 |
+| cores | 173 | 154 |
+
+**What breaks first is still the start.** One settlement machine of 24 was 96% busy, where the next was under 70, and the slowest verdicts were its s00's. Such a machine has two busy nodes, so
+neither gets [its memory ahead](one-busy-node.md). Later, 20 of 170 seconds had a verdict of 512 to 831 ms; we did not trace those. The machines differ from run to run by more than some of these gains.
+
 ## Placement
 
 Five nodes and a driver are too much for the slowest two-core machines ([delay-tail.md](delay-tail.md)), and the busiest region needs more than two cores.

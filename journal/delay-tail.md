@@ -95,7 +95,7 @@ from one run to the next.
 
 ## At full size again (0ac0ee1)
 
-132 machines; the figures are in [docs/results.md](../docs/results.md). This time the network was calm: twelve silences in five minutes, none over
+132 machines, five minutes: shares of 6.9, 1.61, 117.1 and 14.6%; delays of 170, 326 and 897 ms at p50, p99 and p99.9; 52.6 cores. This time the network was calm: twelve silences in five minutes, none over
 119 ms, and no late verdict met one. **The maximum was missed all the same, and by more: 3,301 ms.** So the network had hidden a cause of our own.
 
 - *A burst at the busiest region.* In second 51 it had at least 13,800 events in an epoch, against about 5,800. On two cores shared with its driver, two other
@@ -107,3 +107,31 @@ from one run to the next.
   `unaddressed` and `scattered` the log's machines were 94 to 99% busy at the start, with compiling among their hottest threads. Those runs were late for 15 and 17 s.
 
 Between them, from second 71 to the end, the slowest verdict of each second took at most about 510 ms.
+
+## The same code on two sets of machines (32a34f5)
+
+The burst was no mystery. A region's events cost 4 microseconds each, collector included, where the engine's figure is a mean with the cheaper settlers'. And its driver cost as much
+again, at the same moment. My guess about the heap was at most a part. [One busy node](one-busy-node.md) has the collector that we chose, and [cold start](cold-start.md) the compilers.
+A trial of both at `bfc27c2` took at most 542 ms, with the busiest region bursting at second 10.
+
+**I took that for done, and the next set of machines gave 9,495 ms.** It was the worst `meridian` result at this size so far. The figures are in [results](../docs/results.md).
+
+| | trial | first set | second set |
+| --- | --- | --- | --- |
+| the busiest region's rehearsal, s | 13 | 37 | |
+| a driver once warm, % of a core | 16 | 22 | 15 |
+| a quiet region once warm | 10 | 14 | 9 |
+| the 13 busiest regions' compilers in the first 8 s | 22 (with G1) | 43 | 33 |
+| their drivers | beside them | beside them | 12 elsewhere |
+| packets, bytes | 9,000 | 1,500 | 1,500 |
+| steady maximum, ms | 542 | 9,495 | 706 |
+
+Drivers and quiet regions slowed by the same factor, so we put it down to the machines and not to the commits between. But the lesson is ours: **two slow cores have no room for a busy node's
+compiler.** In the first 8 s the busiest region's machine gave 42% of a core to it, 70% to the driver and 29% to the monitor. The rehearsal leaves far more to compile at 400 nodes than in the
+trial with four that it was tuned on, and Shenandoah seems to add to that. For the second set we moved the busiest drivers away, since a ledger does not check its own verdicts. That changed two things at once, and
+there was no budget for a third set.
+
+What is left on good machines comes with TCP timeouts: 76,694 of 76,760 late verdicts. The slowest were of one region, whose subscriber now sat on another machine, and the timeouts were at a machine of the log.
+Going round a stalled pair in time was priced and not kept ([taking over](taking-over.md)).
+
+Not tried: finding which guesses still fail at 400 nodes; a higher priority for the monitor's thread; sending a subscriber its verdicts from two replicas.

@@ -57,6 +57,9 @@ In the first, the monitor's thread was only 34 to 46% busy while verdicts were s
 think that its heap was growing into memory that the virtual machine had yet to be given. A flight recording of s00 also began at second 20. The second run fixed the driver's heap,
 gave s00 2 GiB from the start and recorded nothing. So three things changed at once, and we do not know the share of each.
 
+With packets of 1,500 bytes (`32a34f5`) it kept up but was late for 27 s, by up to 1,389 ms. The monitor's thread was 36 to 40% busy, and the batches were what came late. On slower machines, its driver began 6 s late and
+it fell further behind. Sending the second copy from the first follower would halve what the leader sends; we did not try it.
+
 ## The busiest region
 
 It owns instances and settles few, so shards do not help it, and it has two cores. A burst brings it 170,000 events a second. Its recording, at 159,000, on two cores of a
