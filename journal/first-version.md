@@ -4,6 +4,21 @@
 held, the test command included. That came late: it already had fingerprints, relays and compact records. So their gains are not
 here, but in [keys-routes-and-flushing.md](keys-routes-and-flushing.md) and [verdict-records.md](verdict-records.md).
 
+## Against `3f196e4`
+
+The command and the kind of machine are those of the next section, on a quieter host. These are all the runs, in the order that they ran. Each checked 23 million verdicts, and none was wrong.
+
+| commit | seed | byte share | lean | message | total | delay, with warm-up | delay, steady | steady ack p99 | cores | RSS MiB, median / max | start-up, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 361471 | 8.5% | 18.1% | 1.77% | 113.8% | 131 / 1511 / 2581 / 3587 | 121 / 283 / 350 / 459 | 62 | 10.4 | 249 / 1489 | 26 |
+| later | 361471 | 5.2% | 11.2% | 1.46% | 110.1% | 152 / 290 / 355 / 408 | 151 / 289 / 354 / 404 | 28 | 6.5 | 277 / 960 | 51 |
+| first | 361472 | 6.6% | 14.1% | 1.48% | 111.5% | 158 / 770 / 1174 / 1489 | 156 / 287 / 363 / 402 | 40 | 8.4 | 234 / 697 | 19 |
+| later | 361472 | 5.2% | 11.2% | 1.45% | 110.1% | 152 / 287 / 355 / 411 | 151 / 287 / 355 / 403 | 31 | 6.4 | 277 / 1064 | 35 |
+| first | 361473 | 6.6% | 14.1% | 1.47% | 111.5% | 157 / 679 / 1104 / 1540 | 156 / 288 / 362 / 409 | 42 | 8.4 | 232 / 726 | 19 |
+| later | 361473 | 5.2% | 11.2% | 1.45% | 110.1% | 151 / 290 / 355 / 416 | 151 / 289 / 354 / 411 | 29 | 6.5 | 272 / 884 | 35 |
+
+The later commit sends a fifth fewer bytes on a quarter fewer cores, and is on time from epoch 0. Once warm, the two are equally quick. It is worse at start-up, and in memory.
+
 ## Against `0ac0ee1`
 
 ```sh
