@@ -36,7 +36,7 @@ The same plan and seed, on another 320 machines. Again no verdict was wrong and 
 | verdicts over 500 ms | 1 in 115 | 1 in 690 |
 | cores | 173 | 154 |
 
-**What breaks first is still the start.** One settlement machine of 24 was 96% busy, half of it with its driver, where the next was 54% busy, and the slowest verdicts were its s00's. Such a machine has two busy nodes, so
+**What breaks first is still the start.** One settlement machine of 24 was 96% busy, a third of it with its driver, where the next was 54% busy, and the slowest verdicts were its s00's. Such a machine has two busy nodes, so
 neither gets [its memory ahead](one-busy-node.md). Later, 19 of 171 seconds had a verdict of 512 to 831 ms; we did not trace those. The machines differ from run to run by more than some of these gains.
 
 ## Placement

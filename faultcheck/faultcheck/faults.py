@@ -78,6 +78,8 @@ class Nemesis:
         self._driver.recorder.write("status", missing=missing, text=self._cluster.command("status", "--data", cluster).stdout,
                                     json=json.loads(self._cluster.command("status", "--data", cluster, "--json").stdout or "null"))
 
+    # --- Processes that die or pause
+
     def none(self):
         pass
 
@@ -157,6 +159,8 @@ class Nemesis:
                 self._cluster.kill(*victims)
                 self._cluster.start(*victims)
                 self._driver.await_health()
+
+    # --- The network
 
     def isolate(self, kind, way):
         victim = self._group(kind)[:1]
@@ -255,6 +259,8 @@ class Nemesis:
             time.sleep(OUTAGE_S)
             self._cluster.heal()
 
+    # --- Hubs, and changes of rules
+
     def _hubs(self):
         return sorted({p.get("led_by") or self._deployment.partitions[p["partition"]][0] for p in self._status()["partitions"]})
 
@@ -304,6 +310,8 @@ class Nemesis:
                 time.sleep(self._random.uniform(0, 0.25))
                 self._strike(victim, how, outage_s)
                 self._driver.await_health()
+
+    # --- Disks
 
     def _spoil(self, victim, how):
         self._cluster.kill(victim)
@@ -402,6 +410,8 @@ class Nemesis:
             time.sleep(2 * OUTAGE_S)
             for victim in victims:
                 self._cluster.free_disk(victim)
+
+    # --- Clients
 
     def silent_ledger(self, group):
         ledger = self._driver.ledgers[self._random.choice(self._deployment.groups[group])]
