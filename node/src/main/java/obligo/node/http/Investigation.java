@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import obligo.formats.EventJson;
+import obligo.formats.EvidenceTexts;
 import obligo.formats.Json;
 import obligo.formats.VerdictJson;
 import obligo.language.Rule;
@@ -125,7 +126,8 @@ final class Investigation {
     LogSearch.Entry logged = logged(epoch);
     Evidence evidence = logged == null ? null : logged.evidence();
     Event trigger = evidence == null ? null : evidence.trigger();
-    if (trigger != null) {
+    // Other nodes must not be asked about a text that was cut: they would know nothing of it.
+    if (trigger != null && !EvidenceTexts.wereCut(trigger)) {
       return explanation(trigger, storyOf(trigger), logged, List.of(why));
     }
     return explanation(Event.UNDECLARED, Story.untold(why), logged, List.of());

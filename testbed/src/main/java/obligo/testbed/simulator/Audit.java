@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import obligo.formats.EvidenceTexts;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.Epochs;
@@ -130,7 +131,7 @@ final class Audit {
     Evidence evidence = logged.evidence();
     if (evidence != null
         && evidence.trigger() != null
-        && !evidence.trigger().equals(asSaved.triggerOf(logged.instance()))) {
+        && !evidence.trigger().equals(EvidenceTexts.cut(asSaved.triggerOf(logged.instance())))) {
       report(Invariant.EVIDENCE_IS_TRUE, logged, "with the wrong trigger " + evidence.trigger());
     }
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import obligo.formats.EvidenceTexts;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Event;
@@ -45,6 +46,11 @@ public final class Docket {
   private boolean started;
   private long openInstances;
   private long openEntries;
+
+  /** An event's rules are mostly decided in a row, and then its long texts are hashed only once. */
+  private Event lastTrigger = Event.UNDECLARED;
+
+  private Event lastTriggerCut = Event.UNDECLARED;
 
   public Docket(Layout layout, int owner, Rulebook rulebook) {
     this.layout = layout;
@@ -132,7 +138,10 @@ public final class Docket {
     return Collections.unmodifiableCollection(pages.values());
   }
 
-  /** Gives an open instance its verdict. The evidence of a met one is dropped. */
+  /**
+   * Gives an open instance its verdict. The evidence of a met one is dropped, and long texts in
+   * that of others are cut.
+   */
   public void decide(Page page, int entry, int slot, Verdict verdict, @Nullable Evidence evidence) {
     int instance = page.instance(entry, slot);
     if (!Bits.get(page.open(), instance)) {
@@ -141,7 +150,7 @@ public final class Docket {
     Decisions decisions = news.about(page);
     decisions.add(entry, instance);
     if (verdict != Verdict.MET) {
-      decisions.failures.add(new Decisions.Failure(instance, verdict, evidence));
+      decisions.failures.add(new Decisions.Failure(instance, verdict, bounded(evidence)));
     }
     openInstances--;
     if (page.close(entry, instance)) {
@@ -264,6 +273,19 @@ public final class Docket {
       decisions.announce(isHub() ? VerdictSink.NONE : owner, sink);
     }
     foldOldPages();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // To compare long texts would cost as much as to cut them.
+  private @Nullable Evidence bounded(@Nullable Evidence evidence) {
+    Event trigger = evidence == null ? null : evidence.trigger();
+    if (evidence == null || trigger == null) {
+      return evidence;
+    }
+    if (trigger != lastTrigger) {
+      lastTrigger = trigger;
+      lastTriggerCut = EvidenceTexts.cut(trigger);
+    }
+    return lastTriggerCut == trigger ? evidence : new Evidence(lastTriggerCut, evidence.reason());
   }
 
   private void foldOldPages() {
