@@ -5,7 +5,7 @@ import obligo.model.Hands;
 import obligo.monitor.Address;
 import obligo.monitor.Wire;
 
-/** How the network, the disks and the clocks of a {@link VirtualCluster} behave. */
+/** How the network, the processors, the disks and the clocks of a {@link VirtualCluster} behave. */
 public interface Conditions {
   /** Nothing takes time, and nothing is lost. */
   Conditions IDEAL = new Conditions() {};
@@ -17,7 +17,10 @@ public interface Conditions {
     }
   }
 
-  /** Calls {@code arriveAfterMs} once for each copy of a packet that arrives. */
+  /**
+   * Takes a packet as it leaves its sender's link, and calls {@code arriveAfterMs} once for each
+   * copy of it that arrives.
+   */
   default void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
     arriveAfterMs.accept(0);
   }
@@ -40,6 +43,11 @@ public interface Conditions {
   /** What a monitor may borrow. It has no bearing on what the monitor says. */
   default Hands handsOf(Address seat) {
     return Hands.ONE;
+  }
+
+  /** Asked once for each monitor. */
+  default Capacity capacityOf(Address seat) {
+    return Capacity.UNLIMITED;
   }
 
   /** Asked once for each monitor. */

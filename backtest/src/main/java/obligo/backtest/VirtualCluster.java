@@ -126,8 +126,7 @@ public final class VirtualCluster {
       previous.stop();
     }
     VirtualMonitor replica =
-        new VirtualMonitor(
-            seat, term, time, stopwatch(), conditions.clockOf(seat), ready::add, this::newMonitor);
+        new VirtualMonitor(seat, term, time, stopwatch(), conditions, ready::add, this::newMonitor);
     seats[seat.participant()][seat.seat()] = replica;
     time.after(0, replica::wake);
   }
@@ -238,7 +237,7 @@ public final class VirtualCluster {
         new Wire() {
           @Override
           public void send(Address to, byte[] packet) {
-            replica.afterTurn(() -> VirtualCluster.this.send(self, to, packet));
+            replica.send(packet, () -> VirtualCluster.this.send(self, to, packet));
           }
 
           @Override
@@ -295,7 +294,7 @@ public final class VirtualCluster {
   private void deliver(Address from, Address to, byte[] packet) {
     VirtualMonitor receiver = seats[to.participant()][to.seat()];
     if (receiver != null) {
-      receiver.post(() -> receiver.monitor().receive(from, packet));
+      receiver.receive(from, packet);
     }
   }
 

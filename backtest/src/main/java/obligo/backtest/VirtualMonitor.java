@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * One monitor and the thread that it would have. A turn touches nothing shared: what the monitor
  * does to the world is held back until all turns of that moment are over. So turns may run in
  * parallel, and a run is the same whether they do or not.
+ *
+ * <p>With a finite {@link Capacity} a turn lasts as long as its work. Its effects happen at its
+ * end, and what arrives meanwhile waits for the next turn.
  */
 public final class VirtualMonitor {
 
@@ -29,6 +32,10 @@ public final class VirtualMonitor {
   private final VirtualTime time;
   private final LongSupplier stopwatch;
   private final Conditions.Clock clock;
+  private final Capacity capacity;
+  private final int overheadBytes;
+  private final Resource processor = new Resource();
+  private final Resource link = new Resource();
   private final Consumer<VirtualMonitor> whenReady;
   private final Queue<Runnable> inbox = new ArrayDeque<>();
   private final List<Runnable> effects = new ArrayList<>();
@@ -41,6 +48,12 @@ public final class VirtualMonitor {
   private long alarmMs = -1;
   private long turns;
   private long busyNanos;
+  private boolean inTurn;
+  private boolean wokenInTurn;
+  private long workCharged;
+  private long packetsInTurn;
+  private long bytesInTurn;
+  private long droppedPackets;
   private @Nullable RuntimeException thrown;
 
   VirtualMonitor(
@@ -48,14 +61,16 @@ public final class VirtualMonitor {
       long term,
       VirtualTime time,
       LongSupplier stopwatch,
-      Conditions.Clock clock,
+      Conditions conditions,
       Consumer<VirtualMonitor> whenReady,
       Function<VirtualMonitor, Monitor> newMonitor) {
     this.address = address;
     this.term = term;
     this.time = time;
     this.stopwatch = stopwatch;
-    this.clock = clock;
+    this.clock = conditions.clockOf(address);
+    this.capacity = conditions.capacityOf(address);
+    this.overheadBytes = conditions.overheadBytes();
     this.whenReady = whenReady;
     this.monitor = newMonitor.apply(this);
   }
@@ -75,6 +90,16 @@ public final class VirtualMonitor {
   /** The processor time that the monitor has taken, without the collector's. */
   public long busyNanos() {
     return busyNanos;
+  }
+
+  /** The virtual time that its turns have taken, by its {@link Capacity}. */
+  public long chargedNanos() {
+    return processor.usedNanos();
+  }
+
+  /** How many packets were lost because the queue of its link was full. */
+  public long droppedPackets() {
+    return droppedPackets;
   }
 
   /** Takes no turn for a while. What is sent to it meanwhile waits. */
@@ -105,8 +130,37 @@ public final class VirtualMonitor {
     }
   }
 
+  void receive(Address from, byte[] packet) {
+    post(
+        () -> {
+          countPacket(packet);
+          monitor.receive(from, packet);
+        });
+  }
+
+  /** Queues a packet for the link when the turn is over, and says when it has left. */
+  void send(byte[] packet, Runnable whenSent) {
+    countPacket(packet);
+    afterTurn(
+        () -> {
+          if (link.backlogNanos(time.nowMs()) > capacity.sendingNanos(capacity.queueBytes())) {
+            droppedPackets++;
+          } else {
+            long nanos = capacity.sendingNanos((long) packet.length + overheadBytes);
+            time.nowOrAt(link.use(time.nowMs(), nanos), whenSent);
+          }
+        });
+  }
+
+  private void countPacket(byte[] packet) {
+    packetsInTurn++;
+    bytesInTurn += packet.length;
+  }
+
   void wake() {
-    if (awake()) {
+    if (inTurn) {
+      wokenInTurn = true;
+    } else if (awake()) {
       whenReady.accept(this);
     }
   }
@@ -134,18 +188,39 @@ public final class VirtualMonitor {
     busyNanos += stopwatch.getAsLong() - startNanos;
   }
 
-  /** Lets the turn's effects happen, sets the alarm, and returns what the monitor threw. */
+  /**
+   * Lets the turn's effects happen once its work is paid for, sets the alarm, and returns what the
+   * monitor threw.
+   */
   @Nullable RuntimeException finishTurn() {
+    turns = sleepMs == 0 ? turns + 1 : 0;
+    long dueMs =
+        time.nowMs() + (sleepMs == 0 && turns % MOST_TURNS_A_MILLISECOND == 0 ? 1 : sleepMs);
+    long endMs = processor.use(time.nowMs(), takeCharge());
+    inTurn = endMs > time.nowMs();
+    time.nowOrAt(endMs, () -> endTurn(dueMs));
+    return thrown;
+  }
+
+  private long takeCharge() {
+    long work = monitor.workDone() - workCharged;
+    long nanos = capacity.processingNanos(work, packetsInTurn, bytesInTurn);
+    workCharged += work;
+    packetsInTurn = 0;
+    bytesInTurn = 0;
+    return nanos;
+  }
+
+  private void endTurn(long dueMs) {
+    inTurn = false;
     effects.forEach(Runnable::run);
     effects.clear();
-    turns = sleepMs == 0 ? turns + 1 : 0;
-    long timeMs =
-        time.nowMs() + (sleepMs == 0 && turns % MOST_TURNS_A_MILLISECOND == 0 ? 1 : sleepMs);
+    long timeMs = wokenInTurn ? time.nowMs() : Math.max(dueMs, time.nowMs());
+    wokenInTurn = false;
     if (alarmMs != timeMs) {
       alarmMs = timeMs;
       time.at(timeMs, this::ring);
     }
-    return thrown;
   }
 
   private void ring() {

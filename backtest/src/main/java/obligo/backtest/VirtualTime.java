@@ -18,6 +18,15 @@ public final class VirtualTime {
     tasks.computeIfAbsent(Math.max(timeMs, nowMs), _ -> new ArrayList<>()).add(task);
   }
 
+  /** Like {@link #at}, but a task that is due already runs before this returns. */
+  void nowOrAt(long timeMs, Runnable task) {
+    if (timeMs <= nowMs) {
+      task.run();
+    } else {
+      at(timeMs, task);
+    }
+  }
+
   public void after(long delayMs, Runnable task) {
     at(nowMs + delayMs, task);
   }

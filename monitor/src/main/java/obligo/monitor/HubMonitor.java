@@ -133,6 +133,11 @@ public final class HubMonitor implements Monitor {
   }
 
   @Override
+  public long workDone() {
+    return conversations.obligationsHandled();
+  }
+
+  @Override
   public Map<Integer, String> spoiled() {
     return post.spoiled();
   }

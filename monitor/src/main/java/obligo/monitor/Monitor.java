@@ -25,6 +25,13 @@ public interface Monitor {
   MonitorStatus status();
 
   /**
+   * A running count of the work done so far: roughly one unit for each event, obligation, match and
+   * instance that was handled. It depends only on what the monitor was given, so the simulator can
+   * turn it into processor time and still repeat a run exactly.
+   */
+  long workDone();
+
+  /**
    * The participants that sent a malformed letter, each with what was wrong. Nothing more is read
    * from one until its monitor or this one starts again.
    */

@@ -53,6 +53,7 @@ public final class NodeMonitor implements Monitor {
   private long reviewAtMs = Long.MIN_VALUE;
   private long ownFloor = Notices.NO_FLOOR;
   private long sharedFloor;
+  private long workDone;
   private volatile Pressure pressure;
 
   public NodeMonitor(Seating seating, SavedEpochs journal, Wire wire) {
@@ -122,6 +123,11 @@ public final class NodeMonitor implements Monitor {
   }
 
   @Override
+  public long workDone() {
+    return workDone + conversations.obligationsHandled();
+  }
+
+  @Override
   public Map<Integer, String> spoiled() {
     return post.spoiled();
   }
@@ -158,6 +164,7 @@ public final class NodeMonitor implements Monitor {
     long settledBefore = settler.through();
     long declaredBefore = reporter.docket().next();
     long work = owner.progress();
+    workDone += work;
     boolean isLeft = repeat(() -> takeEpoch(owner), work);
     // Old cases may be beyond the pools' reach, and so cost many times what new ones do.
     boolean oldMustWait = isLeft && pools.areInUse();
@@ -167,7 +174,7 @@ public final class NodeMonitor implements Monitor {
       reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
       conversations.review();
       pools.review();
-      owner.progress();
+      workDone += owner.progress();
     }
     respondent.step();
     checkpoints.noteRate(seating.alone() ? 0 : settler.eventsAnEpoch());
@@ -232,13 +239,14 @@ public final class NodeMonitor implements Monitor {
    * Repeats a task until it has no more to do, or has had its share of the step. True if the
    * latter.
    */
-  private static boolean repeat(LongSupplier task, long workSoFar) {
+  private boolean repeat(LongSupplier task, long workSoFar) {
     long work = Math.min(workSoFar, WORK_A_STEP - 1);
     while (work < WORK_A_STEP) {
       long done = task.getAsLong();
       if (done == 0) {
         return false;
       }
+      workDone += done;
       work += done + 16;
     }
     return true;

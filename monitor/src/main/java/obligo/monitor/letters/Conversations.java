@@ -48,6 +48,8 @@ public final class Conversations {
   /** Obligations lately taken on, less those asked of others. */
   private double answering;
 
+  private long obligationsHandled;
+
   /** A hub has no settler. */
   public Conversations(
       Seating seating,
@@ -123,7 +125,13 @@ public final class Conversations {
     return 1 + work;
   }
 
+  /** How many obligations have been asked of others or taken on, in all. */
+  public long obligationsHandled() {
+    return obligationsHandled;
+  }
+
   void countObligations(int takenOn, int asked) {
+    obligationsHandled += takenOn + asked;
     answering += takenOn - asked;
   }
 

@@ -47,6 +47,11 @@ class MonitorThreadTest {
     }
 
     @Override
+    public long workDone() {
+      return 0;
+    }
+
+    @Override
     public Map<Integer, String> spoiled() {
       return spoiled;
     }

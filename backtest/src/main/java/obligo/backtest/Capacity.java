@@ -1,0 +1,48 @@
+package obligo.backtest;
+
+import obligo.monitor.Monitor;
+
+/**
+ * The processor and the outgoing link that a simulated monitor has. A turn takes virtual time in
+ * proportion to counted work, and never to measured time, so a run can be repeated exactly.
+ *
+ * @param nanosPerWork for each unit of {@link Monitor#workDone}
+ * @param nanosPerPacket for each packet that is sent or received
+ * @param nanosPerByte for each byte of those packets
+ * @param linkMbits how many megabits a second the link sends, headers included
+ * @param queueBytes how much may wait for the link. A packet that finds more waiting is lost
+ */
+public record Capacity(
+    double nanosPerWork,
+    double nanosPerPacket,
+    double nanosPerByte,
+    double linkMbits,
+    long queueBytes) {
+  /** Neither computing nor sending takes time. */
+  public static final Capacity UNLIMITED =
+      new Capacity(0, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE);
+
+  /**
+   * About one core of a server, and one process's share of a modest network. The figures are from
+   * journal/finite-capacity.md.
+   */
+  public static final Capacity ONE_CORE = new Capacity(1_500, 30_000, 100, 200, 8 << 20);
+
+  /** The same link, with a processor that is so many times as fast. */
+  public Capacity withCores(double cores) {
+    return new Capacity(
+        nanosPerWork / cores, nanosPerPacket / cores, nanosPerByte / cores, linkMbits, queueBytes);
+  }
+
+  public Capacity withLinkMbits(double mbits) {
+    return new Capacity(nanosPerWork, nanosPerPacket, nanosPerByte, mbits, queueBytes);
+  }
+
+  long processingNanos(long work, long packets, long bytes) {
+    return (long) (work * nanosPerWork + packets * nanosPerPacket + bytes * nanosPerByte);
+  }
+
+  long sendingNanos(long bytes) {
+    return (long) (bytes * 8_000.0 / linkMbits);
+  }
+}
