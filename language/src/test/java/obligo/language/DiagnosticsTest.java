@@ -1,9 +1,11 @@
 package obligo.language;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +121,23 @@ class DiagnosticsTest {
   void deepNestingIsAnErrorAndNotAnOverflow(String level) {
     assertThat(diagnostics(TRIGGERED + level.repeat(100_000) + "a at r0").getFirst().message())
         .contains("nested more than 200 deep");
+  }
+
+  @Test
+  void aFormulaThatIsTooWideOrTooDeepIsRefusedWithTheWayOut() {
+    String wide =
+        IntStream.range(0, 1_000).mapToObj("once[0,%d] a at r0 or "::formatted).collect(joining());
+    for (String level : List.of(wide, "a at r0 unless ".repeat(70))) {
+      assertThat(diagnostics(TRIGGERED + level + "a at r0").getFirst().message())
+          .contains("the limit is 2000", "split it into several rules");
+    }
+  }
+
+  @Test
+  void rulesThatAreTooLargeTogetherAreRefused() {
+    String family = "rule r for each n in 1..1000 on epoch expect eventually[0,$n] (";
+    assertThat(diagnostics(family + "a at r0 until ".repeat(40) + "a at r0)").getFirst().message())
+        .contains("over 500000 in all", "narrow the ranges");
   }
 
   @Test

@@ -8,10 +8,12 @@ import java.util.List;
 import obligo.cli.Subcommand;
 import obligo.formats.Json;
 import obligo.language.RuleSet;
+import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.monitor.explain.Outline;
+import obligo.monitor.plan.Plannings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,7 +21,8 @@ import picocli.CommandLine.Parameters;
 /** {@code ./obligo check}. */
 @Command(
     name = "check",
-    description = "Check a folder's rules against its topology.",
+    description =
+        "Check a folder's rules against its topology, and compile them as a cluster would.",
     footer = {
       "",
       "Examples:",
@@ -48,6 +51,7 @@ public final class CheckCommand implements Subcommand {
       System.out.print(PlanText.of(chosen(Outline.of(rules, HUBS))));
       return 0;
     }
+    new Plannings().prepare(Rulebook.of(rules).version(1)); // As every process will.
     System.out.printf(
         "ok: %s, %s and %s, on %s%n",
         counted(rules.rules().size(), "rule"),

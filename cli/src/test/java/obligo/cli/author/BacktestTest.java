@@ -14,6 +14,7 @@ import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class BacktestTest {
@@ -38,6 +39,24 @@ class BacktestTest {
   void aNodeWithNoFileIsClosedToo() throws IOException {
     write("a", ASK);
     assertThat(verdicts()).containsExactly("undecided");
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void sixtyNestedUnlessAreCompiledAndJudged() throws IOException {
+    String formula = "not reply(id == 0) at b";
+    for (int id = 1; id < 60; id++) {
+      formula = "(%s) unless reply(id == %d) at b".formatted(formula, id);
+    }
+    Files.writeString(
+        folder.resolve("rules.obl"),
+        "event ask(id: int) event reply(id: int) rule deep on q: ask at a expect " + formula);
+    write("a", ASK);
+    write(
+        "b",
+        "{'node':'b','epoch':0,'through':4}",
+        "{'node':'b','epoch':5,'events':[{'type':'reply','id':0}]}");
+    assertThat(verdicts()).containsExactly("broken");
   }
 
   @Test

@@ -1,14 +1,18 @@
 package obligo.language.compiler;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import obligo.language.BadRules;
 import obligo.language.Diagnostic;
 import obligo.language.FieldTest;
+import obligo.language.Formula;
 import obligo.language.Rule;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -41,7 +45,9 @@ public final class Compilation {
   private final List<Postponed> postponedRules = new ArrayList<>();
   private final List<Diagnostic> diagnostics = new ArrayList<>();
   private final Map<Object, Object> parts = new HashMap<>();
+  private final Set<Formula> measured = Collections.newSetFromMap(new IdentityHashMap<>());
   private long expansion;
+  private long size;
 
   public Compilation(Declarations declared) {
     this.declared = declared;
@@ -128,9 +134,24 @@ public final class Compilation {
     List<Rule> rules = new ArrayList<>();
     for (Parameters parameters : choices) {
       rules.add(sharingParts(new RuleChecker(declared, parameters).rule(rule)));
+      measure(rules.getLast().formula(), rule);
     }
     expansion += added;
     family.rules().addAll(rules);
+  }
+
+  private void measure(Formula formula, RuleDeclarationContext rule) {
+    if (!measured.contains(formula)) {
+      long total = size + FormulaSize.of(formula);
+      if (total > FormulaSize.MOST_IN_ALL) {
+        throw new Mistake(
+            rule,
+            "with this rule the formulas have a size of over %d in all; remove rules, or narrow the ranges of 'for each'"
+                .formatted(FormulaSize.MOST_IN_ALL));
+      }
+      size = total;
+      measured.add(formula);
+    }
   }
 
   /** Every process holds every rule, and most differ from some other only in their trigger. */

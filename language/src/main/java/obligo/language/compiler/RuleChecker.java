@@ -26,6 +26,14 @@ record RuleChecker(Declarations declared, Parameters parameters) {
     var atoms =
         new AtomChecker(declared, parameters, trigger instanceof Trigger.OnEvent on ? on : null);
     Formula formula = new FormulaChecker(atoms).formula(rule.formula());
+    long size = FormulaSize.of(formula);
+    if (size > FormulaSize.MOST_FOR_A_RULE) {
+      throw new Mistake(
+          rule.formula(),
+          ("this formula has a size of %d, and the limit is %d (an atom counts once, and once more for each"
+                  + " temporal operator around it); split it into several rules, or join atoms with 'in [...]'")
+              .formatted(size, FormulaSize.MOST_FOR_A_RULE));
+    }
     return new Rule(parameters.name(word(rule.name())), description, labels, trigger, formula);
   }
 

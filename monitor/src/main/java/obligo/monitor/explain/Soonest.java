@@ -23,6 +23,7 @@ final class Soonest {
       case Term.Since _ -> 0;
       case Term.Until(var sides, _, long from, long to) ->
           truth ? from : Math.min(known(sides.hold(), false), plus(to, known(sides.goal(), false)));
+      case Term.Unless(var sides, long at) -> truth ? at : known(sides.hold(), false);
       case Term.Not(var claim) -> known(claim, !truth);
       case Term.And(var terms) -> known(terms, truth, truth);
       case Term.Or(var terms) -> known(terms, truth, !truth);

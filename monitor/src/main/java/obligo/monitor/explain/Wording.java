@@ -104,6 +104,8 @@ public final class Wording {
           after(at)
               + not(holds)
               + binary(sides.hold(), "until" + window(from - at, plus(to, -at)), sides.goal());
+      case Term.Unless(var sides, long at) ->
+          after(at) + not(holds) + binary(sides.hold(), "unless", sides.goal());
       case Term.Since(var sides, long at, long from, long to) ->
           after(at) + not(holds) + binary(sides.hold(), "since" + window(from, to), sides.goal());
     };

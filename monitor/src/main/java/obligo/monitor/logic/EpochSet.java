@@ -153,6 +153,14 @@ public final class EpochSet {
     return from == 0 ? out.build().union(goals) : out.build();
   }
 
+  /** The epochs from which members last until a goal, or for ever. */
+  EpochSet unless(EpochSet goals) {
+    EpochSet reachingAGoal = until(0, FOREVER, goals);
+    return isEmpty() || end(runs() - 1) < FOREVER
+        ? reachingAGoal
+        : reachingAGoal.union(of(start(runs() - 1), FOREVER));
+  }
+
   /** The epochs t with a goal at some j of t-to..t-from, and members at all of j+1..t. */
   EpochSet since(long from, long to, EpochSet goals) {
     Builder out = new Builder();

@@ -25,19 +25,24 @@ record Forecast(Truth truth, long due) {
   static Forecast ignoringMarks(Term claim, Operands operands, Knowledge knowledge, long anchor) {
     long beforeAll = anchor + Reach.of(claim).first() - 1;
     Forecast forecast =
-        from(beforeAll, claim, operands, probe -> unmarked(knowledge.witnesses(probe)), anchor);
+        from(
+            beforeAll,
+            claim,
+            operands,
+            new Timeline(probe -> unmarked(knowledge.witnesses(probe))),
+            anchor);
     return anchor + forecast.due == beforeAll ? new Forecast(forecast.truth, -FOREVER) : forecast;
   }
 
   /** Finds the first epoch, from {@code earliest} on, at which the claim is decided or final. */
   static Forecast from(
-      long earliest, Term claim, Operands operands, Knowledge knowledge, long anchor) {
+      long earliest, Term claim, Operands operands, Timeline timeline, long anchor) {
     Reach reach = Reach.of(claim);
     long latest =
         reach.bounded()
             ? anchor + reach.last()
-            : lastHeard(operands, knowledge, anchor) + 2 * reach.span() + 1;
-    Truth truth = new Timeline(knowledge, latest).truthAt(claim, anchor);
+            : lastHeard(operands, timeline.knowledge(), anchor) + 2 * reach.span() + 1;
+    Truth truth = timeline.quietThrough(latest).truthAt(claim, anchor);
     if (truth == UNKNOWN) {
       return new Forecast(UNKNOWN, reach.last());
     }
@@ -50,7 +55,7 @@ record Forecast(Truth truth, long due) {
           earliest <= likely && likely <= latest
               ? Math.min(likely, latest - 1)
               : earliest + Math.min(stride, (latest - earliest) / 2);
-      if (new Timeline(knowledge, middle).proves(claim, truth, anchor)) {
+      if (timeline.quietThrough(middle).proves(claim, truth, anchor)) {
         latest = middle;
       } else {
         earliest = middle + 1;

@@ -51,10 +51,10 @@ final class Forecasts {
     if (firstRead < 0) {
       return null;
     }
-    int row = find(operands.shape);
+    int row = find(operands.shape());
     return shapes[row] != null
         ? forecastIn(row)
-        : put(operands.shape, Forecast.ignoringMarks(claim, operands, knowledge, anchor));
+        : put(operands.shape(), Forecast.ignoringMarks(claim, operands, knowledge, anchor));
   }
 
   /** All that a claim's rewriting depends on, if its witnesses have come equally far. */
@@ -66,13 +66,13 @@ final class Forecasts {
   }
 
   private void describe(Term.Claim claim) {
-    if (claim instanceof Term.Until until) {
-      at = 2 * until.at();
-      from = until.from();
-      to = until.to();
+    if (claim instanceof Term.Future future) {
+      at = 3 * future.at() + (future instanceof Term.Unless ? 2 : 0);
+      from = future.from();
+      to = future.to();
     } else {
       Term.Since since = (Term.Since) claim;
-      at = 2 * since.at() + 1;
+      at = 3 * since.at() + 1;
       from = since.from();
       to = since.to();
     }

@@ -53,7 +53,7 @@ public final class Forms {
         rows[ROW * form + place] = place < read.length ? read[place] : probes;
       }
       int[] strands = Arrays.stream(read).map(strandOf).distinct().toArray();
-      int shape = shapes.computeIfAbsent(wholes.get(form).shape, _ -> shapes.size() + 1);
+      int shape = shapes.computeIfAbsent(wholes.get(form).shape(), _ -> shapes.size() + 1);
       boolean isSmall =
           read.length <= NEAR_PROBES
               && shape <= MOST_SHAPES

@@ -189,7 +189,7 @@ public final class Glances {
     return switch (term) {
       case Term.Truth _, Term.Nodes _ -> null;
       case Term.Count count -> Forecast.of(count, knowledge.witnesses(count.probe())[0], anchor);
-      case Term.Until until -> nested(until, until.operands(), knowledge);
+      case Term.Future future -> nested(future, future.operands(), knowledge);
       case Term.Since since -> nested(since, since.operands(), knowledge);
       case Term.Not(var claim) -> {
         Forecast inner = forecast(claim, knowledge);

@@ -5,10 +5,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The two sides of an until or a since. Progression moves only the window around them, so all the
- * residuals of a formula share this, and what is worked out about it.
+ * The two sides of an until, an unless or a since. Progression moves only the window around them,
+ * so all the residuals of a formula share this, and what is worked out about it.
  */
 public final class Operands {
   private final Term hold;
@@ -17,8 +18,8 @@ public final class Operands {
   private final int hash;
   final int[] probes;
 
-  /** Interned, and the same for all operands that differ only in which probes they read. */
-  final String shape;
+  /** Worked out when first needed. Threads that race to do so all get the same string. */
+  private @Nullable String shape;
 
   public Operands(Term hold, Term goal) {
     this.hold = hold;
@@ -29,7 +30,6 @@ public final class Operands {
     Reach.probes(hold, read);
     Reach.probes(goal, read);
     this.probes = read.build().distinct().toArray();
-    this.shape = shapeOf(List.of(hold, goal)).intern();
   }
 
   public Term hold() {
@@ -38,6 +38,16 @@ public final class Operands {
 
   public Term goal() {
     return goal;
+  }
+
+  /** Interned, and the same for all operands that differ only in which probes they read. */
+  String shape() {
+    String known = shape;
+    if (known == null) {
+      known = shapeOf(this).intern();
+      shape = known;
+    }
+    return known;
   }
 
   Reach reach() {
@@ -58,6 +68,7 @@ public final class Operands {
       case Term.Count c -> "count" + List.of(placeOf(c.probe()), c.from(), c.to(), c.least());
       case Term.Nodes n -> "nodes" + List.of(placeOf(n.probe()), n.ofState(), n.at(), n.least());
       case Term.Until u -> "until" + List.of(u.at(), u.from(), u.to(), shapeOf(u.operands()));
+      case Term.Unless u -> "unless" + List.of(u.at(), shapeOf(u.operands()));
       case Term.Since s -> "since" + List.of(s.at(), s.from(), s.to(), shapeOf(s.operands()));
       case Term.Not(var claim) -> "not" + shapeOf(claim);
       case Term.And(var terms) -> "and" + shapeOf(terms);

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import obligo.monitor.logic.Term.Count;
 import obligo.monitor.logic.Term.Truth;
-import obligo.monitor.logic.Term.Until;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,15 @@ public final class Progression {
 
   private static final int MOST_REWRITTEN = 1 << 12;
 
+  /**
+   * Unfolding nested untils can double a residual in every epoch. One that would grow beyond this
+   * many claims keeps its untils whole instead. They then read further back, but a {@link Timeline}
+   * judges them in time that is linear in the formula.
+   */
+  private static final int MOST_CLAIMS = 128;
+
+  private static final int WORK_A_CLAIM = 8;
+
   private final long stride;
   private final Forecasts forecasts = new Forecasts();
   private final Map<Forecasts.Situation, Term> rewritten = new HashMap<>();
@@ -35,6 +43,9 @@ public final class Progression {
   private final LongArrayList awaitedEpochs = new LongArrayList();
   private Knowledge knowledge = _ -> new Witness[0];
   private long anchor;
+  private long work;
+  private boolean mayUnfold = true;
+  private boolean overgrown;
 
   /**
    * Knowledge stands still between two calls of {@link #begin}, and so does what follows from it.
@@ -63,6 +74,7 @@ public final class Progression {
     this.anchor = anchor;
     forgetAwaitedFrom(0);
     if (timeline != null) {
+      work += timeline.work();
       timeline = null;
       unfolded.clear();
     }
@@ -70,13 +82,39 @@ public final class Progression {
 
   /** What is left to prove. A {@link Truth} is final. */
   public Term progress(Term term) {
+    int awaitedBefore = awaited();
+    Term left = step(term);
+    if (overgrown) {
+      overgrown = false;
+      mayUnfold = false;
+      unfolded.clear();
+      forgetAwaitedFrom(awaitedBefore);
+      left = step(term);
+      mayUnfold = true;
+    }
+    return left;
+  }
+
+  /**
+   * A running count of the work done. A unit is about the reading of one sighting, or some ten
+   * nanoseconds, and the count is the same on any machine.
+   */
+  public long work() {
+    return work + (timeline == null ? 0 : timeline.work());
+  }
+
+  private Term step(Term term) {
+    if (overgrown) {
+      return term;
+    }
+    work += WORK_A_CLAIM;
     return switch (term) {
       case Count count -> progressCount(count);
       case Term.Or(var terms) -> progressAll(term, terms, FALSE);
       case Term.And(var terms) -> progressAll(term, terms, TRUE);
       case Term.Not not -> progressNot(not);
       case Term.Nodes nodes -> progressNodes(nodes);
-      case Until until -> progressNested(until, until.operands());
+      case Term.Future future -> progressNested(future, future.operands());
       case Term.Since since -> progressNested(since, since.operands());
       case Truth truth -> truth;
     };
@@ -106,7 +144,7 @@ public final class Progression {
 
   @SuppressWarnings("ReferenceEquality") // Only spares building an equal term.
   private Term progressNot(Term.Not not) {
-    Term left = progress(not.claim());
+    Term left = step(not.claim());
     return left == not.claim() ? not : Terms.not(left);
   }
 
@@ -116,7 +154,7 @@ public final class Progression {
     Truth decisive = neutral == TRUE ? FALSE : TRUE;
     @Nullable List<Term> changed = null;
     for (int i = 0; i < terms.size(); i++) {
-      Term left = progress(terms.get(i));
+      Term left = step(terms.get(i));
       if (left == decisive) {
         // What has been unfolded may be used again, and then still waits for what it did.
         forgetAwaitedFrom(unfolded.isEmpty() ? awaitedBefore : awaited());
@@ -129,7 +167,17 @@ public final class Progression {
         changed.set(i, left);
       }
     }
-    return changed == null ? whole : Terms.join(changed, neutral);
+    return changed == null || overgrown
+        ? whole
+        : weighed(Terms.join(changed, neutral), Terms.size(whole));
+  }
+
+  /** Counts the work of having simplified a term, and notes whether it has grown too large. */
+  private Term weighed(Term term, int sizeBefore) {
+    int size = Terms.size(term);
+    work += (long) size * size;
+    overgrown |= mayUnfold && size > Math.max(MOST_CLAIMS, sizeBefore);
+    return term;
   }
 
   private Term progressCount(Count count) {
@@ -197,7 +245,7 @@ public final class Progression {
   /** A checkpoint moves the windows of all old instances on, and those of one epoch are alike. */
   private Term rewriteOnce(Term.Claim claim, Operands operands, long through, long due) {
     Forecasts.Situation situation = forecasts.situation(claim, through - anchor);
-    Term left = rewritten.get(situation);
+    Term left = mayUnfold ? rewritten.get(situation) : null;
     if (left != null) {
       awaitAll(operands, due);
       return left;
@@ -206,7 +254,9 @@ public final class Progression {
     if (rewritten.size() == MOST_REWRITTEN) {
       rewritten.clear();
     }
-    rewritten.put(situation, left);
+    if (mayUnfold && !overgrown) {
+      rewritten.put(situation, left);
+    }
     return left;
   }
 
@@ -215,8 +265,12 @@ public final class Progression {
     if (truth != UNKNOWN || through >= plus(anchor, Reach.of(claim).last())) {
       return truth;
     }
-    return claim instanceof Until until
-        ? unfold(new Unfolding(until, timeline(), anchor, through), operands, through)
+    if (!mayUnfold) {
+      awaitAll(operands, through + 1);
+      return claim;
+    }
+    return claim instanceof Term.Future future
+        ? unfold(new Unfolding(future, timeline(), anchor, through), operands, through)
         : awaiting(claim, operands, through);
   }
 
@@ -225,10 +279,12 @@ public final class Progression {
     record Step(Term until, Term goal, Term hold) {}
     List<Step> steps = new ArrayList<>();
     for (;
-        unfolding.hasSettledEpochs() && !unfolded.containsKey(unfolding.rest());
+        !overgrown && unfolding.hasSettledEpochs() && !unfolded.containsKey(unfolding.rest());
         unfolding.advance()) {
-      steps.add(
-          new Step(unfolding.rest(), progress(unfolding.goalNow()), progress(unfolding.holdNow())));
+      steps.add(new Step(unfolding.rest(), step(unfolding.goalNow()), step(unfolding.holdNow())));
+    }
+    if (overgrown) {
+      return unfolding.rest(); // It is thrown away.
     }
     Term left = unfolded.get(unfolding.rest());
     if (left == null) {
@@ -236,7 +292,7 @@ public final class Progression {
       unfolded.put(unfolding.rest(), left);
     }
     for (Step step : steps.reversed()) {
-      left = Terms.or(step.goal, Terms.and(step.hold, left));
+      left = overgrown ? left : weighed(Terms.or(step.goal, Terms.and(step.hold, left)), 0);
       unfolded.put(step.until, left);
     }
     return left;
@@ -256,15 +312,16 @@ public final class Progression {
     if (unfolded.size() > MOST_FORECASTS) {
       awaitAll(operands, through + 1);
     } else {
-      Forecast forecast = Forecast.from(through + 1, rest, operands, knowledge, anchor);
+      Forecast forecast = Forecast.from(through + 1, rest, operands, timeline(), anchor);
       awaitAll(operands, plus(anchor, forecast.due()));
     }
     return rest;
   }
 
-  private static long seen(Witness[] witnesses, int probe, long first, long last) {
+  private long seen(Witness[] witnesses, int probe, long first, long last) {
     long seen = 0;
     for (Witness witness : witnesses) {
+      work += 1 + witness.sightings().size() / 4;
       seen += witness.sightings().seen(probe, first, last);
     }
     return seen;

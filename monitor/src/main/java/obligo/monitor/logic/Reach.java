@@ -20,7 +20,7 @@ public record Reach(long first, long last, long span) {
       case Term.Truth _ -> NOTHING;
       case Term.Count count -> window(count.from(), count.to());
       case Term.Nodes nodes -> window(nodes.at(), nodes.at());
-      case Term.Until until -> until.operands().reach().across(window(until.at(), until.to()));
+      case Term.Future future -> future.operands().reach().across(window(future.at(), future.to()));
       case Term.Since since ->
           since.operands().reach().across(window(since.at() - since.to(), since.at()));
       case Term.Not(var claim) -> of(claim);
@@ -31,8 +31,8 @@ public record Reach(long first, long last, long span) {
 
   /** The {@link #first} of a claim's reach, with nothing allocated for an until. */
   static long first(Term.Claim claim) {
-    return claim instanceof Term.Until until
-        ? Math.min(until.operands().reach().first, 0) + until.at()
+    return claim instanceof Term.Future future
+        ? Math.min(future.operands().reach().first, 0) + future.at()
         : of(claim).first;
   }
 
@@ -55,7 +55,7 @@ public record Reach(long first, long last, long span) {
       case Term.Truth _ -> {}
       case Term.Count count -> visitor.accept(count.probe());
       case Term.Nodes nodes -> visitor.accept(nodes.probe());
-      case Term.Until until -> until.operands().forEachProbe(visitor);
+      case Term.Future future -> future.operands().forEachProbe(visitor);
       case Term.Since since -> since.operands().forEachProbe(visitor);
       case Term.Not(var claim) -> probes(claim, visitor);
       case Term.And(var terms) -> terms.forEach(each -> probes(each, visitor));

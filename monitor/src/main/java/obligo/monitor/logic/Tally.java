@@ -31,6 +31,29 @@ final class Tally {
     size++;
   }
 
+  /** Adds another's amounts in one pass. Adding them singly would move the rest for each. */
+  void addAll(Tally other) {
+    if (other.size == 0) {
+      return;
+    }
+    long[] allEpochs = new long[size + other.size];
+    long[] allAmounts = new long[allEpochs.length];
+    int all = 0;
+    for (int mine = 0, theirs = 0; mine < size || theirs < other.size; all++) {
+      long epoch = Math.min(epochAt(mine), other.epochAt(theirs));
+      allEpochs[all] = epoch;
+      allAmounts[all] += epochAt(mine) == epoch ? amounts[mine++] : 0;
+      allAmounts[all] += other.epochAt(theirs) == epoch ? other.amounts[theirs++] : 0;
+    }
+    epochs = allEpochs;
+    amounts = allAmounts;
+    size = all;
+  }
+
+  private long epochAt(int i) {
+    return i < size ? epochs[i] : Long.MAX_VALUE;
+  }
+
   /** Raises the running total by one from {@code start}, and lowers it again at {@code end}. */
   void cover(long start, long end) {
     if (start < end) {

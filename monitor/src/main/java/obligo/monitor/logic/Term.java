@@ -1,6 +1,7 @@
 package obligo.monitor.logic;
 
 import java.util.List;
+import obligo.model.Epochs;
 
 /**
  * A formula in the core language, and equally a residual: what is left of one to prove. Its epochs
@@ -28,8 +29,36 @@ public sealed interface Term {
   /** The probe holds at {@code least} nodes or more, in the epoch {@code at}. */
   record Nodes(int probe, boolean ofState, long at, long least) implements Claim {}
 
+  /** A claim that looks ahead from the epoch {@code at}, for a goal in {@code from..to}. */
+  sealed interface Future extends Claim {
+    Operands operands();
+
+    long at();
+
+    long from();
+
+    long to();
+  }
+
   /** The goal holds at some j of {@code from..to}, and the hold at all of {@code at..j-1}. */
-  record Until(Operands operands, long at, long from, long to) implements Claim {}
+  record Until(Operands operands, long at, long from, long to) implements Future {}
+
+  /**
+   * A weak until: from {@code at} on, the hold lasts until the goal holds, or for ever. Written
+   * with the other claims it would need one operand twice, and so double in size at each level of
+   * nesting.
+   */
+  record Unless(Operands operands, long at) implements Future {
+    @Override
+    public long from() {
+      return at;
+    }
+
+    @Override
+    public long to() {
+      return Epochs.FOREVER;
+    }
+  }
 
   /** The goal holds at some j of {@code at-to..at-from}, and the hold at all of {@code j+1..at}. */
   record Since(Operands operands, long at, long from, long to) implements Claim {}

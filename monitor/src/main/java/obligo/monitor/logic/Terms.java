@@ -61,6 +61,7 @@ public final class Terms {
               case Nodes n -> new Nodes(n.probe(), n.ofState(), n.at() + epochs, n.least());
               case Until u ->
                   new Until(u.operands(), u.at() + epochs, u.from() + epochs, plus(u.to(), epochs));
+              case Term.Unless u -> new Term.Unless(u.operands(), u.at() + epochs);
               case Since s -> new Since(s.operands(), s.at() + epochs, s.from(), s.to());
             });
   }
@@ -74,6 +75,23 @@ public final class Terms {
       case And(var terms) -> new And(map(terms, each -> mapClaims(each, change)));
       case Or(var terms) -> new Or(map(terms, each -> mapClaims(each, change)));
     };
+  }
+
+  /** How many claims and truths a Boolean combination has. */
+  static int size(Term term) {
+    return switch (term) {
+      case Truth _, Claim _, Not _ -> 1;
+      case And(var terms) -> size(terms);
+      case Or(var terms) -> size(terms);
+    };
+  }
+
+  private static int size(List<Term> terms) {
+    int size = 0;
+    for (Term term : terms) {
+      size += size(term);
+    }
+    return size;
   }
 
   /** An and if {@code neutral} is true, an or if it is false. */

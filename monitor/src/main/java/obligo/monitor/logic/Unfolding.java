@@ -8,14 +8,14 @@ import obligo.monitor.logic.Term.Until;
 import obligo.monitor.logic.Timeline.Mode;
 
 /**
- * Walks an undecided until forward. Epochs in which the hold is true and the goal is false leave
- * nothing behind, so it leaps over them.
+ * Walks an undecided until or unless forward. Epochs in which the hold is true and the goal is
+ * false leave nothing behind, so it leaps over them.
  */
 final class Unfolding {
   /** Unfolding never changes a term's meaning, so what does not fit in one step can wait. */
   private static final int MAX_EPOCHS_A_STEP = 512;
 
-  private final Until until;
+  private final Term.Future until;
   private final long anchor;
   private final long lastSettled;
   private final EpochSet surelyHolds;
@@ -26,7 +26,7 @@ final class Unfolding {
   private int unfolded;
 
   /** {@code through} is the last epoch that every witness has answered for. */
-  Unfolding(Until until, Timeline timeline, long anchor, long through) {
+  Unfolding(Term.Future until, Timeline timeline, long anchor, long through) {
     Operands operands = until.operands();
     this.until = until;
     this.anchor = anchor;
@@ -36,11 +36,9 @@ final class Unfolding {
     this.surelyHolds = timeline.where(operands.hold(), Mode.SURELY);
     EpochSet window = EpochSet.of(anchor + until.from(), plus(anchor + 1, until.to()));
     this.possibleGoals = timeline.where(operands.goal(), Mode.POSSIBLY).intersection(window);
-    this.restPossible =
-        timeline.where(operands.hold(), Mode.POSSIBLY).until(0, FOREVER, possibleGoals);
+    this.restPossible = lasting(timeline.where(operands.hold(), Mode.POSSIBLY), possibleGoals);
     this.restSure =
-        surelyHolds.until(
-            0, FOREVER, timeline.where(operands.goal(), Mode.SURELY).intersection(window));
+        lasting(surelyHolds, timeline.where(operands.goal(), Mode.SURELY).intersection(window));
     leapFrom(anchor + until.at());
   }
 
@@ -66,11 +64,20 @@ final class Unfolding {
 
   /** The until from here on. */
   Term rest() {
+    if (epoch == FOREVER && until instanceof Term.Unless) {
+      return Truth.TRUE; // It has leapt over a hold that lasts for ever.
+    }
     if (!restPossible.contains(epoch) || restSure.contains(epoch)) {
       return restSure.contains(epoch) ? Truth.TRUE : Truth.FALSE;
     }
     long at = epoch - anchor;
-    return new Until(until.operands(), at, Math.max(at, until.from()), until.to());
+    return until instanceof Term.Unless
+        ? new Term.Unless(until.operands(), at)
+        : new Until(until.operands(), at, Math.max(at, until.from()), until.to());
+  }
+
+  private EpochSet lasting(EpochSet holds, EpochSet goals) {
+    return until instanceof Term.Unless ? holds.unless(goals) : holds.until(0, FOREVER, goals);
   }
 
   private void leapFrom(long start) {

@@ -18,7 +18,8 @@ final class Residuals {
     SINCE,
     NOT,
     AND,
-    OR
+    OR,
+    UNLESS
   }
 
   private Residuals() {}
@@ -30,6 +31,7 @@ final class Residuals {
       case Term.Nodes n -> save(Tag.NODES, out, n.probe(), n.ofState() ? 1 : 0, n.at(), n.least());
       case Term.Until u ->
           save(Tag.UNTIL, out, plan.numberOf(u.operands()), u.at(), u.from(), u.to());
+      case Term.Unless u -> save(Tag.UNLESS, out, plan.numberOf(u.operands()), u.at());
       case Term.Since s ->
           save(Tag.SINCE, out, plan.numberOf(s.operands()), s.at(), s.from(), s.to());
       case Term.Not(var claim) -> save(Tag.NOT, List.of(claim), plan, out);
@@ -48,6 +50,7 @@ final class Residuals {
               (int) in.readZigzag(), in.readZigzag() == 1, in.readZigzag(), in.readZigzag());
       case UNTIL ->
           new Term.Until(operands(plan, in), in.readZigzag(), in.readZigzag(), in.readZigzag());
+      case UNLESS -> new Term.Unless(operands(plan, in), in.readZigzag());
       case SINCE ->
           new Term.Since(operands(plan, in), in.readZigzag(), in.readZigzag(), in.readZigzag());
       case NOT -> new Term.Not((Term.Claim) loadAll(plan, in).getFirst());

@@ -44,7 +44,7 @@ final class Interplay {
         visit(nodes.probe(), positive);
         visit(nodes.probe(), positive != nodes.ofState());
       }
-      case Term.Until until -> visit(until.operands(), positive);
+      case Term.Future future -> visit(future.operands(), positive);
       case Term.Since since -> visit(since.operands(), positive);
       case Term.Not(var claim) -> visit(claim, !positive);
       case Term.And(var terms) -> terms.forEach(each -> visit(each, positive));

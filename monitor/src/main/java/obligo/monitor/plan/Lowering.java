@@ -50,10 +50,8 @@ final class Lowering {
       case Formula.Historically(var window, var operand) -> not(once(window, not(lower(operand))));
       case Formula.Until(var hold, var window, var goal) -> until(lower(hold), window, lower(goal));
       case Formula.Since(var hold, var window, var goal) -> since(lower(hold), window, lower(goal));
-      case Formula.Unless(var hold, var goal) -> {
-        Term held = lower(hold);
-        yield or(until(held, Window.UNBOUNDED, lower(goal)), always(Window.UNBOUNDED, held));
-      }
+      case Formula.Unless(var hold, var goal) ->
+          new Term.Unless(new Operands(lower(hold), lower(goal)), 0);
     };
   }
 

@@ -119,6 +119,8 @@ final class Planner {
                   new Term.Nodes(probe(atom, scope, at, at, 1), ofState, at, least);
               case Term.Until(var sides, long at, long from, long to) ->
                   new Term.Until(place(sides, scope.within(claim, at, to)), at, from, to);
+              case Term.Unless(var sides, long at) ->
+                  new Term.Unless(place(sides, scope.within(claim, at, FOREVER)), at);
               case Term.Since(var sides, long at, long from, long to) ->
                   new Term.Since(place(sides, scope.within(claim, at - to, at)), at, from, to);
             });

@@ -97,8 +97,8 @@ public final class Subjects {
           switch (claim) {
             case Term.Count _ -> {}
             case Term.Nodes nodes -> probes.set(nodes.probe());
-            case Term.Until(var sides, _, _, _) ->
-                List.of(sides.hold(), sides.goal())
+            case Term.Future future ->
+                List.of(future.operands().hold(), future.operands().goal())
                     .forEach(side -> markCountedByNode(side, probes));
             case Term.Since(var sides, _, _, _) ->
                 List.of(sides.hold(), sides.goal())

@@ -254,7 +254,7 @@ public final class Statements implements Knowledge {
           switch (claim) {
             case Term.Count count -> provideFor(count.probe(), 1);
             case Term.Nodes nodes -> provideFor(nodes.probe(), nodes.least());
-            case Term.Until until -> provideFor(until.operands());
+            case Term.Future future -> provideFor(future.operands());
             case Term.Since since -> provideFor(since.operands());
           }
           return claim;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +64,25 @@ class ForecastTest {
     }
   }
 
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void deeplyNestedClaimsWithNoDeadlineAreDecidedAsSoonAndDoNotBlowUp() {
+    for (int seed = 0; seed < 20; seed++) {
+      var random = new SplittableRandom(seed);
+      Term term = term(random, 0);
+      for (int depth = 0; depth < 24; depth++) {
+        Term other = depth % 2 == 0 ? term(random, 0) : Terms.not(term(random, 0));
+        var sides = depth % 2 == 0 ? new Operands(term, other) : new Operands(other, term);
+        term =
+            seed % 2 == 0
+                ? new Term.Unless(sides, 0)
+                : Terms.not(
+                    new Term.Until(new Operands(TRUE, Terms.or(term, other)), 0, 0, FOREVER));
+      }
+      live(term, new Progression(), seed);
+    }
+  }
+
   private void live(Term term, Progression progression, int seed) {
     var random = new SplittableRandom(seed);
     long anchor = random.nextInt(20);
@@ -95,13 +115,14 @@ class ForecastTest {
   static Term term(SplittableRandom random, int depth) {
     long from = random.nextInt(3);
     long to = from + random.nextInt(6);
-    return switch (depth == 0 ? 0 : random.nextInt(7)) {
+    return switch (depth == 0 ? 0 : random.nextInt(8)) {
       case 0 -> new Term.Count(random.nextInt(PROBES), from - 2, to, 1 + random.nextInt(2));
       case 1 -> Terms.not(term(random, depth));
       case 2 -> Terms.and(term(random, depth - 1), term(random, depth - 1));
       case 3 -> Terms.or(term(random, depth - 1), term(random, depth - 1));
       case 4 -> new Term.Since(operands(random, depth), 0, from, to);
       case 5 -> new Term.Until(operands(random, depth), 0, from, to);
+      case 6 -> new Term.Unless(operands(random, depth), 0);
       default -> new Term.Until(operands(random, depth), 0, from, FOREVER);
     };
   }

@@ -34,8 +34,8 @@ class GlanceTest {
 
   @Test
   void operandsThatDifferOnlyInTheirProbesHaveOneShape() {
-    assertThat(operands(1, 2).shape).isSameAs(operands(7, 3).shape);
-    assertThat(operands(1, 2).shape).isNotEqualTo(operands(1, 1).shape);
+    assertThat(operands(1, 2).shape()).isSameAs(operands(7, 3).shape());
+    assertThat(operands(1, 2).shape()).isNotEqualTo(operands(1, 1).shape());
   }
 
   private boolean tells(Glances glances, int rule, Term term, int seed) {
@@ -58,7 +58,7 @@ class GlanceTest {
     }
     if (glances.waiting() != 0) {
       long quietThrough = Math.min(glances.awaited() - 1, FOREVER / 2);
-      assertThat(new Timeline(knowledge, quietThrough).truthAt(term, anchor))
+      assertThat(new Timeline(knowledge).quietThrough(quietThrough).truthAt(term, anchor))
           .as("seed %d", seed)
           .isEqualTo(UNKNOWN);
     }
