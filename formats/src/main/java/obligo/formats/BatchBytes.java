@@ -2,6 +2,7 @@ package obligo.formats;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import obligo.model.Batch;
 import obligo.model.Epochs;
 import obligo.model.Event;
@@ -88,6 +89,11 @@ public final class BatchBytes {
   }
 
   public Batch read(ByteReader in) {
+    return read(in, _ -> {});
+  }
+
+  /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
+  Batch read(ByteReader in, LongConsumer memory) {
     int flags = in.readBelow(2 * CLOSE);
     if ((flags & END_BITS) >= ENDS.size()) {
       throw in.bad("no batch ends that way");
@@ -95,9 +101,12 @@ public final class BatchBytes {
     long epoch = in.readAtMost(Epochs.MAX);
     int offset = in.readInt();
     long through = epoch + in.readAtMost(BatchLimits.MAX_THROUGH_EPOCHS);
-    Event[] events = new Event[in.readCount()];
+    int count = in.readCount();
+    memory.accept(DecodedSize.BATCH + DecodedSize.EVENT * count);
+    Event[] events = new Event[count];
     for (int i = 0; i < events.length; i++) {
       events[i] = readEvent(in);
+      memory.accept(DecodedSize.ofFields(events[i]));
     }
     return BatchLimits.check(
         new Batch(

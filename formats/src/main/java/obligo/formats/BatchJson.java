@@ -7,7 +7,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -19,9 +22,31 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.json.JsonFactory;
 
 /** Batches as JSON, one to a line. An instance may be shared by threads. */
 public final class BatchJson {
+  /** The parser buffers a string whole before its length can be checked, so it has a limit too. */
+  private static final int MAX_STRING_CHARS = 2 << 20;
+
+  /** The parser's factory remembers thousands of names between requests, so they must be short. */
+  private static final int MAX_NAME_CHARS = 1024;
+
+  /** A string is held twice while it is read, in two bytes for each character. */
+  private static final long BUFFER_BYTES_PER_CHAR = 4;
+
+  private static final JsonFactory PARSERS =
+      Json.FACTORY
+          .rebuild()
+          .streamReadConstraints(
+              Json.FACTORY
+                  .streamReadConstraints()
+                  .rebuild()
+                  .maxStringLength(MAX_STRING_CHARS)
+                  .maxNameLength(MAX_NAME_CHARS)
+                  .build())
+          .build();
+
   private final Vocabulary vocabulary;
   private final EventJson events;
 
@@ -32,8 +57,15 @@ public final class BatchJson {
 
   /** Every batch of a request's body, of which there is at least one. */
   public List<NodeBatch> read(byte[] body) {
+    return read(body, _ -> {});
+  }
+
+  /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
+  public List<NodeBatch> read(byte[] body, LongConsumer memory) {
+    memory.accept(BUFFER_BYTES_PER_CHAR * Math.min(body.length, MAX_STRING_CHARS));
     List<NodeBatch> batches = new ArrayList<>();
-    try (Reader reader = new Reader(Json.FACTORY.createParser(ObjectReadContext.empty(), body))) {
+    try (Reader reader =
+        new Reader(PARSERS.createParser(ObjectReadContext.empty(), body), memory)) {
       for (var next = reader.next(); next.isPresent(); next = reader.next()) {
         batches.add(next.get());
       }
@@ -44,9 +76,27 @@ public final class BatchJson {
     return batches;
   }
 
+  /** The node of a body's first batch. Whatever comes before its name is skipped, not decoded. */
+  public int nodeOf(byte[] body) {
+    try (Reader reader =
+        new Reader(PARSERS.createParser(ObjectReadContext.empty(), body), _ -> {})) {
+      return reader.locating(reader::skipToNode);
+    }
+  }
+
+  /** The same, if the first bytes of a body are enough to tell. */
+  public OptionalInt nodeInPrefix(byte[] prefix) {
+    try {
+      return OptionalInt.of(nodeOf(prefix));
+    } catch (BadInput _) {
+      // The prefix may merely end too soon. If the body is malformed, nodeOf will say so.
+      return OptionalInt.empty();
+    }
+  }
+
   /** Reads a trace file a batch at a time. Closing the reader closes the stream. */
   public Reader open(InputStream lines) {
-    return new Reader(Json.FACTORY.createParser(ObjectReadContext.empty(), lines));
+    return new Reader(PARSERS.createParser(ObjectReadContext.empty(), lines), _ -> {});
   }
 
   /** Writes one line, without the fields that have their default. The stream is not flushed. */
@@ -80,22 +130,25 @@ public final class BatchJson {
   /** Batches in the order written. Complaints begin "line 3: ", or "line 3: events[17]: ". */
   public final class Reader implements AutoCloseable {
     private final JsonParser in;
+    private final LongConsumer memory;
     private int line;
     private int eventInProgress = -1;
 
-    private Reader(JsonParser in) {
+    private Reader(JsonParser in, LongConsumer memory) {
       this.in = in;
+      this.memory = memory;
     }
 
     /** The next batch, or nothing at the end. */
     public Optional<NodeBatch> next() {
+      return locating(() -> beginBatch() ? Optional.of(readBatch()) : Optional.empty());
+    }
+
+    /** Runs a step of reading, and makes any complaint of it say where it arose. */
+    private <T> T locating(Supplier<T> step) {
       line = 0;
       try {
-        if (in.nextToken() == null) {
-          return Optional.empty();
-        }
-        line = in.currentTokenLocation().getLineNr();
-        return Optional.of(readBatch());
+        return step.get();
       } catch (JacksonIOException e) {
         throw new BadInput(where() + "cannot be read: " + e.getOriginalMessage(), e);
       } catch (JacksonException e) {
@@ -122,10 +175,34 @@ public final class BatchJson {
       return "line " + line() + ": " + event;
     }
 
-    private NodeBatch readBatch() {
+    /** Returns false at the end of the input. */
+    private boolean beginBatch() {
+      if (in.nextToken() == null) {
+        return false;
+      }
+      line = in.currentTokenLocation().getLineNr();
       if (in.currentToken() != JsonToken.START_OBJECT) {
         throw new BadInput("a batch must be an object");
       }
+      return true;
+    }
+
+    private int skipToNode() {
+      if (!beginBatch()) {
+        throw new BadInput("expected a batch, but found nothing");
+      }
+      for (String name = in.nextName(); name != null; name = in.nextName()) {
+        in.nextToken();
+        if (name.equals("node")) {
+          return readNode();
+        }
+        in.skipChildren();
+      }
+      throw new BadInput("\"node\" is missing");
+    }
+
+    private NodeBatch readBatch() {
+      memory.accept(DecodedSize.BATCH);
       Draft draft = new Draft();
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         if (!draft.given.add(name)) {
@@ -156,6 +233,7 @@ public final class BatchJson {
       while (in.nextToken() != JsonToken.END_ARRAY) {
         eventInProgress = read.size();
         read.add(events.read(in));
+        memory.accept(DecodedSize.EVENT + DecodedSize.ofFields(read.getLast()));
         eventInProgress = -1;
       }
       return read;

@@ -3,6 +3,7 @@ package obligo.formats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.model.Batch;
@@ -46,22 +47,37 @@ public final class BatchRequest {
 
   /** Every batch of a body: at least one, and all of the same node. */
   public List<NodeBatch> read(byte[] body) {
+    return read(body, _ -> {});
+  }
+
+  /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
+  public List<NodeBatch> read(byte[] body, LongConsumer memory) {
     ByteReader in = new ByteReader(body);
-    long theirs = in.readLong();
-    if (theirs != fingerprint && !earlier.get().contains(theirs)) {
-      throw new NotDeclared(
-          "these batches were encoded for other declarations or nodes; see GET /v1/schema");
-    }
-    int node = in.readBelow(vocabulary.topology().nodes().size());
+    int node = readHeader(in);
     List<NodeBatch> read = new ArrayList<>();
     do {
-      Batch batch = batches.read(in);
+      Batch batch = batches.read(in, memory);
       if (!vocabulary.allowsUndeclared() && batch.events().contains(Event.UNDECLARED)) {
         throw in.bad("a batch holds an event of an undeclared type");
       }
       read.add(new NodeBatch(node, batch));
     } while (in.hasMore());
     return read;
+  }
+
+  /** The node of a body, from its first few bytes alone. */
+  public int nodeOf(byte[] prefix) {
+    return readHeader(new ByteReader(prefix));
+  }
+
+  /** Returns the node. */
+  private int readHeader(ByteReader in) {
+    long theirs = in.readLong();
+    if (theirs != fingerprint && !earlier.get().contains(theirs)) {
+      throw new NotDeclared(
+          "these batches were encoded for other declarations or nodes; see GET /v1/schema");
+    }
+    return in.readBelow(vocabulary.topology().nodes().size());
   }
 
   /** A sender that has not heard of the newest events numbers the others as we do. */

@@ -2,9 +2,11 @@ package obligo.formats;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import obligo.model.BadInput;
 import obligo.model.Event;
@@ -27,10 +29,12 @@ public final class EventJson {
 
   private final Vocabulary vocabulary;
   private final Map<String, EventType> types = new HashMap<>();
+  private final Set<String> fieldNames = new HashSet<>();
 
   public EventJson(Vocabulary vocabulary) {
     this.vocabulary = vocabulary;
     vocabulary.schema().types().forEach(type -> types.put(type.name(), type));
+    types.values().forEach(type -> type.fields().forEach(field -> fieldNames.add(field.name())));
   }
 
   /** The event's type and fields by name, in the forms that {@link EventBuilder} takes. */
@@ -119,14 +123,23 @@ public final class EventJson {
     return event.build();
   }
 
-  private static List<Map.Entry<String, Object>> readUpToType(JsonParser in) {
+  /**
+   * The members before the type that may turn out to be its fields. Each name is kept at most
+   * twice, which is enough to refuse it, so the list is no longer than the schema allows.
+   */
+  private List<Map.Entry<String, Object>> readUpToType(JsonParser in) {
     List<Map.Entry<String, Object>> members = new ArrayList<>();
+    Map<String, Integer> times = new HashMap<>();
     for (String name = in.nextName(); !TYPE.equals(name); name = in.nextName()) {
       if (name == null) {
         throw new BadInput("field \"type\" is missing");
       }
       in.nextToken();
-      members.add(Map.entry(name, readValue(in)));
+      if (fieldNames.contains(name) && times.merge(name, 1, Integer::sum) <= 2) {
+        members.add(Map.entry(name, readValue(in)));
+      } else {
+        in.skipChildren();
+      }
     }
     return members;
   }

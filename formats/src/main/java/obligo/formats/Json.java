@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -47,11 +48,16 @@ public final class Json {
 
   /** Reads a document that is exactly one value. */
   public static Json parse(String text) {
+    return parse(text, _ -> {});
+  }
+
+  /** The same, telling {@code memory} of the heap that it takes. See {@link DecodedSize}. */
+  public static Json parse(String text, LongConsumer memory) {
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
       if (parser.nextToken() == null) {
         throw new BadInput("expected JSON, but found nothing");
       }
-      Json document = read(parser, "");
+      Json document = read(parser, "", memory);
       if (parser.nextToken() != null) {
         throw new BadInput("more follows the end of the JSON");
       }
@@ -86,13 +92,17 @@ public final class Json {
             "(?s), from `[^`]*`|(: enable `| \\(start marker| \\(for \\w+ starting).*", "");
   }
 
-  private static Json read(JsonParser parser, String path) {
+  private static Json read(JsonParser parser, String path, LongConsumer memory) {
+    memory.accept(DecodedSize.JSON_VALUE + DecodedSize.of(path));
     return new Json(
         path,
         switch (parser.currentToken()) {
-          case START_OBJECT -> readMembers(parser, path);
-          case START_ARRAY -> readElements(parser, path);
-          case VALUE_STRING -> parser.getString();
+          case START_OBJECT -> readMembers(parser, path, memory);
+          case START_ARRAY -> readElements(parser, path, memory);
+          case VALUE_STRING -> {
+            memory.accept(DecodedSize.of(parser.getString()));
+            yield parser.getString();
+          }
           case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parser.getNumberValue();
           case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
           default -> null;
@@ -103,11 +113,11 @@ public final class Json {
 
   private record Elements(List<Json> inOrder) {}
 
-  private static Members readMembers(JsonParser parser, String path) {
+  private static Members readMembers(JsonParser parser, String path, LongConsumer memory) {
     SequencedMap<String, Json> members = new LinkedHashMap<>();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
-      Json member = read(parser, path.isEmpty() ? name : path + "." + name);
+      Json member = read(parser, path.isEmpty() ? name : path + "." + name, memory);
       if (members.put(name, member) != null) {
         throw member.bad("is given twice");
       }
@@ -115,10 +125,10 @@ public final class Json {
     return new Members(members);
   }
 
-  private static Elements readElements(JsonParser parser, String path) {
+  private static Elements readElements(JsonParser parser, String path, LongConsumer memory) {
     List<Json> elements = new ArrayList<>();
     while (!parser.nextToken().isStructEnd()) {
-      elements.add(read(parser, path + "[" + elements.size() + "]"));
+      elements.add(read(parser, path + "[" + elements.size() + "]", memory));
     }
     return new Elements(elements);
   }

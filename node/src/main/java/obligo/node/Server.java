@@ -58,8 +58,9 @@ public final class Server implements AutoCloseable {
     Host host = new Host(identity, cluster.apply(deployment), directory);
     try {
       host.open();
-      Api api = new Api(host, directory, identity, tokens);
-      HttpPort http = new HttpPort(process.httpPort(), deployment.settings(), identity, api);
+      Api api = new Api(host, directory, identity);
+      HttpPort http =
+          HttpPort.open(process.httpPort(), deployment.settings(), identity, tokens, api);
       LOG.info("{} listens at {}", name, directory.url(name));
       return new Server(host, api, http);
     } catch (RuntimeException e) {

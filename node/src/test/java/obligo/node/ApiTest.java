@@ -1,5 +1,6 @@
 package obligo.node;
 
+import static obligo.node.RawHttp.head;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -8,11 +9,17 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import obligo.client.Endpoints;
 import obligo.client.Ledger;
+import obligo.formats.BatchBytes;
+import obligo.formats.BatchRequest;
 import obligo.formats.Json;
+import obligo.formats.SchemaJson;
 import obligo.formats.VerdictFrame;
+import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
 import org.junit.jupiter.api.AfterAll;
@@ -98,6 +105,75 @@ class ApiTest {
     problem(cluster.get("c", "/v1/batches"), 405);
 
     assertThat(cluster.get("c", "/v1/nodes/c/position").body()).startsWith("{\"epoch\":0,");
+  }
+
+  @Test
+  void aMalformedUrlOrRequestLineGetsAProblemToo() throws IOException {
+    for (String request :
+        List.of(head("GET /v1/verdicts?after=%zz", cluster.token), "GET\r\n\r\n")) {
+      try (RawHttp client = connect("c")) {
+        client.send(request).answer().problem(400);
+      }
+    }
+  }
+
+  @Test
+  void aRequestForAnotherNodeIsAnsweredWithoutWaitingForItsBody() throws IOException {
+    String ledger = cluster.secrets.tokens().issue(new Grant.Ledger("a"));
+    String ofC = "{\"node\":\"c\",\"epoch\":0,\"events\":[" + " ".repeat(5000);
+
+    // log-0 has no replica of a or c, and b follows both.
+    for (String process : List.of("log-0", "b")) {
+      beginBatches(process, "guess", "").problem(401);
+      assertThat(beginBatches(process, ledger, "").problem(307)).startsWith("a serves");
+      assertThat(beginBatches(process, cluster.token, ofC).problem(307)).startsWith("c serves");
+    }
+    beginBatches("a", ledger, ofC).problem(403);
+  }
+
+  @Test
+  void aBodyThatNamesItsNodeLastIsRedirectedWithoutBeingDecoded() {
+    String batch = "{'events':[" + "'no event',".repeat(1000) + "0],'epoch':0,'node':'c'}";
+
+    problem(cluster.post("b", batch), 307);
+    assertThat(problem(cluster.post("c", batch), 400).get("detail").text()).contains("events[0]");
+  }
+
+  @Test
+  void aSmallBodyThatWouldDecodeToTooMuchIsRefused() {
+    var vocabulary = SchemaJson.fromText(cluster.get("c", "/v1/schema").body());
+    Event ask = vocabulary.schema().type(0).blank();
+    // Two bytes each. The batch skips ahead, so that it could not be saved in any case.
+    Batch batch = Batch.sealed(7, Collections.nCopies(4_000_000, ask));
+    byte[] body =
+        new BatchRequest(vocabulary).write(2, List.of(new BatchBytes(vocabulary).encode(batch)));
+    var request =
+        cluster
+            .request("c", "/v1/batches", cluster.token)
+            .header("Content-Type", BatchRequest.CONTENT_TYPE)
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+
+    assertThat(problem(cluster.send(request), 413).get("detail").text()).contains("decoded");
+  }
+
+  /** Announces a large body, sends only this much of it, and waits for the answer. */
+  private RawHttp.Answer beginBatches(String process, String token, String start)
+      throws IOException {
+    try (RawHttp client = connect(process)) {
+      return client
+          .send(head("POST /v1/batches", token, "Content-Length: 16000000") + start)
+          .answer();
+    }
+  }
+
+  private RawHttp connect(String process) throws IOException {
+    var address = cluster.deployment().process(process).httpPort().resolve();
+    return new RawHttp(
+        cluster
+            .http
+            .sslContext()
+            .getSocketFactory()
+            .createSocket(address.getAddress(), address.getPort()));
   }
 
   @Test

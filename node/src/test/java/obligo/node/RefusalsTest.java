@@ -152,7 +152,7 @@ class RefusalsTest {
 
   /** A body that is as large as any of the flood's finds no room. */
   private boolean fillsUp() {
-    return isBusy(cluster.post("a", " ".repeat(BODY_BYTES - 1)), "too many batches are in hand");
+    return isBusy(cluster.post("a", " ".repeat(BODY_BYTES - 1)), "hold its share");
   }
 
   /** Two bodies that reach for the last room at once may both be refused, and then hold none. */

@@ -7,8 +7,6 @@ import static obligo.node.http.Operation.Access.READER;
 import static obligo.node.http.Operation.get;
 import static obligo.node.http.Operation.post;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -20,19 +18,16 @@ import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.security.Identity;
-import obligo.node.security.Tokens;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Every request that a process answers, and who may make it. */
-public final class Api implements HttpHandler {
+public final class Api {
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
 
-  private final Tokens tokens;
   private final List<Operation> routes;
 
-  public Api(Host host, Directory directory, Identity identity, Tokens tokens) {
-    this.tokens = tokens;
+  public Api(Host host, Directory directory, Identity identity) {
     Peers peers = new Peers(directory, identity);
     Metrics metrics = new Metrics(host);
     Leaders leaders = new Leaders(host.cluster(), peers);
@@ -92,24 +87,19 @@ public final class Api implements HttpHandler {
     return routes.stream().map(route -> route.method() + " " + route.path()).toList();
   }
 
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    Request request = new Request(exchange, tokens);
+  /** Answers one request. If this throws, the answer is cut short. */
+  void handle(Request request) throws IOException, InterruptedException {
     try {
       route(request);
     } catch (UncheckedIOException e) {
       throw e.getCause();
-    } catch (InterruptedException e) {
-      throw new IOException(e);
     } catch (RuntimeException e) {
       Problem problem = problemOf(e, request);
       if (request.answered()) {
-        throw e;
+        throw new IOException("the answer had begun", problem);
       }
       request.problem(problem);
     }
-    // Not in a finally block: closing would make a stream that has failed look complete.
-    exchange.close();
   }
 
   private static void role(Request request) throws IOException {

@@ -1,9 +1,8 @@
 package obligo.node.http;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.OptionalInt;
 import obligo.formats.BatchRequest;
 import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
@@ -18,18 +17,19 @@ import obligo.storage.Outcome;
 /** What a ledger asks: to save batches, and where the next one begins. */
 final class Ingest {
   static final int MAX_BODY_BYTES = 16 << 20;
-  private static final int PIECE_BYTES = 32 << 10;
+  private static final String TOO_LARGE =
+      "a request holds at most "
+          + (MAX_BODY_BYTES >> 20)
+          + " MiB; split the epoch with \"end\": \"more\"";
+
+  /** How much of a body is searched for its node before the rest is read. */
+  private static final int PREFIX_BYTES = 4096;
 
   private final Host host;
   private final Directory directory;
   private final Metrics metrics;
   private final Vocabulary vocabulary;
   private final Schemas schemas;
-
-  /** Bytes of bodies in hand. They grow several times over as they become events. */
-  private final AtomicLong room =
-      new AtomicLong(
-          Math.clamp(Runtime.getRuntime().maxMemory() / 16, 2 * MAX_BODY_BYTES, 256 << 20));
 
   Ingest(Host host, Directory directory, Schemas schemas, Metrics metrics) {
     this.host = host;
@@ -45,16 +45,20 @@ final class Ingest {
     if (grant instanceof Grant.Reader) {
       throw Problem.forbidden("the role reader may not send batches");
     }
-    try (Body body = new Body()) {
-      byte[] bytes = body.read(request);
+    try {
+      JournalReplica journal = destination(request, grant);
+      byte[] bytes = request.body(MAX_BODY_BYTES, TOO_LARGE);
       List<NodeBatch> batches = parse(request, bytes);
-      JournalReplica journal = journal(request, nodeOf(batches, grant));
+      requireOneNode(batches, grant);
       Outcome outcome = journal.append(batches.stream().map(NodeBatch::batch).toList()).join();
       if (outcome instanceof Outcome.Saved && !isBinary(request) && hasEvents(batches)) {
         journal.sample(bytes);
       }
       answer(request, outcome);
       metrics.acknowledged(System.nanoTime() - startNanos);
+    } catch (BadInput bad) {
+      metrics.refused(400);
+      throw bad;
     } catch (Problem refusal) {
       metrics.refused(refusal.status());
       throw refusal;
@@ -74,18 +78,58 @@ final class Ingest {
     answer(request, journal(request, node).position().join());
   }
 
-  private List<NodeBatch> parse(Request request, byte[] body) {
+  /**
+   * Finds the journal that a request is for, and refuses the request unless its token may write
+   * there and this process leads it. It decodes no event, and reads as little as it can.
+   */
+  private JournalReplica destination(Request request, Grant grant) throws IOException {
     if (!request.header("Content-Encoding").orElse("identity").equalsIgnoreCase("identity")) {
       throw Problem.badRequest(
           "compressed bodies are not taken; the binary form is the compact one");
     }
-    try {
-      return schemas.read(
-          request,
-          readers -> isBinary(request) ? readers.binary().read(body) : readers.json().read(body));
-    } catch (BadInput bad) {
-      throw Problem.badRequest(String.valueOf(bad.getMessage()));
+    request.requireBodyAtMost(MAX_BODY_BYTES, TOO_LARGE);
+    // A small body is looked at first, so that a token of the wrong node gets 403 and not 307.
+    if (grant instanceof Grant.Ledger(String name) && !request.bodyIsAtMost(PREFIX_BYTES)) {
+      vocabulary.topology().number(name).ifPresent(node -> requireLead(request, node));
     }
+    byte[] prefix = request.bodyPrefix(PREFIX_BYTES);
+    int node;
+    if (isBinary(request)) {
+      node = schemas.read(request, readers -> readers.binary().nodeOf(prefix));
+    } else {
+      OptionalInt named = schemas.read(request, readers -> readers.json().nodeInPrefix(prefix));
+      if (named.isPresent()) {
+        node = named.getAsInt();
+      } else {
+        byte[] body = request.body(MAX_BODY_BYTES, TOO_LARGE);
+        node = schemas.read(request, readers -> readers.json().nodeOf(body));
+      }
+    }
+    requireGrant(grant, node);
+    return requireLead(request, node);
+  }
+
+  private JournalReplica requireLead(Request request, int node) {
+    JournalReplica journal = journal(request, node);
+    if (!journal.leading()) {
+      // This throws the redirect or the refusal, unless the replica has only just come to lead.
+      var _ = positionIn(request, journal.position().join());
+    }
+    return journal;
+  }
+
+  private List<NodeBatch> parse(Request request, byte[] body) {
+    RequestMemory memory = request.memory();
+    long undecoded = memory.reserved();
+    return schemas.read(
+        request,
+        readers -> {
+          // An attempt under an older schema may have come first.
+          memory.shrinkTo(undecoded);
+          return isBinary(request)
+              ? readers.binary().read(body, memory::reserve)
+              : readers.json().read(body, memory::reserve);
+        });
   }
 
   private static boolean isBinary(Request request) {
@@ -96,22 +140,25 @@ final class Ingest {
     return batches.stream().anyMatch(each -> !each.batch().events().isEmpty());
   }
 
-  private int nodeOf(List<NodeBatch> batches, Grant grant) {
+  private void requireGrant(Grant grant, int node) {
+    String name = vocabulary.nodeName(node);
+    if (!grant.mayWriteAs(name)) {
+      throw Problem.forbidden("the role " + grant.text() + " may not send batches of " + name);
+    }
+  }
+
+  private void requireOneNode(List<NodeBatch> batches, Grant grant) {
     int node = batches.getFirst().node();
     for (NodeBatch batch : batches) {
-      String name = vocabulary.nodeName(batch.node());
-      if (!grant.mayWriteAs(name)) {
-        throw Problem.forbidden("the role " + grant.text() + " may not send batches of " + name);
-      }
       if (batch.node() != node) {
+        requireGrant(grant, batch.node());
         throw Problem.badRequest(
             "a request holds one node's batches, but this has "
                 + vocabulary.nodeName(node)
                 + " and "
-                + name);
+                + vocabulary.nodeName(batch.node()));
       }
     }
-    return node;
   }
 
   private JournalReplica journal(Request request, int node) {
@@ -120,61 +167,25 @@ final class Ingest {
   }
 
   private void answer(Request request, Outcome outcome) throws IOException {
-    Position next =
-        switch (outcome) {
-          case Outcome.Saved(Position position) -> position;
-          case Outcome.Refused(String reason, Position position) ->
-              throw Problem.conflict(reason, position);
-          case Outcome.TooLarge(String reason) -> throw Problem.tooLarge(reason);
-          case Outcome.Busy(String reason) -> throw Problem.busy(reason);
-          case Outcome.Unavailable(String reason) -> throw Problem.unavailable(reason);
-          case Outcome.Moved(String process) -> throw moved(request, process);
-        };
+    Position next = positionIn(request, outcome);
     request.json("{\"epoch\":" + next.epoch() + ",\"offset\":" + next.offset() + "}");
+  }
+
+  /** The position of a success. Any other outcome is thrown. */
+  private Position positionIn(Request request, Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Saved(Position position) -> position;
+      case Outcome.Refused(String reason, Position position) ->
+          throw Problem.conflict(reason, position);
+      case Outcome.TooLarge(String reason) -> throw Problem.tooLarge(reason);
+      case Outcome.Busy(String reason) -> throw Problem.busy(reason);
+      case Outcome.Unavailable(String reason) -> throw Problem.unavailable(reason);
+      case Outcome.Moved(String process) -> throw moved(request, process);
+    };
   }
 
   private Problem moved(Request request, String process) {
     return Problem.moved(
         process + " serves this node", directory.url(process).resolve(request.path()));
-  }
-
-  /** Reads a body a piece at a time, and holds the room for it until it is closed. */
-  private final class Body implements AutoCloseable {
-    private int held;
-
-    byte[] read(Request request) throws IOException {
-      long declared = request.header("Content-Length").map(Long::parseLong).orElse(0L);
-      requireSmall(declared);
-      var body = new ByteArrayOutputStream();
-      byte[] piece;
-      do {
-        // Room is taken as bytes come, so a sender that stalls holds only what it has sent.
-        // One that is refused gives its room up in the same step, or two could refuse each other.
-        if (room.getAndUpdate(free -> free + (free < PIECE_BYTES ? held : -PIECE_BYTES))
-            < PIECE_BYTES) {
-          held = 0;
-          throw Problem.busy("too many batches are in hand");
-        }
-        held += PIECE_BYTES;
-        piece = request.body().readNBytes(PIECE_BYTES);
-        body.writeBytes(piece);
-        requireSmall(body.size());
-      } while (piece.length == PIECE_BYTES);
-      return body.toByteArray();
-    }
-
-    private void requireSmall(long bytes) {
-      if (bytes > MAX_BODY_BYTES) {
-        throw Problem.tooLarge(
-            "a request holds at most "
-                + (MAX_BODY_BYTES >> 20)
-                + " MiB; split the epoch with \"end\": \"more\"");
-      }
-    }
-
-    @Override
-    public void close() {
-      room.addAndGet(held);
-    }
   }
 }

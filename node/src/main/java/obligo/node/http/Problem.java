@@ -59,6 +59,18 @@ final class Problem extends RuntimeException {
         null);
   }
 
+  static Problem timeout(String detail) {
+    return new Problem(408, "Request Timeout", detail, Map.of(), null);
+  }
+
+  static Problem lineTooLong(String detail) {
+    return new Problem(414, "URI Too Long", detail, Map.of(), null);
+  }
+
+  static Problem headersTooLarge(String detail) {
+    return new Problem(431, "Request Header Fields Too Large", detail, Map.of(), null);
+  }
+
   static Problem conflict(String detail, @Nullable Position next) {
     return new Problem(409, "Conflict", detail, Map.of(), next);
   }

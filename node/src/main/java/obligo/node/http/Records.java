@@ -53,6 +53,9 @@ final class Records {
   private static final int MAX_INQUIRY_BYTES = 1 << 20;
   private static final int MOST_LOOKUPS = 1024;
 
+  /** The most that JSON grows as it becomes maps and lists, as a list of empty objects does. */
+  private static final long DECODED_BYTES_PER_BYTE = 30;
+
   private final Host host;
   private final Cluster cluster;
   private final Leaders leaders;
@@ -202,10 +205,9 @@ final class Records {
 
   private static <I extends Record & Inquiry> I parse(Request request, Class<I> type)
       throws IOException {
-    byte[] body = request.body().readNBytes(MAX_INQUIRY_BYTES + 1);
-    if (body.length > MAX_INQUIRY_BYTES) {
-      throw Problem.tooLarge("an inquiry holds at most " + MAX_INQUIRY_BYTES + " bytes");
-    }
+    byte[] body =
+        request.body(MAX_INQUIRY_BYTES, "an inquiry holds at most " + MAX_INQUIRY_BYTES + " bytes");
+    request.memory().reserve(DECODED_BYTES_PER_BYTE * body.length);
     try {
       return ReportJson.readWhole(new String(body, UTF_8), type);
     } catch (JacksonException malformed) {

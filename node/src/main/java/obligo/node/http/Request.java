@@ -2,11 +2,12 @@ package obligo.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
+import io.netty.handler.codec.http.HttpRequest;
 import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -17,36 +18,61 @@ import obligo.node.security.Grant;
 import obligo.node.security.Tokens;
 import org.jspecify.annotations.Nullable;
 
-/** One request, and the means to answer it. */
-final class Request {
+/**
+ * One request, and the means to answer it. The event loop makes it once its headers have come, and
+ * then it belongs to the thread that answers it.
+ */
+final class Request implements AutoCloseable {
   private static final String BEARER = "Bearer ";
   private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(1);
 
-  private final HttpExchange exchange;
-  private final Tokens tokens;
-  private @Nullable Grant grant;
+  /** A larger answer counts as memory of its request until the client has read it. */
+  private static final int SMALL_ANSWER_BYTES = 64 << 10;
 
-  Request(HttpExchange exchange, Tokens tokens) {
-    this.exchange = exchange;
+  private final HttpRequest head;
+  private final URI uri;
+  private final RequestBody body;
+  private final Response response;
+  private final Tokens tokens;
+  private final @Nullable Grant grant;
+  private final @Nullable RequestMemory memory;
+  private byte @Nullable [] wholeBody;
+
+  /** Checks the token. Throws a {@link Problem} if the URL is malformed, or there is no memory. */
+  Request(HttpRequest head, RequestBody body, Response response, Tokens tokens, TokenQuota quota) {
+    this.head = head;
+    this.uri = parse(head.uri());
+    this.body = body;
+    this.response = response;
     this.tokens = tokens;
+    this.grant = bearer().flatMap(this::lookUp).orElse(null);
+    this.memory = grant == null ? null : new RequestMemory(quota, token());
+  }
+
+  private static URI parse(String target) {
+    try {
+      return new URI(target);
+    } catch (URISyntaxException e) {
+      throw Problem.badRequest(
+          "the URL is malformed at index " + e.getIndex() + ": " + e.getReason());
+    }
   }
 
   String method() {
-    return exchange.getRequestMethod();
+    return head.method().name();
   }
 
   String path() {
-    return Objects.requireNonNullElse(exchange.getRequestURI().getPath(), "");
+    return Objects.requireNonNullElse(uri.getPath(), "");
   }
 
   /** The path and the query, as they were sent. */
   String target() {
-    String query = exchange.getRequestURI().getRawQuery();
-    return exchange.getRequestURI().getRawPath() + (query == null ? "" : "?" + query);
+    return uri.getRawPath() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery());
   }
 
   Optional<String> header(String name) {
-    return Optional.ofNullable(exchange.getRequestHeaders().getFirst(name));
+    return Optional.ofNullable(head.headers().get(name));
   }
 
   /** Whether another process has passed it on, so that it must go no further. */
@@ -57,7 +83,7 @@ final class Request {
   /** The query's parameters. The values of one that is repeated are joined with commas. */
   Map<String, String> parameters() {
     Map<String, String> parameters = new LinkedHashMap<>();
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+    String query = Objects.requireNonNullElse(uri.getRawQuery(), "");
     for (String pair : query.split("&", -1)) {
       if (!pair.isEmpty()) {
         String[] parts = pair.split("=", 2);
@@ -70,49 +96,107 @@ final class Request {
     return parameters;
   }
 
-  InputStream body() {
-    return exchange.getRequestBody();
+  /** Whether the headers promise a body of at most this many bytes. */
+  boolean bodyIsAtMost(int bytes) {
+    return body.declaredLength() != RequestBody.UNKNOWN_LENGTH && body.declaredLength() <= bytes;
+  }
+
+  /** Throws a 413 with this detail if the headers announce a longer body. */
+  void requireBodyAtMost(int bytes, String tooLarge) {
+    if (body.declaredLength() > bytes) {
+      throw Problem.tooLarge(tooLarge);
+    }
+  }
+
+  /** The first few bytes of the body, or all of it if it is shorter. */
+  byte[] bodyPrefix(int bytes) throws IOException {
+    var _ = body.await(bytes);
+    return body.prefix(bytes);
+  }
+
+  /** The whole body, for which memory is reserved first. A longer one gets a 413. */
+  byte[] body(int maxBytes, String tooLarge) throws IOException {
+    if (wholeBody == null) {
+      requireBodyAtMost(maxBytes, tooLarge);
+      int room =
+          bodyIsAtMost(maxBytes) ? (int) body.declaredLength() : RequestBody.READ_AHEAD_BYTES;
+      memory().reserve(room);
+      // Only a body in chunks can outgrow its room.
+      for (int size = body.await(room + 1); size > room; size = body.await(room + 1)) {
+        if (size > maxBytes) {
+          throw Problem.tooLarge(tooLarge);
+        }
+        int doubled = Math.min(2 * room, maxBytes);
+        memory().reserve(doubled - room);
+        room = doubled;
+      }
+      wholeBody = body.bytes();
+    }
+    return wholeBody;
+  }
+
+  /** Only a request with a known token may hold memory. */
+  RequestMemory memory() {
+    if (memory == null) {
+      throw unauthorized();
+    }
+    return memory;
+  }
+
+  boolean authenticated() {
+    return grant != null;
   }
 
   String token() {
-    return header("Authorization")
-        .filter(value -> value.regionMatches(true, 0, BEARER, 0, BEARER.length()))
-        .map(value -> value.substring(BEARER.length()).strip())
-        .orElseThrow(() -> Problem.unauthorized("send the header Authorization: Bearer TOKEN"));
+    return bearer().orElseThrow(this::unauthorized);
   }
 
   Grant grant() {
     if (grant == null) {
-      grant = checkToken();
+      throw unauthorized();
     }
     return grant;
   }
 
-  private Grant checkToken() {
+  private Optional<String> bearer() {
+    return header("Authorization")
+        .filter(value -> value.regionMatches(true, 0, BEARER, 0, BEARER.length()))
+        .map(value -> value.substring(BEARER.length()).strip());
+  }
+
+  private Optional<Grant> lookUp(String token) {
     tokens.refresh();
-    return tokens.check(token()).orElseThrow(() -> Problem.unauthorized("this token is not known"));
+    return tokens.check(token);
+  }
+
+  private Problem unauthorized() {
+    return Problem.unauthorized(
+        bearer().isPresent()
+            ? "this token is not known"
+            : "send the header Authorization: Bearer TOKEN");
   }
 
   void setHeader(String name, String value) {
-    exchange.getResponseHeaders().set(name, value);
+    response.setHeader(name, value);
   }
 
   void json(String text) throws IOException {
     send(200, "application/json", text + "\n");
   }
 
-  void problem(Problem problem) throws IOException {
-    problem.headers().forEach(exchange.getResponseHeaders()::set);
-    send(problem.status(), "application/problem+json", problem.json() + "\n");
+  void problem(Problem problem) {
+    response.send(problem);
   }
 
   void send(int status, String contentType, String text) throws IOException {
-    byte[] body = text.getBytes(UTF_8);
-    boolean head = method().equals("HEAD");
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.sendResponseHeaders(status, head ? -1 : body.length);
-    if (!head) {
-      exchange.getResponseBody().write(body);
+    byte[] bytes = text.getBytes(UTF_8);
+    if (bytes.length <= SMALL_ANSWER_BYTES || memory == null) {
+      response.send(status, contentType, bytes);
+    } else {
+      // The text, its bytes, and the socket's copy of them.
+      memory.reserveAnswer(3L * bytes.length);
+      response.send(status, contentType, bytes);
+      response.awaitSent();
     }
   }
 
@@ -120,14 +204,20 @@ final class Request {
    * Begins an answer of unknown length. If its handler throws, or its token is revoked, the client
    * sees it cut short.
    */
-  OutputStream stream(String contentType) throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.sendResponseHeaders(200, 0);
-    return new WhileGranted(exchange.getResponseBody());
+  OutputStream stream(String contentType) {
+    return new WhileGranted(response.stream(contentType));
   }
 
   boolean answered() {
-    return exchange.getResponseCode() > 0;
+    return response.begun();
+  }
+
+  /** Gives back the request's memory. */
+  @Override
+  public void close() {
+    if (memory != null) {
+      memory.close();
+    }
   }
 
   private final class WhileGranted extends FilterOutputStream {
@@ -140,7 +230,7 @@ final class Request {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       if (System.nanoTime() - checkedNanos > BETWEEN_CHECKS.toNanos()) {
-        var _ = checkToken();
+        var _ = lookUp(token()).orElseThrow(Request.this::unauthorized);
         checkedNanos = System.nanoTime();
       }
       out.write(bytes, offset, length);

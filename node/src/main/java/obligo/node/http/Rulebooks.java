@@ -52,12 +52,15 @@ final class Rulebooks {
       throw Problem.busy("other changes of the rules are under way");
     }
     try {
-      byte[] body = request.body().readNBytes(MAX_BODY_BYTES + 1);
-      if (body.length > MAX_BODY_BYTES) {
-        throw Problem.tooLarge("a change of the rules may have " + (MAX_BODY_BYTES >> 20) + " MiB");
-      }
+      byte[] body =
+          request.body(
+              MAX_BODY_BYTES, "a change of the rules may have " + (MAX_BODY_BYTES >> 20) + " MiB");
+      request.memory().reserve(body.length);
       String text = new String(body, UTF_8);
-      serve(request, text, leader -> ReportJson.write(change(leader, Json.parse(text))));
+      serve(
+          request,
+          text,
+          leader -> ReportJson.write(change(leader, Json.parse(text, request.memory()::reserve))));
     } finally {
       changing.release();
     }

@@ -86,6 +86,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (!dialled()) {
+      links.unauthenticated().addByAddress(channel);
+    }
+  }
+
+  @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
       links.meter().sent();
@@ -104,6 +111,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (link == null) {
       if (channel.isActive()) {
         link = admit(frame);
+        links.unauthenticated().remove(channel);
         handshake = links.hasDatagrams() ? new Handshake(links, this, link.peer()) : null;
         link.established(this);
       }
@@ -167,6 +175,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    links.unauthenticated().remove(channel);
     if (link != null) {
       link.closed(this);
     } else if (dialledFor != null) {

@@ -22,6 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import obligo.node.deployment.Port;
+import obligo.node.net.ConnectionLimit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class Links implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
 
-  /** How many connections may be open beyond one for each known peer. */
-  private static final int MAX_STRANGERS = 1024;
+  /** How many accepted connections may be waiting to prove that they come from a peer. */
+  private static final int MAX_UNAUTHENTICATED = 1024;
 
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -58,6 +59,7 @@ public final class Links implements AutoCloseable {
   private final Set<String> connected = ConcurrentHashMap.newKeySet();
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
 
+  private final ConnectionLimit unauthenticated = new ConnectionLimit(MAX_UNAUTHENTICATED);
   private final Meter meter = new Meter();
   private @Nullable Protocol protocol;
   private @Nullable InetSocketAddress listenAddress;
@@ -185,10 +187,6 @@ public final class Links implements AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        if (dialledFor == null && meter.connections() >= links.size() + MAX_STRANGERS) {
-          var _ = channel.close();
-          return;
-        }
         int maxBodyBytes = protocol().maxBodyBytes();
         Sockets.configure(channel);
         channel
@@ -246,6 +244,10 @@ public final class Links implements AutoCloseable {
 
   Credentials credentials() {
     return credentials;
+  }
+
+  ConnectionLimit unauthenticated() {
+    return unauthenticated;
   }
 
   Meter meter() {

@@ -49,10 +49,6 @@ final class Meter {
         : 20;
   }
 
-  int connections() {
-    return taps.size();
-  }
-
   Traffic read() {
     taps.forEach(Tap::sample);
     return new Traffic(messages, segments, datagrams, bytes, dropped, fallbacks, taps.size());

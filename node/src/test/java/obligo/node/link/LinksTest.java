@@ -230,6 +230,28 @@ class LinksTest {
   }
 
   @Test
+  void connectionsThatNeverShakeHandsGiveWayToAPeer() throws IOException {
+    calls(network.links("b"), ECHO);
+    Calls a = calls(network.links("a"), ECHO);
+    var address = network.address("b");
+    List<Socket> silent = new ArrayList<>();
+    try {
+      while (silent.size() < 1100) {
+        silent.add(new Socket(address.getAddress(), address.getPort()));
+      }
+
+      assertThat(a.call("b", 0, bytes("?")).join()).isEqualTo(bytes("?"));
+      // Well before the handshake's own deadline.
+      silent.getFirst().setSoTimeout(5000);
+      assertThat(silent.getFirst().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : silent) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void aProcessCannotAnswerAsAnother() {
     calls(network.links("c"), ECHO);
     Calls a =

@@ -1,0 +1,117 @@
+package obligo.node.http;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a request, on its way from the event loop to the request's thread. Beyond its first
+ * bytes, the event loop reads no more of it than that thread has asked for.
+ */
+final class RequestBody {
+  /** The length of a body that comes in chunks. */
+  static final long UNKNOWN_LENGTH = -1;
+
+  /** Most bodies are smaller, and so arrive without a word between the two threads. */
+  static final int READ_AHEAD_BYTES = 64 << 10;
+
+  private final long declaredLength;
+  private final Runnable demand;
+  private byte[] bytes = {};
+  private int size;
+  private int wanted = READ_AHEAD_BYTES;
+  private int awaited;
+  private boolean complete;
+  private boolean discarded;
+  private @Nullable Exception failure;
+
+  /** {@code demand} tells the event loop that more is wanted. */
+  RequestBody(long declaredLength, Runnable demand) {
+    this.declaredLength = declaredLength;
+    this.demand = demand;
+  }
+
+  long declaredLength() {
+    return declaredLength;
+  }
+
+  synchronized void append(ByteBuf content) {
+    int length = content.readableBytes();
+    if (discarded) {
+      return;
+    }
+    if (size + length > bytes.length) {
+      // The read in progress may bring more than is wanted.
+      resize(Math.max(size + length, size < wanted ? wanted : size + READ_AHEAD_BYTES));
+    }
+    content.readBytes(bytes, size, length);
+    size += length;
+    if (size >= awaited) {
+      notifyAll();
+    }
+  }
+
+  synchronized void end() {
+    complete = true;
+    notifyAll();
+  }
+
+  /** The rest will not come. The cause is a {@link Problem} to answer with, or an I/O failure. */
+  synchronized void fail(Exception cause) {
+    failure = cause;
+    notifyAll();
+  }
+
+  /** Drops what has come and whatever still does. */
+  synchronized void discard() {
+    discarded = true;
+    bytes = new byte[0];
+  }
+
+  /** Whether the event loop should stop reading for now. */
+  synchronized boolean isFull() {
+    return size >= wanted && !complete && !discarded;
+  }
+
+  /** Waits for at least this many bytes or the end, and returns how many there are. */
+  synchronized int await(int atLeast) throws IOException {
+    awaited = atLeast;
+    wanted = Math.max(wanted, atLeast);
+    if (!complete && size < atLeast) {
+      demand.run();
+    }
+    try {
+      while (!complete && size < atLeast && failure == null) {
+        wait();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+    return switch (failure) {
+      case null -> size;
+      case Problem problem -> throw problem;
+      default -> throw new IOException(failure);
+    };
+  }
+
+  /** The first bytes that have come, at most this many. */
+  synchronized byte[] prefix(int length) {
+    return Arrays.copyOf(bytes, Math.min(length, size));
+  }
+
+  /** All that has come. */
+  synchronized byte[] bytes() {
+    if (bytes.length != size) {
+      bytes = Arrays.copyOf(bytes, size);
+    }
+    return bytes;
+  }
+
+  private void resize(int capacity) {
+    long most = declaredLength == UNKNOWN_LENGTH ? capacity : declaredLength;
+    bytes = Arrays.copyOf(bytes, (int) Math.min(capacity, most));
+  }
+}

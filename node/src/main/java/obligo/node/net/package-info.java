@@ -1,0 +1,2 @@
+/** What the HTTP port and the ports between processes share. */
+package obligo.node.net;
