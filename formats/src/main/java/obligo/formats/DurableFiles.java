@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
-/** Replaces files so that a reader, or a restart after a power loss, finds the old or the new. */
+/**
+ * Replaces files so that a reader, or a restart after a power loss, finds the old or the new. Only
+ * its owner can read the new one.
+ */
 public final class DurableFiles {
   private DurableFiles() {}
 
@@ -22,16 +25,17 @@ public final class DurableFiles {
   }
 
   private static void replace(Path file, Path draft, byte[] content) throws IOException {
+    PrivateFiles.open(draft).close();
     Files.write(draft, content);
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(folderOf(file));
   }
 
-  /** Only the file's owner can read it, at any moment. Makes its folder if there is none. */
+  /** Trusts no draft that others may have left. Makes the file's folder if there is none. */
   public static void replaceSecret(Path file, String text) throws IOException {
     // A temporary file is born with mode 0600.
-    Path draft = Files.createTempFile(Files.createDirectories(folderOf(file)), ".", ".next");
+    Path draft = Files.createTempFile(PrivateFiles.createFolders(folderOf(file)), ".", ".next");
     replace(file, draft, text.getBytes(UTF_8));
   }
 

@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -111,6 +112,17 @@ class ServerTest {
     assertThat(answer.statusCode()).isEqualTo(503);
     assertThat(answer.headers().firstValue("Retry-After")).isPresent();
     assertThat(cluster.get("a", "/healthz").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void aDataFolderThatWasOpenToOthersIsClosed() throws IOException {
+    Path data = Files.createDirectories(Path.of(cluster.deployment().process("a").data()));
+    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    cluster.start("a");
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data)))
+        .isEqualTo("rwx------");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package obligo.cli.cluster;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,6 +11,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import obligo.formats.DurableFiles;
+import obligo.formats.PrivateFiles;
 import obligo.formats.TopologyJson;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -146,10 +149,11 @@ public record DataFolder(Path path) {
   }
 
   private void copy(WorkloadFolder workload) throws IOException {
-    Path copy = Files.createDirectories(path.resolve(WORKLOAD));
-    Files.writeString(copy.resolve("topology.json"), TopologyJson.toText(workload.topology()));
-    Files.write(
-        copy.resolve("rules.obl"), workload.sources().stream().map(RuleFile::text).toList());
+    Path copy = PrivateFiles.createFolders(path.resolve(WORKLOAD));
+    DurableFiles.replace(copy.resolve("topology.json"), TopologyJson.toText(workload.topology()));
+    DurableFiles.replace(
+        copy.resolve("rules.obl"),
+        workload.sources().stream().map(RuleFile::text).collect(joining("\n", "", "\n")));
   }
 
   private static boolean isDeclared(EventType event, RuleSet rules) {

@@ -1,8 +1,5 @@
 package obligo.cli.cluster;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -12,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import obligo.client.Operator;
 import obligo.client.Unavailable;
+import obligo.formats.PrivateFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
@@ -71,8 +69,8 @@ public final class LocalCluster implements AutoCloseable {
     if (Files.exists(data) && !Files.isDirectory(data)) {
       throw new BadInput(data + " is not a folder; give --data a folder, or a name for a new one");
     }
-    var folder = new DataFolder(Files.createDirectories(data).toAbsolutePath().normalize());
-    FileChannel lock = FileChannel.open(data.resolve("lock"), CREATE, WRITE);
+    var folder = new DataFolder(PrivateFiles.createFolders(data).toAbsolutePath().normalize());
+    FileChannel lock = PrivateFiles.open(data.resolve("lock"));
     LocalCluster cluster = null;
     try {
       if (lock.tryLock() == null) {

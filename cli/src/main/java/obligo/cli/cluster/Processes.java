@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import obligo.formats.PrivateFiles;
 import obligo.model.BadInput;
 import obligo.node.deployment.ProcessSpec;
 
@@ -48,7 +49,7 @@ public final class Processes implements AutoCloseable {
   /** {@code cleanUp} runs once they have stopped, unless an error has pointed to a log. */
   static Processes start(Path deploymentFile, List<ProcessSpec> specs, Runnable cleanUp)
       throws IOException, InterruptedException {
-    Path logs = Files.createDirectories(deploymentFile.toAbsolutePath().resolveSibling("logs"));
+    Path logs = PrivateFiles.createFolders(deploymentFile.toAbsolutePath().resolveSibling("logs"));
     var java = new JavaCommand(deploymentFile, specs);
     var processes = new Processes(cleanUp);
     Runtime.getRuntime().addShutdownHook(processes.stopOnExit);
@@ -158,6 +159,7 @@ public final class Processes implements AutoCloseable {
   }
 
   private static Child spawn(ProcessSpec spec, List<String> command, Path log) throws IOException {
+    PrivateFiles.open(log).close();
     Process process =
         new ProcessBuilder(command)
             .redirectInput(new File("/dev/null"))

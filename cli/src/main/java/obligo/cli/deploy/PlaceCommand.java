@@ -1,13 +1,13 @@
 package obligo.cli.deploy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.cli.ClusterOptions;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
+import obligo.formats.PrivateFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
@@ -56,7 +56,7 @@ public final class PlaceCommand implements Subcommand {
   public Integer call() throws IOException {
     WorkloadFolder workload = WorkloadFolder.load(folder);
     List<Machine> parsed = machines.stream().map(Machine::parse).toList();
-    var target = new DataFolder(Files.createDirectories(data));
+    var target = new DataFolder(PrivateFiles.createFolders(data));
     if (target.holdsCluster()) {
       throw new BadInput(data + " holds a cluster already; use another --data");
     }

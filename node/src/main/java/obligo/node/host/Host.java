@@ -1,5 +1,6 @@
 package obligo.node.host;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.formats.PrivateFiles;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -26,6 +28,7 @@ import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.Usage;
 import obligo.node.security.Identity;
+import obligo.node.security.Umask;
 import obligo.storage.Settings;
 import obligo.storage.Store;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +69,7 @@ public final class Host implements AutoCloseable {
     // Holding a port first keeps a second process of this name away from the folder.
     Packets packets = new Packets(monitoring, cluster.seats(), this::deliver);
     Path folder = Path.of(deployment.process(name).data());
+    makePrivate(folder);
     FolderClaim.claim(folder, name, cluster.digest());
     Calls calls = new Calls(copy);
     Store opened = new Store(storeSettings(folder, deployment), calls);
@@ -78,6 +82,17 @@ public final class Host implements AutoCloseable {
           cluster.layout().isHub(seat.participant())
               ? new PartitionReplica(cluster, seat, tuning, opened, packets.wire(seat))
               : new JournalReplica(cluster, seat, tuning, opened, packets.wire(seat)));
+    }
+  }
+
+  /** The folder may be somebody else's work, as a mount point or a restored copy is. */
+  private static void makePrivate(Path folder) {
+    Umask.restrictToOwner();
+    try {
+      PrivateFiles.restrictFolder(folder);
+    } catch (IOException e) {
+      // A volume often belongs to root. What this process makes in it is private all the same.
+      LOG.warn("Cannot close the data folder {} to other users: {}", folder, e.toString());
     }
   }
 

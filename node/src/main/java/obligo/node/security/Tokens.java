@@ -1,13 +1,8 @@
 package obligo.node.security;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,10 +11,10 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import obligo.formats.DurableFiles;
+import obligo.formats.PrivateFiles;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
 import obligo.node.deployment.WatchedFile;
@@ -94,10 +89,8 @@ public final class Tokens {
 
   /** Commands that run side by side take turns. Returns how many tokens it added. */
   private int edit(Consumer<Map<String, Grant>> change) throws IOException {
-    var ownerOnly =
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    Path turn = Files.createDirectories(file.resolveSibling("")).resolve("tokens.lock");
-    try (var lock = FileChannel.open(turn, Set.of(CREATE, WRITE), ownerOnly);
+    Path turn = PrivateFiles.createFolders(file.resolveSibling("")).resolve("tokens.lock");
+    try (var lock = PrivateFiles.open(turn);
         var _ = lock.lock()) {
       Map<String, Grant> all = parse(text());
       int before = all.size();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,6 +65,7 @@ class RealProcessesTest {
     first.destroy();
     assertThat(first.waitFor()).isZero();
     assertThat(processes).allMatch(process -> handle(process).isEmpty());
+    assertThat(openToOthers(data.path())).isEmpty();
 
     up(data);
     Json victim = processes(data).getFirst();
@@ -76,6 +78,19 @@ class RealProcessesTest {
     Connection.to(data).awaitSettled(() -> {});
 
     assertThat(instances(run("verdicts", "--data", data.path()))).isEqualTo(expected());
+  }
+
+  private static List<Path> openToOthers(Path folder) throws IOException {
+    try (var files = Files.walk(folder)) {
+      List<Path> open = new ArrayList<>();
+      for (Path file : files.toList()) {
+        if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file))
+            .endsWith("------")) {
+          open.add(folder.relativize(file));
+        }
+      }
+      return open;
+    }
   }
 
   private Process up(DataFolder data) throws IOException, InterruptedException {
@@ -93,8 +108,11 @@ class RealProcessesTest {
   }
 
   private Process spawn(List<String> command) throws IOException {
+    // Whatever is private must be so by the program's own doing.
+    List<String> careless = new ArrayList<>(List.of("sh", "-c", "umask 0 && exec \"$@\"", "sh"));
+    careless.addAll(command);
     started.add(
-        new ProcessBuilder(command)
+        new ProcessBuilder(careless)
             .redirectOutput(scratch.resolve("out-" + started.size()).toFile())
             .redirectError(ProcessBuilder.Redirect.appendTo(scratch.resolve("errors").toFile()))
             .start());
