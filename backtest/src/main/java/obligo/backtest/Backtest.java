@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
 import obligo.monitor.Tuning;
@@ -30,7 +31,11 @@ public final class Backtest {
           Comparator.comparingLong((Head head) -> head.batch().epoch())
               .thenComparingInt(Head::node));
 
-  private Backtest(RuleSet rules, List<? extends Iterator<Batch>> ledgers, VerdictSink sink) {
+  private Backtest(
+      RuleSet rules,
+      EpochOffset offset,
+      List<? extends Iterator<Batch>> ledgers,
+      VerdictSink sink) {
     int nodes = rules.topology().nodes().size();
     var layout =
         new Layout(
@@ -38,7 +43,7 @@ public final class Backtest {
     var plan =
         new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, nodes >= PARALLEL_FROM_NODES);
     this.ledgers = ledgers;
-    this.cluster = new VirtualCluster(plan, new VirtualTime(), Conditions.IDEAL, sink);
+    this.cluster = new VirtualCluster(plan, offset, new VirtualTime(), Conditions.IDEAL, sink);
   }
 
   /**
@@ -48,8 +53,12 @@ public final class Backtest {
    * @param ledgers each node's batches, in the order of the topology
    * @throws obligo.model.BadInput if a journal refuses a batch
    */
-  public static void run(RuleSet rules, List<? extends Iterator<Batch>> ledgers, VerdictSink sink) {
-    var backtest = new Backtest(rules, ledgers, sink);
+  public static void run(
+      RuleSet rules,
+      EpochOffset offset,
+      List<? extends Iterator<Batch>> ledgers,
+      VerdictSink sink) {
+    var backtest = new Backtest(rules, offset, ledgers, sink);
     backtest.feed();
     backtest.awaitCompletion();
   }

@@ -51,11 +51,12 @@ public final class Completion {
 
   private long lastEpochOf(int participant) {
     if (!layout.isHub(participant)) {
-      return cluster.journal(participant).wholeEpochs() - 1;
+      return cluster.offset().internal(cluster.journal(participant).wholeEpochs()) - 1;
     }
     long lastEnded =
         IntStream.range(0, layout.nodes())
-            .mapToLong(node -> cluster.journal(node).position().epoch() - 1)
+            .mapToLong(
+                node -> cluster.offset().internal(cluster.journal(node).position().epoch()) - 1)
             .max()
             .orElse(-1);
     return cluster.rulebook(0).versions().stream()

@@ -26,10 +26,15 @@ public final class MemoryJournal {
   private static final int RECENT_BATCHES = 4;
 
   private final List<Batch> batches = new ArrayList<>();
-  private Frontier frontier = Frontier.START;
+  private Frontier frontier;
   private long first;
   private Optional<byte[]> checkpoint = Optional.empty();
   private long checkpointSerial;
+
+  MemoryJournal(long firstEpoch) {
+    first = firstEpoch;
+    frontier = Frontier.before(firstEpoch);
+  }
 
   /** The oldest epoch that is not released. */
   public long first() {
@@ -77,7 +82,7 @@ public final class MemoryJournal {
   }
 
   MemoryJournal copy() {
-    var copy = new MemoryJournal();
+    var copy = new MemoryJournal(first);
     copy.batches.addAll(batches);
     copy.frontier = frontier;
     copy.first = first;
@@ -105,7 +110,7 @@ public final class MemoryJournal {
   private final class Retained implements Admission.Saved {
     @Override
     public long first() {
-      return batches.isEmpty() ? 0 : batches.getFirst().epoch();
+      return batches.isEmpty() ? first : batches.getFirst().epoch();
     }
 
     @Override

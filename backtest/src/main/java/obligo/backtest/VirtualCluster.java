@@ -13,6 +13,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
 import obligo.monitor.Address;
@@ -21,6 +22,7 @@ import obligo.monitor.HubMonitor;
 import obligo.monitor.Monitor;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Seating;
+import obligo.monitor.Throttle;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
 import obligo.monitor.plan.Plannings;
@@ -47,6 +49,7 @@ public final class VirtualCluster {
 
   private final Plan plan;
   private final Layout layout;
+  private final EpochOffset offset;
   private final VirtualTime time;
   private final Conditions conditions;
   private final SplittableRandom nonces;
@@ -60,6 +63,13 @@ public final class VirtualCluster {
 
   /** No monitor runs until one is given the {@link #lead}. */
   public VirtualCluster(Plan plan, VirtualTime time, Conditions conditions, VerdictSink sink) {
+    this(plan, EpochOffset.NONE, time, conditions, sink);
+  }
+
+  /** The same with a later first epoch, at which its journals and its verdicts begin. */
+  public VirtualCluster(
+      Plan plan, EpochOffset offset, VirtualTime time, Conditions conditions, VerdictSink sink) {
+    this.offset = offset;
     this.plan = plan;
     this.layout = plan.layout();
     this.time = time;
@@ -67,16 +77,22 @@ public final class VirtualCluster {
     this.nonces = new SplittableRandom(plan.seed());
     this.seats = new VirtualMonitor[layout.participants()][Address.SEATS];
     for (int node = 0; node < layout.nodes(); node++) {
-      journals.add(new MemoryJournal());
+      journals.add(new MemoryJournal(offset.firstEpoch()));
     }
     Rulebook first = Rulebook.of(plan.ruleSet());
     for (int partition : IntStream.range(0, layout.partitions()).toArray()) {
-      partitions.add(new MemoryPartition(time, () -> new Register(layout, partition, first), sink));
+      partitions.add(
+          new MemoryPartition(
+              time, () -> new Register(layout, partition, first), offset.feeding(sink)));
     }
   }
 
   public Plan plan() {
     return plan;
+  }
+
+  EpochOffset offset() {
+    return offset;
   }
 
   public MemoryJournal journal(int node) {
@@ -144,7 +160,7 @@ public final class VirtualCluster {
   /** Stops a node, and leaves it an empty journal. */
   public void loseDisk(int node) {
     leader(node).ifPresent(VirtualMonitor::stop);
-    journals.set(node, new MemoryJournal());
+    journals.set(node, new MemoryJournal(offset.firstEpoch()));
   }
 
   /**
@@ -261,7 +277,8 @@ public final class VirtualCluster {
             sharedPlannings == null ? new Plannings() : sharedPlannings,
             plan.tuning(),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
-            conditions.handsOf(self));
+            conditions.handsOf(self),
+            Throttle.NONE);
     if (layout.isHub(participant)) {
       return new HubMonitor(
           seating,
@@ -270,10 +287,11 @@ public final class VirtualCluster {
     }
     return new NodeMonitor(
         seating,
-        journal(participant)
-            .epochs(
-                (checkpoint, whenSaved) ->
-                    replica.afterTurn(() -> saveCheckpoint(replica, checkpoint, whenSaved))),
+        offset.internal(
+            journal(participant)
+                .epochs(
+                    (checkpoint, whenSaved) ->
+                        replica.afterTurn(() -> saveCheckpoint(replica, checkpoint, whenSaved)))),
         wire);
   }
 

@@ -3,7 +3,9 @@ package obligo.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import obligo.cli.cluster.DataFolder;
@@ -11,9 +13,12 @@ import obligo.cli.cluster.LocalCluster;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Topology;
+import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
+import obligo.node.deployment.Timetable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that make a cluster. */
@@ -38,15 +43,35 @@ public final class ClusterOptions {
       description = "A node or group under heavy load, to be given a larger JVM.")
   List<String> busy = new ArrayList<>();
 
+  @Option(
+      names = "--limit",
+      paramLabel = "NAME=N",
+      description = "Change a limit on what a ledger may send, such as max_epoch_events=1000000.")
+  Map<String, Long> limits = new LinkedHashMap<>();
+
+  @Mixin FirstEpochOption firstEpoch = new FirstEpochOption();
+
   public LocalCluster start(WorkloadFolder workload, Path data)
       throws IOException, InterruptedException {
     var folder = new DataFolder(data);
     Settings base = folder.holdsCluster() ? folder.deployment().settings() : Settings.DEFAULT;
-    return LocalCluster.start(workload, data, settings(base), busyNodes(workload.topology()));
+    Settings settings = settings(base);
+    if (folder.holdsCluster() && firstEpoch.isNow()) {
+      // The command that started a cluster also resumes it.
+      settings = settings.withTimetable(base.timetable());
+    }
+    return LocalCluster.start(workload, data, settings, busyNodes(workload.topology()));
   }
 
   public Settings settings(Settings base) {
-    return base.withJournal(journal == null ? base.journal() : journal)
+    IngestLimits changed = base.limits();
+    for (var limit : limits.entrySet()) {
+      changed = changed.with(IngestLimits.Limit.named(limit.getKey()), limit.getValue());
+    }
+    long first = firstEpoch.orElse(base.timetable().offset()).firstEpoch();
+    return base.withLimits(changed.check())
+        .withTimetable(new Timetable(first, base.timetable().originMs()))
+        .withJournal(journal == null ? base.journal() : journal)
         .withUndeclaredTypes(undeclaredTypes || base.undeclaredTypes())
         .withDatagrams(!noDatagrams && base.datagrams());
   }

@@ -83,6 +83,20 @@ class CommandsTest {
   }
 
   @Test
+  void aBacktestMayBeginAtAnyEpoch() throws IOException {
+    write("event a() rule r on e: a at n expect historically[1,5] a at n");
+    Files.writeString(
+        Files.createDirectories(folder.resolve("trace")).resolve("n.jsonl"),
+        """
+        {"node": "n", "epoch": 17990000000, "events": [{"type": "a"}]}
+        """);
+
+    assertThat(run("backtest", folder, "--first-epoch", "17990000000").out())
+        .contains("\"epoch\":17990000000,", "\"verdict\":\"met\"");
+    assertThat(run("backtest", folder).status()).isEqualTo(2);
+  }
+
+  @Test
   void fmtChangesAFileOnlyWithoutCheck() throws IOException {
     write("event  a ( )");
     assertThat(run("fmt", "--check", folder).status()).isEqualTo(1);
@@ -101,6 +115,10 @@ class CommandsTest {
         "replay ../examples/response --journal paper",
         "replay ../examples/response --report missing/report.json",
         "replay ../examples/response --report ../examples",
+        "replay ../examples/response --limit max_events=1",
+        "replay ../examples/response --limit max_epoch_events=0",
+        "backtest ../examples/response --first-epoch soon",
+        "backtest ../examples/response --first-epoch -1",
         "up ../examples/response --data pom.xml",
         "feed ../examples/response --data missing",
         "verdicts",

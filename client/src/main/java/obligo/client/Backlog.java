@@ -82,6 +82,11 @@ final class Backlog {
     }
   }
 
+  /** Forgets the oldest waiting entry, which will never be saved. */
+  void dropOldest() {
+    waitingBytes -= waiting.removeFirst().cost();
+  }
+
   /** Where the oldest waiting entry begins. */
   Position start() {
     return waiting.getFirst().start();
@@ -98,7 +103,7 @@ final class Backlog {
   /** Drops the remains of an epoch whose beginning is not kept. Never drops what was not saved. */
   void skipToWholeEpoch() {
     while (start().offset() > 0 && waiting.getFirst().saved().isDone()) {
-      waitingBytes -= waiting.removeFirst().cost();
+      dropOldest();
     }
   }
 }

@@ -43,8 +43,10 @@ public final class Ledger implements AutoCloseable {
    *
    * @param bufferBytes how much may wait for an acknowledgement before sending blocks
    * @param keepBytes how much that is acknowledged is kept, for a node that loses its disk
-   * @param declaresLossAGap what to do if such a node lacks more than is kept: declare those epochs
-   *     a gap, or else stop with {@link Refused}, for the caller to send them from its own records
+   * @param declaresLossAGap what to do if such a node lacks more than is kept, or if an epoch is
+   *     over one of the node's limits: declare those epochs a gap, or else stop with {@link
+   *     Refused}, for the caller to send them from its own records. In an epoch that is over a
+   *     limit, only the futures of the batches that are left out fail
    * @param latencyNanos told, for each batch, the time from sending it to its acknowledgement
    */
   public record Options(
@@ -104,6 +106,12 @@ public final class Ledger implements AutoCloseable {
   private @Nullable RuntimeException failure;
   private boolean failureThrown;
 
+  /** How many batches still go in a request each, so as to find the one that is over a limit. */
+  private int sendSingly;
+
+  /** The refusal of the last epoch that was full. Its position is where that epoch is cut off. */
+  private @Nullable Refused full;
+
   private Ledger(Endpoints endpoints, String name, Options options) {
     this.endpoints = endpoints;
     this.options = options;
@@ -161,10 +169,11 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Ends the current epoch, and every one up to {@code through}, with no more events. */
-  public CompletableFuture<Position> endThrough(long through, Batch.End end) {
+  public synchronized CompletableFuture<Position> endThrough(long through, Batch.End end) {
     if (end == Batch.End.MORE || through > Epochs.MAX) {
       throw new BadInput("epochs end with a seal or a gap, and the last is " + Epochs.MAX);
     }
+    // Under the lock they go in one request, so a leap that is too far is refused as a whole.
     CompletableFuture<Position> last = CompletableFuture.completedFuture(position());
     for (Batch batch : empty(position(), through, end)) {
       last = send(batch);
@@ -280,9 +289,14 @@ public final class Ledger implements AutoCloseable {
         List<Entry> entries;
         synchronized (this) {
           await(() -> !backlog.isEmpty(), Seeker.FOREVER);
-          entries = backlog.oldest(REQUEST_BYTES);
+          entries = backlog.oldest(sendSingly > 0 ? 0 : REQUEST_BYTES);
         }
-        deliver(entries);
+        Refused cutOff = full;
+        if (cutOff != null && isCutOff(entries.getFirst(), cutOff)) {
+          leaveOut(entries.getFirst(), cutOff);
+        } else {
+          deliver(entries);
+        }
       }
     } catch (RuntimeException e) {
       fail(e);
@@ -302,9 +316,18 @@ public final class Ledger implements AutoCloseable {
       Call call = Call.repeatable("/v1/batches", request, SILENCE_BEFORE_PROBING);
       seeker.text(call.probing(positionPath), Seeker.FOREVER);
     } catch (Refused refusal) {
-      catchNodeUp(refusal);
+      if (!refusal.isEpochFull()) {
+        catchNodeUp(refusal);
+      } else if (entries.size() > 1) {
+        sendSingly = entries.size();
+      } else if (options.declaresLossAGap()) {
+        full = refusal;
+      } else {
+        throw refusal;
+      }
       return;
     }
+    sendSingly = Math.max(0, sendSingly - 1);
     long now = System.nanoTime();
     for (Entry entry : entries) {
       if (!entry.saved().isDone()) {
@@ -314,6 +337,34 @@ public final class Ledger implements AutoCloseable {
     }
     synchronized (this) {
       backlog.acknowledge(entries.size());
+      notifyAll();
+    }
+  }
+
+  /** Whether a batch brings events that a full epoch has no room for, or comes after those. */
+  private boolean isCutOff(Entry entry, Refused refusal) {
+    Position at = refusal.position().orElseThrow();
+    return entry.start().epoch() == at.epoch() && entry.next().isAfter(at);
+  }
+
+  /** Fails the oldest batch, and sends in its place what it says beside its events. */
+  private void leaveOut(Entry entry, Refused refusal) {
+    Position at = refusal.position().orElseThrow();
+    Batch batch = codecs.batches.decode(entry.bytes());
+    List<Batch> rest = new ArrayList<>();
+    if (batch.end() != Batch.End.MORE) {
+      rest.addAll(empty(at, at.epoch(), Batch.End.GAP));
+      rest.addAll(empty(new Position(at.epoch() + 1, 0), batch.through(), batch.end()));
+      full = null;
+    }
+    if (batch.close()) {
+      rest.add(Batch.closing(rest.isEmpty() ? at : batch.next()));
+    }
+    entry.saved().completeExceptionally(refusal);
+    synchronized (this) {
+      backlog.dropOldest();
+      rest.reversed().forEach(each -> backlog.addFirst(new Encoded(each, codecs.batches).entry()));
+      sendSingly = 0;
       notifyAll();
     }
   }

@@ -158,6 +158,7 @@ public final class HubMonitor implements Monitor {
         reporter.docket(),
         rule -> seating.layout().ownerOfGlobalRule(rule.name()) == self,
         survey,
+        seating.throttle()::allow,
         reporter.checkpoint().orElse(null));
   }
 
@@ -196,6 +197,9 @@ public final class HubMonitor implements Monitor {
         && (pace.nowMs() >= progressAtMs || owner.hasHeardFromAll())) {
       boolean workIsLeft = reporter.congested() || owner.progress();
       progressAtMs = workIsLeft ? pace.soonMs() : Long.MAX_VALUE;
+      if (owner.isThrottled()) {
+        progressSoon();
+      }
       follow(reporter.docket().next() - 1);
     }
     if (ready) {

@@ -199,9 +199,12 @@ public final class NodeMonitor implements Monitor {
   }
 
   private long takeEpoch(EventOwner owner) {
-    boolean mayDeclare = keepsPace(owner) ? !reporter.congested() : mayOpenMore();
+    long end = seating.throttle().allow(reporter.docket().next(), journal.next());
+    boolean mayDeclare =
+        reporter.docket().next() < end
+            && (keepsPace(owner) ? !reporter.congested() : mayOpenMore());
     if (reporter.docket().next() < settler.next() && mayDeclare) {
-      return owner.declareNext();
+      return owner.declareNext(end);
     }
     if (closeCanWait()) {
       return 0;
@@ -210,7 +213,7 @@ public final class NodeMonitor implements Monitor {
         () -> {
           pace.beat(settler.ended());
           boolean isDue = reporter.docket().next() < settler.next();
-          return isDue && mayDeclare ? owner.declareNext() : owner.progress();
+          return isDue && mayDeclare ? owner.declareNext(end) : owner.progress();
         });
   }
 

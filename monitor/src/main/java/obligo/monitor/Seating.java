@@ -26,4 +26,5 @@ public record Seating(
     Plannings plannings,
     Tuning tuning,
     Consumer<Runnable> spare,
-    Hands hands) {}
+    Hands hands,
+    Throttle throttle) {}

@@ -399,7 +399,7 @@ components:
       description: Out of order, too old, or contradicting what is saved. It gives the position.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     TooLarge:
-      description: 'Split the epoch with "end": "more".'
+      description: 'With a `limit`, the batches could not be monitored, and `detail` gives the way out. Otherwise split the epoch with "end": "more".'
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Later:
       description: Try again.
@@ -417,6 +417,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
+        limit: {type: string, description: The setting that a batch is over.}
         epoch: {type: integer, format: int64}
         offset: {type: integer}
 
@@ -673,6 +674,7 @@ components:
               progressed_through: {type: [integer, "null"], format: int64}
               open_instances: {type: [integer, "null"], format: int64}
               behind_epochs: {type: [integer, "null"], format: int64}
+              ahead_epochs: {type: integer, format: int64, description: "How far its ledger is ahead of the others, or 0."}
               waiting: {$ref: "#/components/schemas/ByRule"}
         partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}
 
@@ -707,6 +709,7 @@ components:
               closed: {type: boolean}
               saved_through: {type: [integer, "null"], format: int64}
               behind_epochs: {type: [integer, "null"], format: int64}
+              ahead_epochs: {type: integer, format: int64, description: "How far its ledger is ahead of the others, or 0."}
               open_instances: {type: [integer, "null"], format: int64}
               events_per_s: {type: number}
               waiting: {type: integer, format: int64}
@@ -781,11 +784,13 @@ components:
     Lead:
       description: What a replica's monitor knows, if the replica leads and the monitor answered in time.
       type: [object, "null"]
-      required: [saved_through, closed, judges_epochs, recovered, progressed_through, open_instances, logged, waits]
+      required: [saved_through, closed, sending, throttled, judges_epochs, recovered, progressed_through, open_instances, logged, waits]
       properties:
         position: {oneOf: [{$ref: "#/components/schemas/Position"}, {type: "null"}]}
         saved_through: {type: integer, format: int64}
         closed: {type: boolean}
+        sending: {type: boolean, description: Whether its ledger has ended an epoch in the last seconds.}
+        throttled: {type: boolean, description: Whether it puts off instances because a ledger is far ahead of the others.}
         judges_epochs: {type: boolean, description: Whether it is a hub that has had rules of its own.}
         recovered: {type: boolean}
         progressed_through: {type: integer, format: int64}

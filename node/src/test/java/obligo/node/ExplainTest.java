@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import obligo.monitor.Tuning;
 import obligo.monitor.explain.Story;
+import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
 import obligo.node.report.ReportJson;
@@ -58,6 +60,8 @@ class ExplainTest {
             true,
             false,
             true,
+            Timetable.DEFAULT,
+            IngestLimits.DEFAULT,
             new Tuning(100, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1000, 4, 5));
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");

@@ -97,6 +97,7 @@ final class FullSizeFake implements AutoCloseable {
         false,
         9000 - behind,
         behind,
+        0,
         5000L,
         6e4 * Math.pow(n + 1, -0.7),
         n == 7 ? 1000 * (NODES - 1) : 0,

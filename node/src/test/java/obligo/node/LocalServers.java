@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,22 @@ final class LocalServers implements AutoCloseable {
   HttpResponse<String> post(String process, String batches, String bearer) {
     var body = HttpRequest.BodyPublishers.ofString(batches.replace('\'', '"'));
     return send(request(process, "/v1/batches", bearer).POST(body));
+  }
+
+  /** Posts batches to one process after another, until one gives an answer that is final. */
+  HttpResponse<String> postToLeader(String batches) {
+    List<HttpResponse<String>> answers = new ArrayList<>();
+    Await.until(
+        "a leader answers",
+        () -> {
+          running.keySet().stream()
+              .map(process -> post(process, batches))
+              .filter(answer -> !Set.of(307, 429, 503).contains(answer.statusCode()))
+              .findFirst()
+              .ifPresent(answers::add);
+          return !answers.isEmpty();
+        });
+    return answers.getFirst();
   }
 
   HttpResponse<String> send(HttpRequest.Builder request) {

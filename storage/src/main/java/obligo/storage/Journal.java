@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import obligo.model.Batch;
-import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import obligo.storage.journal.Frontier;
 
 /** One replica of a node's journal. Any thread may call it, and no future ever fails. */
 public interface Journal {
@@ -19,7 +19,7 @@ public interface Journal {
   CompletableFuture<Outcome> position();
 
   /** As far as this replica knows, which asks nobody. One that is cut off may be behind. */
-  Position savedHere();
+  Frontier savedHere();
 
   /**
    * The journal as the monitor of one term of leadership reads it. Once that term is over, it saves

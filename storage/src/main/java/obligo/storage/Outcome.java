@@ -10,6 +10,13 @@ public sealed interface Outcome {
   /** Nothing is saved: a batch is out of order, contradicts the journal or is too old. */
   record Refused(String reason, Position next) implements Outcome {}
 
+  /**
+   * Nothing is saved: the batches could not be monitored.
+   *
+   * @param limit the name of the setting that they exceed
+   */
+  record OverLimit(String limit, String reason, Position next) implements Outcome {}
+
   /** Nothing is saved, and never will be in a request of this size. */
   record TooLarge(String reason) implements Outcome {}
 

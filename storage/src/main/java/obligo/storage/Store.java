@@ -11,14 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.model.EpochOffset;
 import obligo.model.Schema;
+import obligo.storage.journal.Frontier;
 import obligo.storage.journal.ReplicatedJournal;
 import obligo.storage.partition.Clerk;
 import obligo.storage.partition.ReplicatedPartition;
@@ -36,6 +40,7 @@ public final class Store implements AutoCloseable {
   private final Function<List<Integer>, Gate> gates;
   private final FileChannel lock;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+  private final Map<Integer, Journal> journals = new ConcurrentHashMap<>();
 
   /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
   public Store(Settings settings, Transport transport) {
@@ -51,9 +56,21 @@ public final class Store implements AutoCloseable {
   }
 
   /** Starts this process's replica of a node's journal. Does not wait for the others. */
-  public Journal openJournal(Group group, Schema schema, Leadership leadership) {
-    return open(
-        "journal", group, leadership, replica -> new ReplicatedJournal(settings, replica, schema));
+  public Journal openJournal(
+      Group group,
+      Schema schema,
+      EpochOffset offset,
+      Supplier<Quota> quotas,
+      Leadership leadership) {
+    Journal journal =
+        open(
+            "journal",
+            group,
+            leadership,
+            replica ->
+                new ReplicatedJournal(settings, replica, schema, offset.firstEpoch(), quotas));
+    journals.put(group.participant(), journal);
+    return journal;
   }
 
   /**
@@ -62,7 +79,7 @@ public final class Store implements AutoCloseable {
    * @param emptyRegister makes the register as it is before any command
    */
   public LogPartition openPartition(
-      Group group, Supplier<Register> emptyRegister, Leadership leadership) {
+      Group group, Supplier<Register> emptyRegister, EpochOffset offset, Leadership leadership) {
     AtomicReference<Rulebook> newest = new AtomicReference<>(emptyRegister.get().rulebook());
     // A restart replays from the snapshot, and must not take back versions meanwhile.
     Consumer<Rulebook> keepNewest =
@@ -70,7 +87,7 @@ public final class Store implements AutoCloseable {
             newest.updateAndGet(
                 old -> book.versions().size() >= old.versions().size() ? book : old);
     return openPartition(
-        group, () -> Clerk.of(emptyRegister.get(), keepNewest), newest::get, leadership);
+        group, () -> Clerk.of(emptyRegister.get(), offset, keepNewest), newest::get, leadership);
   }
 
   LogPartition openPartition(
@@ -101,6 +118,17 @@ public final class Store implements AutoCloseable {
     return machines;
   }
 
+  /** Asks one replica of any node's journal for its {@link Journal#savedHere}. Never blocks. */
+  public CompletableFuture<Frontier> frontierOf(Group group, int seat) {
+    String process = group.seats().get(seat);
+    byte[] request = Peers.request(group, Peers.Call.FRONTIER).toByteArray();
+    return (process.equals(settings.process())
+            ? serve(process, request)
+            : transport.call(process, group.participant(), request))
+        .orTimeout(settings.electionTimeout().toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(reply -> Frontier.read(new ByteReader(reply)));
+  }
+
   /**
    * Answers another process's {@link Transport#call}. Never blocks. The future fails for a request
    * that is malformed, or that this caller may not make.
@@ -115,7 +143,14 @@ public final class Store implements AutoCloseable {
       if (replica == null) {
         throw new IOException("no replica of participant " + participant + " is open here");
       }
-      return replica.serve(process, in);
+      Peers.Call call = Peers.Call.values()[in.readBelow(Peers.Call.values().length)];
+      Journal journal = journals.get(participant);
+      if (call == Peers.Call.FRONTIER && journal != null) {
+        ByteWriter out = new ByteWriter(16);
+        journal.savedHere().write(out);
+        return CompletableFuture.completedFuture(out.toByteArray());
+      }
+      return replica.serve(process, call, in);
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

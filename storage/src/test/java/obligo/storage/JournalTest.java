@@ -180,7 +180,7 @@ class JournalTest {
   }
 
   @Test
-  void aNearlyFullDiskRefusesNewBatchesButStillAnswers() {
+  void aNearlyFullDiskRefusesNewEventsButStillAnswersAndEndsEpochs() {
     try (var cluster = Journals.cluster(root, 1).startAll()) {
       feed(cluster, 0, 2);
       cluster.kill(0);
@@ -188,7 +188,14 @@ class JournalTest {
       cluster.start(0);
       assertThat(send(cluster, List.of(epoch(1)))).isEqualTo(savedUpTo(2));
       assertThat(cluster.at(0).append(List.of(epoch(2))).join())
-          .isEqualTo(new Outcome.Unavailable("the disk is nearly full"));
+          .isInstanceOfSatisfying(
+              Outcome.Unavailable.class,
+              refusal ->
+                  assertThat(refusal.reason())
+                      .startsWith("the disk is nearly full")
+                      .contains("min_free_disk_mib"));
+      Batch gap = new Batch(2, 0, List.of(), Batch.End.GAP, 9, false, false);
+      assertThat(send(cluster, List.of(gap))).isEqualTo(savedUpTo(10));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.FieldType;
@@ -26,7 +27,10 @@ public final class Journals {
 
   static Cluster<Journal> cluster(Path root, int seats) {
     return new Cluster<>(
-        root, seats, (store, group, host) -> store.openJournal(group, SCHEMA, host));
+        root,
+        seats,
+        (store, group, host) ->
+            store.openJournal(group, SCHEMA, EpochOffset.NONE, () -> Quota.UNLIMITED, host));
   }
 
   public static List<Event> events(long from, long count) {

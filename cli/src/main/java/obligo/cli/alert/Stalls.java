@@ -39,6 +39,16 @@ final class Stalls {
                       Map.of("alertname", "ObligoNodeStalled", "node", node.name()),
                       annotations(node, trouble)));
     }
+    for (Overview.Node node : overview.nodes()) {
+      if (node.aheadEpochs() > mostBehindEpochs) {
+        causes.put(
+            Map.of("alertname", "ObligoLedgerAhead", "node", node.name()),
+            Map.of(
+                "summary",
+                "The ledger of %s is %d epochs ahead of the others"
+                    .formatted(node.name(), node.aheadEpochs())));
+      }
+    }
     for (var partition : overview.partitions()) {
       if (partition.ledBy() == null) {
         causes.put(

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import obligo.backtest.Backtest;
+import obligo.cli.FirstEpochOption;
 import obligo.cli.Subcommand;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictJson;
@@ -15,7 +16,9 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
+import obligo.model.EpochOffset;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,14 +34,21 @@ public final class BacktestCommand implements Subcommand {
   @Option(names = "--allow-undeclared", description = "Let events of undeclared types through.")
   boolean allowUndeclared;
 
+  @Mixin FirstEpochOption firstEpoch = new FirstEpochOption();
+
   @Override
   public Integer call() throws IOException {
-    print(WorkloadFolder.load(folder), allowUndeclared, System.out);
+    print(
+        WorkloadFolder.load(folder),
+        firstEpoch.orElse(EpochOffset.NONE),
+        allowUndeclared,
+        System.out);
     return 0;
   }
 
   /** Writes every verdict of a folder as a line of JSON. */
-  public static void print(WorkloadFolder folder, boolean allowUndeclared, OutputStream out)
+  public static void print(
+      WorkloadFolder folder, EpochOffset offset, boolean allowUndeclared, OutputStream out)
       throws IOException {
     RuleSet rules = folder.ruleSet();
     var vocabulary = new Vocabulary(rules.schema(), rules.topology(), allowUndeclared);
@@ -49,7 +59,7 @@ public final class BacktestCommand implements Subcommand {
             Versions.of(new VerdictFrame.Version(1, 0, names, rules.schema())),
             new BufferedOutputStream(out, 1 << 16));
     try (var files = new TraceFiles(folder, vocabulary)) {
-      Backtest.run(rules, files.ledgers(), lines);
+      Backtest.run(rules, offset, files.ledgers(), lines);
     } finally {
       lines.flush();
     }

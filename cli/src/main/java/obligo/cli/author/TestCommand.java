@@ -15,6 +15,7 @@ import obligo.language.Scenario;
 import obligo.language.Scenario.Expectation;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.model.EpochOffset;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import picocli.CommandLine.Command;
@@ -89,6 +90,7 @@ public final class TestCommand implements Subcommand {
     List<Instance> instances = new ArrayList<>();
     Backtest.run(
         rules,
+        EpochOffset.NONE,
         scenario.batches().stream().map(List::iterator).toList(),
         (rule, node, epoch, index, verdict, _) -> {
           if (scenario.expectations().stream().anyMatch(it -> it.covers(rule, node, epoch))) {

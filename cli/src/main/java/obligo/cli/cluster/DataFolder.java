@@ -22,6 +22,7 @@ import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import tools.jackson.databind.json.JsonMapper;
@@ -79,13 +80,24 @@ public record DataFolder(Path path) {
           workload, Placement.onThisMachine(WORKLOAD, workload.topology().nodes(), busy, settings));
     }
     requireSameCluster(workload.ruleSet(), settings);
+    Deployment written = DeploymentFile.readAsWritten(deploymentFile());
+    if (!written.settings().limits().equals(settings.limits())) {
+      DeploymentFile.write(
+          written.withSettings(written.settings().withLimits(settings.limits())), deploymentFile());
+    }
     return certified();
   }
 
-  /** Writes a new cluster's files, and returns its deployment with absolute paths. */
+  /**
+   * Writes the files of a cluster whose first epoch begins now, and returns its deployment with
+   * absolute paths.
+   */
   public Deployment create(WorkloadFolder workload, Deployment placed) throws IOException {
     copy(workload);
-    DeploymentFile.write(placed, deploymentFile());
+    Settings settings = placed.settings();
+    Timetable timetable =
+        settings.timetable().beginningAt(System.currentTimeMillis(), settings.tuning().epochMs());
+    DeploymentFile.write(placed.withSettings(settings.withTimetable(timetable)), deploymentFile());
     return certified();
   }
 
@@ -174,6 +186,14 @@ public record DataFolder(Path path) {
     if (deployment.settings().journal() != settings.journal()) {
       String mode = deployment.settings().journal().name().toLowerCase(Locale.ROOT);
       throw new BadInput(path + " holds " + mode + " journals; keep that, or use another --data");
+    }
+    long firstEpoch = deployment.settings().timetable().firstEpoch();
+    if (firstEpoch != settings.timetable().firstEpoch()) {
+      throw new BadInput(
+          path
+              + " holds a cluster whose first epoch is "
+              + firstEpoch
+              + "; keep that, or use another --data");
     }
     if (!first.rules().equals(given.rules())) {
       System.err.println(

@@ -37,11 +37,13 @@ import obligo.node.Server;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
+import obligo.node.deployment.Timetable;
 import obligo.node.report.ClusterStatus;
 import obligo.node.report.ReportJson;
 
@@ -84,7 +86,11 @@ final class Rehearsal {
   Rehearsal(RuleSet whole, Settings settings, Size size, Duration limit) {
     this.untilNanos = System.nanoTime() + limit.toNanos();
     this.rules = Miniature.of(whole, size.nodes, size.rules);
-    this.settings = settings.withClientTls(true);
+    this.settings =
+        settings
+            .withClientTls(true)
+            .withTimetable(Timetable.DEFAULT)
+            .withLimits(IngestLimits.DEFAULT);
     this.size = size;
   }
 

@@ -19,8 +19,10 @@ import obligo.cli.report.Traffic;
 import obligo.client.Subscriber;
 import obligo.formats.VerdictQuery;
 import obligo.language.WorkloadFolder;
+import obligo.model.Epochs;
 import obligo.node.baseline.Baseline;
 import obligo.node.baseline.TraceBaseline;
+import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,7 +57,9 @@ public final class ReplayCommand implements Subcommand {
     if (reportFile != null) {
       Report.requireWritable(reportFile);
     }
-    Settings settings = options.settings(Settings.DEFAULT);
+    // A trace is history, so no epoch of it is too far ahead.
+    IngestLimits limits = IngestLimits.DEFAULT.with(IngestLimits.Limit.MAX_LEAD_EPOCHS, Epochs.MAX);
+    Settings settings = options.settings(Settings.DEFAULT.withLimits(limits));
     var lines = new LineCounter(System.out);
     var steady = new SteadyPart();
     Traffic traffic;

@@ -79,10 +79,10 @@ final class SteadyPart {
   private void read(Feed.Clock clock, Supplier<Traffic> counters) {
     try {
       // The first reading opens connections, and so takes longer than the others.
-      for (long epoch = -1; ; epoch += EPOCHS_A_READING) {
+      for (long epoch = clock.firstEpoch() - 1; ; epoch += EPOCHS_A_READING) {
         clock.awaitEndOf(epoch);
         Traffic reading = counters.get();
-        if (epoch >= WARMUP_EPOCHS - 1 && clock.epoch() <= epoch + 1) {
+        if (epoch - clock.firstEpoch() >= WARMUP_EPOCHS - 1 && clock.epoch() <= epoch + 1) {
           readings.put(epoch, reading);
         }
       }

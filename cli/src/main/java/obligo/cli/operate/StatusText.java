@@ -21,6 +21,7 @@ record StatusText(ClusterStatus status, boolean all) {
     processes(out);
     partitions(out);
     nodes(out);
+    clocks(out);
     if (status.settled()) {
       out.append("\nEvery instance so far has its verdict in the log.\n");
     }
@@ -83,6 +84,16 @@ record StatusText(ClusterStatus status, boolean all) {
     }
     if (shown < worstFirst.size()) {
       out.append("and " + (worstFirst.size() - shown) + " more, none further behind; see --all\n");
+    }
+  }
+
+  private void clocks(StringBuilder out) {
+    for (Node node : status.nodes()) {
+      if (node.aheadEpochs() > 0) {
+        out.append(
+            "%nThe ledger of %s is %d epochs ahead of the others. Check its clock.%n"
+                .formatted(node.name(), node.aheadEpochs()));
+      }
     }
   }
 

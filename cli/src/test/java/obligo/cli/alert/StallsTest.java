@@ -38,8 +38,22 @@ class StallsTest {
         .containsExactlyInAnyOrder("ObligoNodeStalled", "ObligoUnreachable");
   }
 
+  @Test
+  void aLedgerThatIsAheadHasAnAlertOfItsOwn() {
+    stalls.look(overview(0, 900), 0);
+
+    assertThat(stalls.look(overview(0, 900), 1))
+        .map(alert -> alert.labels().get("alertname"))
+        .containsExactly("ObligoLedgerAhead");
+  }
+
   private static Overview behind(long epochs) {
-    var node = new Overview.Node("a", "east", "a", false, 0L, epochs, 0L, 0, 0, Map.of());
+    return overview(epochs, 0);
+  }
+
+  private static Overview overview(long epochs, long aheadEpochs) {
+    var node =
+        new Overview.Node("a", "east", "a", false, 0L, epochs, aheadEpochs, 0L, 0, 0, Map.of());
     return new Overview(
         "local", 100, epochs, 1, List.of(), List.of(node), List.of(), List.of(), null, List.of());
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import obligo.formats.Json;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.model.EpochOffset;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -109,7 +110,8 @@ class BacktestTest {
 
   private List<String> verdicts() throws IOException {
     var out = new ByteArrayOutputStream();
-    BacktestCommand.print(WorkloadFolder.load(folder), /* allowUndeclared= */ false, out);
+    BacktestCommand.print(
+        WorkloadFolder.load(folder), EpochOffset.NONE, /* allowUndeclared= */ false, out);
     return out.toString(StandardCharsets.UTF_8)
         .lines()
         .map(line -> Json.parse(line).get("verdict").text())

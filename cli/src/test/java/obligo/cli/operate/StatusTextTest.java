@@ -22,8 +22,8 @@ class StatusTextTest {
                 new Member("r0", "m1", "", true, Map.of("r0", "leading", "s0", "at_gate")),
                 new Member("s0", "m2", "", false, Map.of())),
             List.of(
-                new Node("r0", "r0", new Position(18, 0), false, 17L, 50L, 0L, Map.of()),
-                new Node("s0", null, null, false, null, null, null, waiting)),
+                new Node("r0", "r0", new Position(18, 0), false, 17L, 50L, 0L, 0, Map.of()),
+                new Node("s0", null, null, false, null, null, null, 0, waiting)),
             List.of(new Partition(0, null, null, null)));
     assertThat(new StatusText(status, false).text())
         .isEqualTo(

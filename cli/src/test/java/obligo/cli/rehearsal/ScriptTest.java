@@ -12,6 +12,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,7 @@ class ScriptTest {
     long[] verdicts = new long[Verdict.values().length];
     Backtest.run(
         rules,
+        EpochOffset.NONE,
         IntStream.range(0, CAST)
             .mapToObj(node -> epochs.stream().map(batches -> batches.get(node)).iterator())
             .toList(),

@@ -5,6 +5,7 @@ import static obligo.model.Epochs.plus;
 import java.util.List;
 import obligo.language.Place;
 import obligo.language.Trigger;
+import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Topology;
 import obligo.model.VerdictSink;
@@ -15,8 +16,9 @@ import obligo.monitor.plan.Probe;
  *
  * @param node {@link VerdictSink#NONE} if no event triggered it
  * @param trigger {@link Event#UNDECLARED} if no event triggered it
+ * @param offset the work is done in internal epochs, and the story is told in external ones
  */
-public record Inquest(LoneRule rule, int node, long epoch, Event trigger) {
+public record Inquest(LoneRule rule, int node, long epoch, Event trigger, EpochOffset offset) {
   /** The first epoch that it can read, and not a later one than its own. */
   long first() {
     return Math.max(0, epoch + Math.min(0, rule.compiled.reach().first()));
@@ -61,6 +63,11 @@ public record Inquest(LoneRule rule, int node, long epoch, Event trigger) {
         .filter(probe -> nodesOf(probe).contains(asked))
         .map(probe -> Lookup.of(this, probe))
         .toList();
+  }
+
+  /** An epoch as the story names it. */
+  long shown(long internal) {
+    return offset.external(internal);
   }
 
   Topology topology() {

@@ -91,12 +91,15 @@ final class Recollection implements Witness {
         sightings.addEvents(each.epoch(), probe.id(), each.amount());
       }
       news.accept(
-          node + ": " + describe(each) + (each.epoch() < epoch ? " in " + each.epoch() : ""));
+          node
+              + ": "
+              + describe(each)
+              + (each.epoch() < epoch ? " in " + subject.shown(each.epoch()) : ""));
     }
     long gap = declaredGaps.ceiling(Math.max(now + 1, subject.first(probe)));
     boolean begins = gap <= subject.first(probe) || !declaredGaps.contains(gap - 1);
     if (gap <= Math.min(epoch, subject.last(probe)) && begins) {
-      news.accept(node + (gap >= closedFrom ? ": closed" : ": a gap from " + gap));
+      news.accept(node + (gap >= closedFrom ? ": closed" : ": a gap from " + subject.shown(gap)));
     }
     now = epoch;
   }
@@ -109,11 +112,15 @@ final class Recollection implements Witness {
     return new Story.Obligation(
         node,
         subject.rule().wording.asked(probe, subject.trigger()),
-        subject.first(probe),
-        last < FOREVER ? last : null,
-        silent ? null : Math.min(Math.min(now, last), end()),
+        subject.shown(subject.first(probe)),
+        last < FOREVER ? subject.shown(last) : null,
+        silent ? null : subject.shown(Math.min(Math.min(now, last), end())),
         LongStream.range(0, shown.runs())
-            .mapToObj(run -> new Testimony.Span(shown.start((int) run), shown.end((int) run) - 1))
+            .mapToObj(
+                run ->
+                    new Testimony.Span(
+                        subject.shown(shown.start((int) run)),
+                        subject.shown(shown.end((int) run) - 1)))
             .toList(),
         all.subList(Math.max(0, revealed - SIGHTINGS_SHOWN), revealed).stream()
             .map(this::shown)
@@ -121,9 +128,10 @@ final class Recollection implements Witness {
   }
 
   private Story.Sighting shown(Sighting each) {
+    long epoch = subject.shown(each.epoch());
     return isOfState()
-        ? new Story.Sighting(each.epoch(), null, null, null, STATE_WORDS.get(each.amount()))
-        : new Story.Sighting(each.epoch(), each.amount(), each.index(), each.event(), null);
+        ? new Story.Sighting(epoch, null, null, null, STATE_WORDS.get(each.amount()))
+        : new Story.Sighting(epoch, each.amount(), each.index(), each.event(), null);
   }
 
   private String describe(Sighting each) {

@@ -73,11 +73,16 @@ final class Replay {
     Wording wording = subject.rule().wording;
     return new Story(
         outcome,
-        decided ? now : null,
+        decided ? subject.shown(now) : null,
         accounts.stream().map(Recollection::obligation).toList(),
         steps.stream()
             .map(
-                step -> new Story.Step(step.from, step.epoch, step.news, wording.of(step.residual)))
+                step ->
+                    new Story.Step(
+                        subject.shown(step.from),
+                        subject.shown(step.epoch),
+                        step.news,
+                        wording.of(step.residual)))
             .toList(),
         stepsLeftOut,
         notes);

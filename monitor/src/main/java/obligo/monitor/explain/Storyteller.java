@@ -93,7 +93,9 @@ public final class Storyteller {
     if (replay.epoch() >= lastChance
         && answering(its(Rest.NOT_SAVED).and(each -> each.through() < lastChance)).isEmpty()) {
       notes.add(
-          "It has no deadline, and its rule was changed or removed after " + lastChance + ".");
+          "It has no deadline, and its rule was changed or removed after "
+              + subject.shown(lastChance)
+              + ".");
       return replay.story("undecided", true, notes);
     }
     return replay.story("open", false, notes);
@@ -115,16 +117,18 @@ public final class Storyteller {
           "The journal's retention has passed at %s: epochs from %d on are needed, and the first of these nodes keeps those from %d."
               .formatted(
                   names(purged),
-                  subject.first(),
-                  Objects.requireNonNull(testimonies.get(purged.getFirst())).firstKept()));
+                  subject.shown(subject.first()),
+                  subject.shown(
+                      Objects.requireNonNull(testimonies.get(purged.getFirst())).firstKept())));
     }
     if (!cut.isEmpty()) {
       notes.add("There is more to read than one request may at " + names(cut) + ".");
     } else if (replay.gaveUp()) {
-      notes.add("The story is too long to tell beyond epoch " + replay.epoch() + ".");
+      notes.add(
+          "The story is too long to tell beyond epoch " + subject.shown(replay.epoch()) + ".");
     }
     if (from > subject.first() && !(isProven(replay) && replay.epoch() == subject.epoch())) {
-      notes.add("The epochs before " + from + " were not read.");
+      notes.add("The epochs before " + subject.shown(from) + " were not read.");
     }
     return notes;
   }

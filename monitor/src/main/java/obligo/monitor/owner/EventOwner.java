@@ -90,12 +90,16 @@ public final class EventOwner {
     return cases.size() > 2L * limits.liveCases;
   }
 
-  /** Starts the instances of the next epoch that is not yet declared. Returns its work. */
-  public long declareNext() {
+  /**
+   * Starts the instances of the next epoch that is not yet declared, and passes over the empty ones
+   * after it that are before {@code end}. Returns its work.
+   */
+  public long declareNext(long end) {
     Batch epoch = journal.read(docket.next());
     Page page = docket.declare(epoch.epoch(), epoch.events());
-    if (epoch.through() > epoch.epoch()) {
-      docket.declare(epoch.through(), List.of());
+    long through = Math.min(epoch.through(), end - 1);
+    if (through > epoch.epoch()) {
+      docket.declare(through, List.of());
     }
     if (page == null) {
       return 1;

@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,10 +45,12 @@ public final class GlobalOwner {
   private final Docket docket;
   private final Predicate<Rule> isMine;
   private final Survey survey;
+  private final LongBinaryOperator throttle;
   private final Map<Numbered, GlobalRule> rules = new LinkedHashMap<>();
   private final Progression progression = new Progression();
   private long lowestMark = -1;
   private int versionsSeen;
+  private boolean throttled;
 
   /** The start of the first version that gives this hub rules, once there is one. */
   private long firstOwnEpoch = FOREVER;
@@ -58,7 +61,9 @@ public final class GlobalOwner {
       Docket docket,
       Predicate<Rule> isMine,
       Survey survey,
+      LongBinaryOperator throttle,
       byte @Nullable [] checkpoint) {
+    this.throttle = throttle;
     this.plans = plans;
     this.docket = docket;
     this.isMine = isMine;
@@ -76,13 +81,19 @@ public final class GlobalOwner {
     return survey.lowestMark() > lowestMark;
   }
 
+  /** Whether epochs have ended whose instances it was not yet allowed to start. */
+  public boolean isThrottled() {
+    return throttled;
+  }
+
   /**
    * Starts the instances of newly ended epochs, and decides what can be. True if epochs are left.
    */
   public boolean progress() {
     surveyNewVersions();
     lowestMark = survey.lowestMark();
-    long ended = survey.lastEnded();
+    long ended = throttle.applyAsLong(docket.next(), survey.lastEnded() + 1) - 1;
+    throttled = ended < survey.lastEnded();
     docket.skipTo(Math.min(firstOwnEpoch, ended + 1));
     long last = Math.min(ended, docket.next() + MOST_EPOCHS_A_STEP);
     while (docket.next() <= last && docket.openInstances() < MOST_OPEN_INSTANCES) {

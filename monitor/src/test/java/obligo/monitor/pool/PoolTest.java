@@ -18,6 +18,7 @@ import obligo.model.SavedEpochs;
 import obligo.model.Topology;
 import obligo.monitor.Address;
 import obligo.monitor.Seating;
+import obligo.monitor.Throttle;
 import obligo.monitor.Tuning;
 import obligo.monitor.letters.Conversation;
 import obligo.monitor.letters.Conversations;
@@ -59,7 +60,8 @@ class PoolTest {
           new Plannings(),
           Tuning.DEFAULT,
           Runnable::run,
-          Hands.ONE);
+          Hands.ONE,
+          Throttle.NONE);
   private final Conversations conversations =
       new Conversations(
           seating, plans, null, new Post(LAYOUT, HUB, true, (_, _) -> {}, pace, desk), pace, desk);

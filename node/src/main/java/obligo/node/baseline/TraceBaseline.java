@@ -98,6 +98,8 @@ public final class TraceBaseline {
       for (var next = batches.next(); next.isPresent(); next = batches.next()) {
         Batch batch = next.get().batch();
         node = next.get().node();
+        // A trace begins at its deployment's first epoch.
+        saved = saved.equals(Position.START) ? batch.start() : saved;
         int repeated = batch.epoch() < saved.epoch() ? Integer.MAX_VALUE : saved.offset();
         addEvents(batch, repeated, raw);
         if (batch.next().epoch() > saved.epoch()) {

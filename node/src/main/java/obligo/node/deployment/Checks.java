@@ -36,6 +36,8 @@ final class Checks {
     require(
         settings.journalRetentionEpochs() >= 0 && settings.verdictRetentionMib() >= 0,
         "a retention cannot be negative");
+    var _ = settings.timetable().offset();
+    var _ = settings.limits().check();
     Tuning tuning = settings.tuning();
     require(
         tuning.patiencePercent() >= 0 && tuning.patiencePercent() <= 100,

@@ -13,6 +13,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.monitor.plan.Plannings;
 
@@ -30,6 +31,7 @@ public record Cluster(
     Rulebook rulebook,
     Plannings plannings,
     Vocabulary vocabulary,
+    EpochOffset offset,
     byte[] digest) {
 
   /** Compiles the rules of a deployment whose paths are absolute. */
@@ -53,6 +55,7 @@ public record Cluster(
         Rulebook.of(rules),
         new Plannings(),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes()),
+        deployment.settings().timetable().offset(),
         digest(deployment, folder));
   }
 
@@ -73,6 +76,10 @@ public record Cluster(
     if (deployment.settings().undeclaredTypes()) {
       // Were it turned on later, a process could take an added event for payload as it starts.
       sha.update("undeclared types\n".getBytes(UTF_8));
+    }
+    long firstEpoch = deployment.settings().timetable().firstEpoch();
+    if (firstEpoch != 0) {
+      sha.update(("first epoch " + firstEpoch + "\n").getBytes(UTF_8));
     }
     sha.update(TopologyJson.toText(folder.topology()).getBytes(UTF_8));
     folder.sources().forEach(source -> sha.update((source.text() + "\n").getBytes(UTF_8)));

@@ -23,10 +23,22 @@ public record Settings(
     boolean clientTls,
     boolean insecure,
     boolean datagrams,
+    Timetable timetable,
+    IngestLimits limits,
     Tuning tuning) {
 
   public static final Settings DEFAULT =
-      new Settings(JournalMode.REPLICATED, 6000, 0, false, false, false, true, Tuning.DEFAULT);
+      new Settings(
+          JournalMode.REPLICATED,
+          6000,
+          0,
+          false,
+          false,
+          false,
+          true,
+          Timetable.DEFAULT,
+          IngestLimits.DEFAULT,
+          Tuning.DEFAULT);
 
   /** What "saved" means. */
   public enum JournalMode {
@@ -49,6 +61,8 @@ public record Settings(
         clientTls,
         insecure,
         datagrams,
+        timetable,
+        limits,
         tuning);
   }
 
@@ -61,6 +75,8 @@ public record Settings(
         clientTls,
         insecure,
         datagrams,
+        timetable,
+        limits,
         tuning);
   }
 
@@ -73,6 +89,8 @@ public record Settings(
         on,
         insecure,
         datagrams,
+        timetable,
+        limits,
         tuning);
   }
 
@@ -85,6 +103,8 @@ public record Settings(
         clientTls,
         allowed,
         datagrams,
+        timetable,
+        limits,
         tuning);
   }
 
@@ -97,6 +117,36 @@ public record Settings(
         clientTls,
         insecure,
         on,
+        timetable,
+        limits,
+        tuning);
+  }
+
+  public Settings withTimetable(Timetable other) {
+    return new Settings(
+        journal,
+        journalRetentionEpochs,
+        verdictRetentionMib,
+        undeclaredTypes,
+        clientTls,
+        insecure,
+        datagrams,
+        other,
+        limits,
+        tuning);
+  }
+
+  public Settings withLimits(IngestLimits other) {
+    return new Settings(
+        journal,
+        journalRetentionEpochs,
+        verdictRetentionMib,
+        undeclaredTypes,
+        clientTls,
+        insecure,
+        datagrams,
+        timetable,
+        other,
         tuning);
   }
 
@@ -109,6 +159,8 @@ public record Settings(
         clientTls,
         insecure,
         datagrams,
+        timetable,
+        limits,
         other);
   }
 }

@@ -16,7 +16,6 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
-import obligo.monitor.Tuning;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
@@ -75,13 +74,14 @@ public final class Host implements AutoCloseable {
     Store opened = new Store(storeSettings(folder, deployment), calls);
     store = opened;
     calls.listen(opened::serve);
-    Tuning tuning = deployment.settings().tuning();
     for (Address seat : cluster.seats().heldBy(name)) {
       replicas.put(
           seat.participant(),
           cluster.layout().isHub(seat.participant())
-              ? new PartitionReplica(cluster, seat, tuning, opened, packets.wire(seat))
-              : new JournalReplica(cluster, seat, tuning, opened, packets.wire(seat)));
+              ? new PartitionReplica(
+                  cluster, seat, deployment.settings(), opened, packets.wire(seat))
+              : new JournalReplica(
+                  cluster, seat, deployment.settings(), opened, packets.wire(seat)));
     }
   }
 
@@ -99,6 +99,7 @@ public final class Host implements AutoCloseable {
   private Settings storeSettings(Path folder, Deployment deployment) {
     long verdictMib = deployment.settings().verdictRetentionMib();
     return Settings.defaults(name, folder)
+        .withReserveBytes(deployment.settings().limits().minFreeDiskMib() << 20)
         .withRetention(
             deployment.settings().journalRetentionEpochs(),
             verdictMib == 0 ? Long.MAX_VALUE : verdictMib << 20);

@@ -1,6 +1,8 @@
 package obligo.node.host;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,22 +15,27 @@ import obligo.monitor.Address;
 import obligo.monitor.Monitor;
 import obligo.monitor.MonitorStatus;
 import obligo.monitor.NodeMonitor;
-import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
 import obligo.node.baseline.CentralEstimate;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.storage.Journal;
 import obligo.storage.Outcome;
+import obligo.storage.Quota;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
+import obligo.verdicts.triggers.Triggers;
 import org.jspecify.annotations.Nullable;
 
 /** A replica of a node's journal. While it leads, it takes the node's batches. */
 public final class JournalReplica extends Replica {
   /** How far a ledger may run ahead of a monitor that is working flat out. */
   private static final long MAX_LAG_EPOCHS = 600;
+
+  /** A ledger that ended an epoch no longer ago than this counts as sending. */
+  private static final long SENDING_MS = 2000;
 
   /** A monitor's status, with what was saved just before it was taken. */
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
@@ -37,21 +44,29 @@ public final class JournalReplica extends Replica {
   private final int epochMs;
   private final CentralEstimate central;
   private volatile @Nullable Long originMs;
+  private volatile long sendingUntilMs;
   private volatile @Nullable SavedEpochs epochs;
   private Position counted = Position.START;
   private long events;
   private long batches;
 
-  JournalReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
-    super(cluster, address, tuning);
-    epochMs = tuning.epochMs();
+  JournalReplica(Cluster cluster, Address address, Settings settings, Store store, Wire wire) {
+    super(cluster, address, settings.tuning(), store);
+    epochMs = settings.tuning().epochMs();
     central = new CentralEstimate(() -> rulebook().versions().getLast().ruleSet());
-    journal = store.openJournal(group(), cluster.vocabulary().schema(), monitors);
+    journal =
+        store.openJournal(
+            group(),
+            cluster.vocabulary().schema(),
+            cluster.offset(),
+            () -> newQuota(settings),
+            monitors);
     monitors.start(
         (term, inbox) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
           epochs = saved;
-          return new NodeMonitor(seating(term, cluster.rulebook()), saved, wire);
+          return new NodeMonitor(
+              seating(term, cluster.rulebook()), cluster.offset().internal(saved), wire);
         });
   }
 
@@ -93,6 +108,20 @@ public final class JournalReplica extends Replica {
     return journal.position();
   }
 
+  private Quota newQuota(Settings settings) {
+    Map<Integer, Triggers> byVersion = new HashMap<>();
+    return new IngestQuota(
+        settings.limits(),
+        () -> settings.timetable().epochAt(System.currentTimeMillis(), epochMs),
+        epoch -> {
+          Rulebook known = rulebook();
+          Rulebook.Version version = known.inForceAt(cluster.offset().internal(epoch));
+          return byVersion.computeIfAbsent(
+              version.number(),
+              _ -> new Triggers(cluster.layout(), address.participant(), known, version));
+        });
+  }
+
   private CompletableFuture<Outcome> busy(String why) {
     return CompletableFuture.completedFuture(new Outcome.Busy(name() + " is overloaded: " + why));
   }
@@ -107,6 +136,7 @@ public final class JournalReplica extends Replica {
         central.saved(batch);
         if (batch.end() != Batch.End.MORE) {
           originMs = arrivedMs - batch.through() * epochMs;
+          sendingUntilMs = arrivedMs + Math.max(SENDING_MS, 2L * epochMs);
         }
       }
     }
@@ -142,6 +172,11 @@ public final class JournalReplica extends Replica {
   }
 
   @Override
+  boolean isSending() {
+    return System.currentTimeMillis() < sendingUntilMs;
+  }
+
+  @Override
   ReplicaStatus status() {
     return journal.status();
   }
@@ -152,7 +187,7 @@ public final class JournalReplica extends Replica {
     CompletableFuture<Outcome> position =
         depth == Depth.PROOF
             ? journal.position().copy()
-            : CompletableFuture.completedFuture(new Outcome.Saved(journal.savedHere()));
+            : CompletableFuture.completedFuture(new Outcome.Saved(journal.savedHere().next()));
     return position
         .completeOnTimeout(
             new Outcome.Unavailable("slow"), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)

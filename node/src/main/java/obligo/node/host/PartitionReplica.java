@@ -10,9 +10,9 @@ import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.monitor.Address;
 import obligo.monitor.HubMonitor;
-import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
 import obligo.node.deployment.Cluster;
+import obligo.node.deployment.Settings;
 import obligo.node.report.Activity;
 import obligo.node.report.Counts;
 import obligo.node.report.ProcessReport.Lead;
@@ -32,12 +32,15 @@ public final class PartitionReplica extends Replica {
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
 
-  PartitionReplica(Cluster cluster, Address address, Tuning tuning, Store store, Wire wire) {
-    super(cluster, address, tuning);
+  PartitionReplica(Cluster cluster, Address address, Settings settings, Store store, Wire wire) {
+    super(cluster, address, settings.tuning(), store);
     log =
         store.openPartition(
-            group(), () -> new Register(cluster.layout(), number(), cluster.rulebook()), monitors);
-    tally = new VerdictCounter(log, new Stopwatch(tuning.epochMs()));
+            group(),
+            () -> new Register(cluster.layout(), number(), cluster.rulebook()),
+            cluster.offset(),
+            monitors);
+    tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(settings.tuning().epochMs()));
     monitors.start(
         (term, inbox) -> {
           tally.resume();

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import obligo.language.Rulebook;
 import obligo.model.Position;
 import obligo.monitor.Address;
@@ -16,6 +17,7 @@ import obligo.node.report.ProcessReport;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.storage.Group;
 import obligo.storage.ReplicaStatus;
+import obligo.storage.Store;
 import org.jspecify.annotations.Nullable;
 
 /** One of this process's seats: what is stored there, and its monitor while it leads. */
@@ -29,8 +31,11 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   final Address address;
   final MonitorThread monitors;
   private final Tuning tuning;
+  private final Store store;
+  private volatile @Nullable ClockThrottle throttle;
 
-  Replica(Cluster cluster, Address address, Tuning tuning) {
+  Replica(Cluster cluster, Address address, Tuning tuning, Store store) {
+    this.store = store;
     this.cluster = cluster;
     this.address = address;
     this.tuning = tuning;
@@ -50,6 +55,11 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
 
   /** Whether it is a hub that has had rules of its own, and so keeps up with the newest epoch. */
   boolean judgesEpochs() {
+    return false;
+  }
+
+  /** Whether it is a journal whose ledger has lately ended an epoch here. */
+  boolean isSending() {
     return false;
   }
 
@@ -87,6 +97,14 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     // A lone replica's term starts again when its disk is lost, and it has no rival to fence.
     long rank = group().seats().size() == 1 ? 0 : term;
     boolean alone = cluster.seats().of(address.participant()).size() == 1;
+    var fresh =
+        new ClockThrottle(
+            address.participant(),
+            cluster.layout().nodes(),
+            tuning.epochMs(),
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            this::reachOf);
+    throttle = fresh;
     return new Seating(
         cluster.layout(),
         address,
@@ -97,7 +115,18 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         cluster.plannings(),
         tuning,
         task -> Spare.compileSoon(rulesCompiled(), task),
-        new Cores());
+        new Cores(),
+        fresh);
+  }
+
+  private CompletableFuture<ClockThrottle.Reach> reachOf(int node, int failures) {
+    var group = new Group(node, cluster.seats().of(node));
+    return store
+        .frontierOf(group, failures % group.seats().size())
+        .thenApply(
+            saved ->
+                new ClockThrottle.Reach(
+                    cluster.offset().internal(saved.wholeEpochs()), saved.closed()));
   }
 
   /** How many the last version that is compiled has. The next will seldom differ by much. */
@@ -122,16 +151,20 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         position,
         savedThrough,
         closed,
+        isSending(),
+        Optional.ofNullable(throttle).filter(ClockThrottle::isHolding).isPresent(),
         judgesEpochs(),
         monitor.recovered(),
-        monitor.progressedThrough(),
+        cluster.offset().external(monitor.progressedThrough()),
         monitor.openInstances(),
         monitor.logged(),
         monitor.waits().stream()
             .map(
                 wait ->
                     new ProcessReport.Wait(
-                        cluster.nameOf(wait.node()), wait.answeredThrough(), wait.instances()))
+                        cluster.nameOf(wait.node()),
+                        cluster.offset().external(wait.answeredThrough()),
+                        wait.instances()))
             .toList());
   }
 }

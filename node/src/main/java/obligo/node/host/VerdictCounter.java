@@ -12,6 +12,7 @@ import obligo.formats.VerdictFilter;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.model.EpochOffset;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.node.report.Activity.Percentiles;
@@ -29,6 +30,7 @@ final class VerdictCounter {
   private static final long SUSPENDED = -1;
 
   private final LogPartition log;
+  private final EpochOffset offset;
   private final Stopwatch stopwatch;
   private final AtomicLong next = new AtomicLong(SUSPENDED);
 
@@ -38,7 +40,8 @@ final class VerdictCounter {
   /** Laid out like the counts. */
   private final Map<Integer, long[]> decidableAfter = new HashMap<>();
 
-  VerdictCounter(LogPartition log, Stopwatch stopwatch) {
+  VerdictCounter(LogPartition log, EpochOffset offset, Stopwatch stopwatch) {
+    this.offset = offset;
     this.log = log;
     this.stopwatch = stopwatch;
   }
@@ -86,7 +89,7 @@ final class VerdictCounter {
     long[][] byVersion = rulebook.versions().stream().map(this::countsOf).toArray(long[][]::new);
     long[][] after = rulebook.versions().stream().map(this::decidableAfter).toArray(long[][]::new);
     return (rule, _, epoch, _, verdict, _) -> {
-      int version = rulebook.inForceAt(epoch).number() - 1;
+      int version = rulebook.inForceAt(offset.internal(epoch)).number() - 1;
       int at = rule * KINDS + verdict.ordinal();
       byVersion[version][at]++;
       if (after[version][at] != Stopwatch.UNKNOWN) {

@@ -50,7 +50,7 @@ final class Explanations {
 
   private Investigation.Wanted wanted(Query query) {
     String rule = query.text("rule").orElseThrow(() -> Query.missing("rule"));
-    Optional<Long> epoch = query.number("epoch", 0, Epochs.MAX);
+    Optional<Long> epoch = query.number("epoch", cluster.offset().firstEpoch(), Epochs.MAX);
     Optional<Long> index = query.number("index", 0, Integer.MAX_VALUE);
     if (query.text("node").isEmpty() && index.isEmpty()) {
       int hub = cluster.layout().ownerOfGlobalRule(rule);

@@ -73,7 +73,8 @@ final class Finder {
               .distinct()
               .boxed()
               .toList();
-      from = query.number("from", 0, Epochs.MAX).orElse(0L);
+      from =
+          Math.max(cluster.offset().firstEpoch(), query.number("from", 0, Epochs.MAX).orElse(0L));
       to = query.number("to", 0, Epochs.MAX).orElse(Epochs.MAX);
       limit = query.number("limit", 1, Records.MOST_HITS).orElse(USUAL_LIMIT).intValue();
     }

@@ -177,6 +177,8 @@ final class Ingest {
       case Outcome.Saved(Position position) -> position;
       case Outcome.Refused(String reason, Position position) ->
           throw Problem.conflict(reason, position);
+      case Outcome.OverLimit(String limit, String reason, Position position) ->
+          throw Problem.overLimit(limit, reason, position);
       case Outcome.TooLarge(String reason) -> throw Problem.tooLarge(reason);
       case Outcome.Busy(String reason) -> throw Problem.busy(reason);
       case Outcome.Unavailable(String reason) -> throw Problem.unavailable(reason);

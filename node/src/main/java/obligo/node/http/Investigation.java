@@ -66,7 +66,7 @@ final class Investigation {
     this.wanted = wanted;
     events = new EventJson(records.vocabulary());
     rulebook = log.rulebook();
-    Version asked = rulebook.inForceAt(wanted.epoch.orElse(Epochs.MAX));
+    Version asked = rulebook.inForceAt(cluster.offset().internal(wanted.epoch.orElse(Epochs.MAX)));
     Rule named =
         ruleIn(asked)
             .orElseThrow(
@@ -82,7 +82,10 @@ final class Investigation {
     }
     boolean once = named.trigger() instanceof Trigger.OnStart;
     version = once ? firstWith(named, asked) : asked;
-    epoch = once ? version.start() : wanted.epoch.orElseThrow(() -> Query.missing("epoch"));
+    epoch =
+        once
+            ? cluster.offset().external(version.start())
+            : wanted.epoch.orElseThrow(() -> Query.missing("epoch"));
     rule = new LoneRule(version.ruleSet(), named);
   }
 
@@ -134,7 +137,8 @@ final class Investigation {
   }
 
   private Story storyOf(Event trigger) {
-    Inquest subject = new Inquest(rule, wanted.node, epoch, trigger);
+    Inquest subject =
+        new Inquest(rule, wanted.node, cluster.offset().internal(epoch), trigger, cluster.offset());
     Storyteller.Nodes nodes =
         (asked, epochs) -> leaders.askEach(asked, node -> hear(subject, node, epochs));
     return new Storyteller(subject, nodes, changedAt()).tell(NEAR_EPOCHS);

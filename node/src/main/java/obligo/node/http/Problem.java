@@ -15,6 +15,7 @@ final class Problem extends RuntimeException {
   private final String title;
   private final Map<String, String> headers;
   private final @Nullable Position position;
+  private final @Nullable String limit;
 
   private Problem(
       int status,
@@ -22,11 +23,22 @@ final class Problem extends RuntimeException {
       String detail,
       Map<String, String> headers,
       @Nullable Position position) {
+    this(status, title, detail, headers, position, null);
+  }
+
+  private Problem(
+      int status,
+      String title,
+      String detail,
+      Map<String, String> headers,
+      @Nullable Position position,
+      @Nullable String limit) {
     super(detail, null, false, false);
     this.status = status;
     this.title = title;
     this.headers = headers;
     this.position = position;
+    this.limit = limit;
   }
 
   static Problem moved(String detail, URI location) {
@@ -79,6 +91,10 @@ final class Problem extends RuntimeException {
     return new Problem(413, "Content Too Large", detail, Map.of(), null);
   }
 
+  static Problem overLimit(String limit, String detail, Position next) {
+    return new Problem(413, "Content Too Large", detail, Map.of(), next, limit);
+  }
+
   static Problem busy(String detail) {
     return new Problem(429, "Too Many Requests", detail, RETRY, null);
   }
@@ -106,6 +122,9 @@ final class Problem extends RuntimeException {
               .writeStringProperty("title", title)
               .writeNumberProperty("status", status)
               .writeStringProperty("detail", getMessage());
+          if (limit != null) {
+            out.writeStringProperty("limit", limit);
+          }
           if (position != null) {
             out.writeNumberProperty("epoch", position.epoch())
                 .writeNumberProperty("offset", position.offset());

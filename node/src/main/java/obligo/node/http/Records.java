@@ -98,7 +98,8 @@ final class Records {
         request,
         asked,
         (journal, mayGoOn) ->
-            new Hearing(declared, asked.lookups(), journal, mayGoOn).hear(epochs));
+            new Hearing(declared, asked.lookups(), cluster.offset().internal(journal), mayGoOn)
+                .hear(epochs));
   }
 
   void instances(Request request) throws IOException {
@@ -115,7 +116,11 @@ final class Records {
 
   private Findings.Event instancesOf(int node, Search.Hit hit, LogPartition log) {
     Event event = new EventJson(vocabulary()).of(hit.event());
-    List<Rule> rules = log.rulebook().inForceAt(Math.max(0, hit.epoch())).ruleSet().rules();
+    List<Rule> rules =
+        log.rulebook()
+            .inForceAt(Math.max(0, cluster.offset().internal(hit.epoch())))
+            .ruleSet()
+            .rules();
     List<Integer> triggered =
         IntStream.range(0, rules.size())
             .filter(rule -> Search.triggers(event, node, rules.get(rule)))

@@ -40,7 +40,11 @@ final class Rulebooks {
   }
 
   void list(Request request) throws IOException {
-    serve(request, null, leader -> ReportJson.write(RuleVersions.of(leader.log().rulebook())));
+    serve(
+        request,
+        null,
+        leader ->
+            ReportJson.write(RuleVersions.of(leader.log().rulebook(), host.cluster().offset())));
   }
 
   void show(Request request, int version) throws IOException {
@@ -94,7 +98,7 @@ final class Rulebooks {
     }
   }
 
-  private static String textOf(Rulebook rulebook, int number) {
+  private String textOf(Rulebook rulebook, int number) {
     if (number < 1 || number > rulebook.version()) {
       throw Problem.notFound("the rules have the versions 1 to " + rulebook.version());
     }
@@ -103,7 +107,7 @@ final class Rulebooks {
         out -> {
           out.writeStartObject()
               .writeNumberProperty("version", number)
-              .writeNumberProperty("start", version.start());
+              .writeNumberProperty("start", host.cluster().offset().external(version.start()));
           RuleSetJson.write(version.ruleSet(), out);
           out.writeEndObject();
         });
@@ -133,7 +137,8 @@ final class Rulebooks {
       return new RuleChange(base.number(), null, proposal.extraLookBack(), difference);
     }
     return switch (leader.amend(proposal).orElseThrow(Rulebooks::unknown)) {
-      case Proposal.Enacted(int version, long start) -> {
+      case Proposal.Enacted(int version, long internalStart) -> {
+        long start = host.cluster().offset().external(internalStart);
         LOG.info("Version {} of the rules starts at epoch {}", version, start);
         yield new RuleChange(version, start, proposal.extraLookBack(), difference);
       }

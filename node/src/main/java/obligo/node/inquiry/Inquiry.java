@@ -18,7 +18,10 @@ public sealed interface Inquiry {
     public static final String PATH = "/v1/inquiries/key";
   }
 
-  /** For the answers to obligations, as a {@link obligo.monitor.explain.Testimony}. */
+  /**
+   * For the answers to obligations, as a {@link obligo.monitor.explain.Testimony}. Both count
+   * epochs from the first, as monitors do.
+   */
   record Sightings(String node, List<Lookup> lookups, long from, long to) implements Inquiry {
     public static final String PATH = "/v1/inquiries/sightings";
   }

@@ -15,6 +15,9 @@ import obligo.node.report.ProcessReport.Replica;
 
 /** Puts the reports of the processes that answered together into the status of the cluster. */
 public final class Census {
+  /** Processes answer at different times, and ledgers' clocks differ a little. */
+  private static final long JITTER_EPOCHS = 50;
+
   private record Leader(String process, Replica replica) {}
 
   private final Deployment deployment;
@@ -22,7 +25,7 @@ public final class Census {
   private final Map<String, ProcessReport> reports = new HashMap<>();
   private final Map<Integer, Leader> leaders = new HashMap<>();
   private final Map<String, Map<String, Long>> waiting = new HashMap<>();
-  private long newestSaved = -1;
+  private final long present;
   private long newestEnded = -1;
 
   public Census(Deployment deployment, List<ProcessReport> answers) {
@@ -41,10 +44,10 @@ public final class Census {
       }
     }
     leaders.keySet().forEach(participant -> lead(participant).ifPresent(this::count));
+    present = present();
   }
 
   private void count(Lead lead) {
-    newestSaved = Math.max(newestSaved, lead.savedThrough());
     Position position = lead.position();
     if (position != null) {
       newestEnded = Math.max(newestEnded, position.epoch() - 1);
@@ -97,12 +100,43 @@ public final class Census {
         lead.map(Lead::progressedThrough).orElse(null),
         lead.map(Lead::openInstances).orElse(null),
         lead.map(this::behindEpochs).orElse(null),
+        lead.map(this::aheadEpochs).orElse(0L),
         waiting.getOrDefault(name, Map.of()));
   }
 
   private long behindEpochs(Lead lead) {
-    return Math.max(
-        0, (lead.closed() ? lead.savedThrough() : newestSaved) - lead.progressedThrough());
+    long saved = lead.savedThrough();
+    long due = lead.closed() ? saved : Math.max(saved, present);
+    return Math.max(0, (aheadEpochs(lead) > 0 ? present : due) - lead.progressedThrough());
+  }
+
+  private long aheadEpochs(Lead lead) {
+    long ahead = lead.savedThrough() - present;
+    return ahead > JITTER_EPOCHS ? ahead : 0;
+  }
+
+  /**
+   * The last epoch that has ended, by the ledgers. One whose clock is ahead must not make the
+   * others seem late, so this is a median. Ledgers that have stopped must not hide that they are
+   * late, so it leaves out those that are behind all who still send.
+   */
+  private long present() {
+    List<Lead> nodes =
+        IntStream.range(0, layout.nodes())
+            .boxed()
+            .flatMap(node -> lead(node).stream())
+            .filter(lead -> !lead.throttled())
+            .toList();
+    long newest = nodes.stream().mapToLong(Lead::savedThrough).max().orElse(newestEnded);
+    long oldestSending =
+        nodes.stream().filter(Lead::sending).mapToLong(Lead::savedThrough).min().orElse(newest);
+    long[] counted =
+        nodes.stream()
+            .mapToLong(Lead::savedThrough)
+            .filter(saved -> saved >= oldestSending)
+            .sorted()
+            .toArray();
+    return counted.length == 0 ? newest : counted[counted.length / 2];
   }
 
   private ClusterStatus.Partition partition(int partition) {

@@ -27,7 +27,9 @@ public record ClusterStatus(
    *
    * @param servedBy the process that leads its journal
    * @param openInstances those that it owns
-   * @param behindEpochs how far its monitor is behind the newest epoch that any node has saved
+   * @param behindEpochs how far its monitor is behind its own ledger or the present, which is the
+   *     median epoch of the ledgers that are sending
+   * @param aheadEpochs how far its ledger is ahead of the present, if that is too far for jitter
    * @param waiting how many instances of each rule, of any owner, wait for this node
    */
   public record Node(
@@ -38,6 +40,7 @@ public record ClusterStatus(
       @Nullable Long progressedThrough,
       @Nullable Long openInstances,
       @Nullable Long behindEpochs,
+      long aheadEpochs,
       Map<String, Long> waiting) {}
 
   /**

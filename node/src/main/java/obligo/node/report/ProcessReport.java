@@ -46,12 +46,16 @@ public record ProcessReport(
    *
    * @param position of a node's next batch
    * @param savedThrough a node's last whole epoch, or -1
+   * @param sending whether its ledger has ended an epoch in the last seconds
+   * @param throttled whether it puts off instances, because a ledger is far ahead of the others
    * @param judgesEpochs whether it is a hub that must get as far as the newest epoch that has ended
    */
   public record Lead(
       @Nullable Position position,
       long savedThrough,
       boolean closed,
+      boolean sending,
+      boolean throttled,
       boolean judgesEpochs,
       boolean recovered,
       long progressedThrough,

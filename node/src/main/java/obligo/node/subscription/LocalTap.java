@@ -129,19 +129,22 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
   }
 
   /** Verdicts of the version before must not wait while a new one is compiled. */
-  private static boolean isDue(Rulebook.Version version, List<StoredBlock> blocks) {
+  private boolean isDue(Rulebook.Version version, List<StoredBlock> blocks) {
     if (version.compilation().isReady()) {
       return true;
     }
     long[] newest = {-1};
     VerdictSink note = (_, _, epoch, _, _, _) -> newest[0] = Math.max(newest[0], epoch);
     blocks.forEach(block -> new VerdictBlock(block.bytes()).replay(note));
-    return newest[0] >= version.start();
+    return newest[0] >= cluster.offset().external(version.start());
   }
 
-  private static VerdictFrame.Version frameOf(Rulebook.Version version) {
+  private VerdictFrame.Version frameOf(Rulebook.Version version) {
     List<String> names = version.ruleSet().rules().stream().map(Rule::name).toList();
     return new VerdictFrame.Version(
-        version.number(), version.start(), names, version.ruleSet().schema());
+        version.number(),
+        cluster.offset().external(version.start()),
+        names,
+        version.ruleSet().schema());
   }
 }

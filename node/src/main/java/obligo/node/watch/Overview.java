@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to {@code GET /v1/overview}. What could not be found out is null.
  *
- * @param newestEpoch the last that any node has saved, or -1
+ * @param newestEpoch the last that any node has saved whose ledger is not ahead, or -1
  * @param down the processes that did not answer
  * @param recentCursor a little before the end of the verdict log
  * @param history oldest first. There are samples only from when someone asked this process
@@ -39,6 +39,7 @@ public record Overview(
       boolean closed,
       @Nullable Long savedThrough,
       @Nullable Long behindEpochs,
+      long aheadEpochs,
       @Nullable Long openInstances,
       double eventsPerS,
       long waiting,

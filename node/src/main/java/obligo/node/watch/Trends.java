@@ -39,7 +39,12 @@ public final class Trends {
     return new Overview(
         deployment.settings().journal().name().toLowerCase(Locale.ROOT),
         deployment.settings().tuning().epochMs(),
-        nodes.stream().map(Overview.Node::savedThrough).mapToLong(Trends::orNone).max().orElse(-1),
+        nodes.stream()
+            .filter(node -> node.aheadEpochs() == 0)
+            .map(Overview.Node::savedThrough)
+            .mapToLong(Trends::orNone)
+            .max()
+            .orElse(-1),
         status.processes().size(),
         status.processes().stream().filter(p -> !p.up()).map(ClusterStatus.Member::name).toList(),
         nodes,
@@ -82,6 +87,7 @@ public final class Trends {
         node.closed(),
         next == null ? null : Long.valueOf(next.epoch() - 1),
         node.behindEpochs(),
+        node.aheadEpochs(),
         node.openInstances(),
         Math.rint(eventsPerS * 10) / 10,
         Look.sum(node.waiting()),

@@ -90,7 +90,10 @@ public final class Admission {
   /** The batch begins in an epoch that has ended. It may still reach further, or close the node. */
   private void admitEnded(Batch batch) throws Refusal, IOException {
     if (batch.epoch() < saved.first()) {
-      throw new Refusal("epoch " + batch.epoch() + " is older than the journal's retention");
+      throw new Refusal(
+          "epoch "
+              + batch.epoch()
+              + " is older than the journal's retention, or than the deployment's first epoch");
     }
     Batch whole = epoch(batch.epoch());
     compareEvents(batch, whole);

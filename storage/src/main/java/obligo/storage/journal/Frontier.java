@@ -7,7 +7,10 @@ import obligo.model.Position;
 
 /** How far a journal reaches. */
 public record Frontier(Position next, boolean closed) {
-  public static final Frontier START = new Frontier(Position.START, false);
+  /** Of an empty journal. */
+  public static Frontier before(long firstEpoch) {
+    return new Frontier(new Position(firstEpoch, 0), false);
+  }
 
   static Frontier after(Batch batch) {
     return new Frontier(batch.next(), batch.close());
@@ -18,11 +21,11 @@ public record Frontier(Position next, boolean closed) {
     return closed && next.offset() > 0 ? next.epoch() + 1 : next.epoch();
   }
 
-  static Frontier read(ByteReader in) {
+  public static Frontier read(ByteReader in) {
     return new Frontier(new Position(in.readVarint(), in.readInt()), in.readBool());
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeVarint(next.epoch());
     out.writeVarint(next.offset());
     out.writeBool(closed);

@@ -54,7 +54,7 @@ final class JournalMachine implements Machine {
   private final SequencedMap<Entry, Recent> recent = new LinkedHashMap<>();
   private final Queue<Expected> expected = new ArrayDeque<>();
   private Map<Entry, List<Batch>> lastDecoded = Map.of();
-  private Frontier frontier = Frontier.START;
+  private Frontier frontier;
   private long first;
   private long released;
   private long term;
@@ -64,11 +64,18 @@ final class JournalMachine implements Machine {
   private int arrivedBytes;
 
   JournalMachine(
-      long retention, BatchBytes codec, Snapshot snapshot, Commands log, Runnable onEpochs) {
+      long firstEpoch,
+      long retention,
+      BatchBytes codec,
+      Snapshot snapshot,
+      Commands log,
+      Runnable onEpochs) {
     this.retention = retention;
     this.codec = codec;
     this.log = log;
     this.onEpochs = onEpochs;
+    first = firstEpoch;
+    frontier = Frontier.before(firstEpoch);
     if (!snapshot.isNone()) {
       ByteReader in = new ByteReader(snapshot.state());
       first = in.readVarint();

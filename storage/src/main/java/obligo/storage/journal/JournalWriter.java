@@ -2,6 +2,7 @@ package obligo.storage.journal;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +10,7 @@ import java.util.concurrent.TimeoutException;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.storage.Outcome;
+import obligo.storage.Quota;
 import obligo.storage.raft.Tenure;
 
 /**
@@ -19,14 +21,20 @@ import obligo.storage.raft.Tenure;
 final class JournalWriter implements Admission.Saved {
   private static final int MAX_COMMAND_BYTES = 128 << 20;
   private static final int SETTLE_S = 10;
+  private static final String NEARLY_FULL =
+      "the disk is nearly full: less is free than the limit min_free_disk_mib. Make room; and if"
+          + " journals have grown because a ledger is silent, end its epochs as a gap, or close its"
+          + " node. Batches without events are still saved";
 
   private final Tenure tenure;
   private final JournalMachine machine;
   private final BatchBytes codec;
+  private final Quota quota;
   private Frontier submitted;
   private CompletableFuture<?> lastBatches = CompletableFuture.completedFuture(null);
 
-  JournalWriter(Tenure tenure, JournalMachine machine, BatchBytes codec) {
+  JournalWriter(Tenure tenure, JournalMachine machine, BatchBytes codec, Quota quota) {
+    this.quota = quota;
     this.tenure = tenure;
     this.machine = machine;
     this.codec = codec;
@@ -51,13 +59,18 @@ final class JournalWriter implements Admission.Saved {
     if (fresh.isEmpty()) {
       return confirmed(new Outcome.Saved(submitted.next()));
     }
-    if (!roomy) {
-      throw new IOException("the disk is nearly full");
+    // Epochs can still be ended: that is what lets monitors go on, and journals be trimmed.
+    if (!roomy && fresh.stream().anyMatch(batch -> !batch.events().isEmpty())) {
+      throw new IOException(NEARLY_FULL);
     }
     byte[] command = JournalCommand.batches(released, fresh, codec);
     if (command.length > MAX_COMMAND_BYTES) {
       return CompletableFuture.completedFuture(
           new Outcome.TooLarge("the batches take more than " + MAX_COMMAND_BYTES + " bytes"));
+    }
+    Optional<Outcome.OverLimit> overLimit = quota.judge(fresh, this);
+    if (overLimit.isPresent()) {
+      return confirmed(overLimit.get());
     }
     submitted = admission.frontier();
     machine.expect(tenure.term(), fresh);

@@ -14,11 +14,11 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
-import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
 import obligo.storage.Journal;
 import obligo.storage.Outcome;
+import obligo.storage.Quota;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Settings;
 import obligo.storage.disk.Pieces;
@@ -40,23 +40,30 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   private final Settings settings;
   private final Replica replica;
   private final BatchBytes codec;
+  private final long firstEpoch;
+  private final Supplier<Quota> quotas;
   private final AtomicLong waitingEvents = new AtomicLong();
   private final AtomicLong released = new AtomicLong();
   private volatile JournalMachine machine;
   private volatile Runnable whenMore = () -> {};
   private @Nullable JournalWriter writer;
 
-  public ReplicatedJournal(Settings settings, Replica replica, Schema schema) {
+  public ReplicatedJournal(
+      Settings settings, Replica replica, Schema schema, long firstEpoch, Supplier<Quota> quotas) {
+    this.firstEpoch = firstEpoch;
+    this.quotas = quotas;
     this.settings = settings;
     this.replica = replica;
     this.codec = BatchBytes.stored(schema);
-    this.machine = new JournalMachine(0, codec, Snapshot.NONE, _ -> new byte[0], whenMore);
+    this.machine =
+        new JournalMachine(firstEpoch, 0, codec, Snapshot.NONE, _ -> new byte[0], whenMore);
   }
 
   @Override
   public Machine restore(Snapshot snapshot, Machine.Commands log) {
     machine =
-        new JournalMachine(settings.journalEpochs(), codec, snapshot, log, () -> whenMore.run());
+        new JournalMachine(
+            firstEpoch, settings.journalEpochs(), codec, snapshot, log, () -> whenMore.run());
     return machine;
   }
 
@@ -89,14 +96,14 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   }
 
   @Override
-  public Position savedHere() {
-    return machine.frontier().next();
+  public Frontier savedHere() {
+    return machine.frontier();
   }
 
   private CompletableFuture<Outcome> write(Tenure tenure, List<Batch> batches) {
     if (writer == null || writer.tenure() != tenure) {
       // If the machine is no longer this tenure's, the tenure is over and confirms nothing.
-      writer = new JournalWriter(tenure, machine, codec);
+      writer = new JournalWriter(tenure, machine, codec, quotas.get());
     }
     try {
       return writer.append(batches, released.get(), replica.keeper().isRoomy());

@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.function.Consumer;
 import obligo.language.Rulebook;
+import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Register;
 
@@ -17,11 +18,11 @@ public interface Clerk {
   void load(byte[] state) throws IOException;
 
   /** Tells {@code onRulebook} the register's rulebook after each change of state. */
-  static Clerk of(Register register, Consumer<Rulebook> onRulebook) {
+  static Clerk of(Register register, EpochOffset offset, Consumer<Rulebook> onRulebook) {
     return new Clerk() {
       @Override
       public byte[] apply(byte[] command, VerdictSink sink) {
-        byte[] reply = register.apply(command, sink);
+        byte[] reply = register.apply(command, offset.feeding(sink));
         onRulebook.accept(register.rulebook());
         return reply;
       }

@@ -40,7 +40,10 @@ public final class Peers {
     STANDING,
     BARRIER,
     SNAPSHOT,
-    CHUNK
+    CHUNK,
+
+    /** How far a journal reaches. Any process may ask this, not only a member. */
+    FRONTIER
   }
 
   private static final int PATIENCE_IN_ELECTION_TIMEOUTS = 5;
@@ -120,10 +123,16 @@ public final class Peers {
         .build();
   }
 
-  CompletableFuture<ByteReader> send(int to, Call call, Consumer<ByteWriter> body) {
+  /** The beginning of a request to a member of a group. */
+  public static ByteWriter request(Group group, Call call) {
     ByteWriter out = new ByteWriter();
     out.writeVarint(group.participant());
     out.writeVarint(call.ordinal());
+    return out;
+  }
+
+  CompletableFuture<ByteReader> send(int to, Call call, Consumer<ByteWriter> body) {
+    ByteWriter out = request(group, call);
     body.accept(out);
     return transport
         .call(group.seats().get(to), group.participant(), out.toByteArray())

@@ -92,12 +92,12 @@ public final class Replica implements AutoCloseable {
     return caughtUp.orTimeout(peers.patienceMs(), TimeUnit.MILLISECONDS);
   }
 
-  public CompletableFuture<byte[]> serve(String process, ByteReader request) throws IOException {
+  public CompletableFuture<byte[]> serve(String process, Peers.Call call, ByteReader request)
+      throws IOException {
     int sender = peers.group().seats().indexOf(process);
     if (sender < 0 || sender == peers.seat()) {
       throw new IOException(process + " is no other member of " + peers.group());
     }
-    Peers.Call call = Peers.Call.values()[request.readBelow(Peers.Call.values().length)];
     Member member = keeper.member().orElseThrow(this::down);
     if (call == Peers.Call.BARRIER) {
       return serveBarrier(member, sender);
@@ -130,7 +130,8 @@ public final class Replica implements AutoCloseable {
       case STANDING -> member.standing(keeper.isRoomy()).write(out);
       case SNAPSHOT -> Fetcher.serve(disk.snapshotFile(), in, out);
       case CHUNK -> Fetcher.serve(disk.chunkFile(in.readVarint()), in, out);
-      case BARRIER -> throw new IllegalArgumentException("a barrier must not hold this thread");
+      case BARRIER, FRONTIER ->
+          throw new IllegalArgumentException(call + " is not answered on this thread");
     }
     return out.toByteArray();
   }

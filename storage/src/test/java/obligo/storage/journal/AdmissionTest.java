@@ -82,7 +82,7 @@ class AdmissionTest {
       List<Batch> saved = new ArrayList<>();
       for (int request = 0; request < 30; request++) {
         NaiveJournal naive = NaiveJournal.of(sent);
-        Frontier before = saved.isEmpty() ? Frontier.START : Frontier.after(saved.getLast());
+        Frontier before = saved.isEmpty() ? Frontier.before(0) : Frontier.after(saved.getLast());
         Admission admission = new Admission(before, new InList(0, saved));
         List<Batch> batches = new ArrayList<>();
         boolean fits = true;

@@ -23,6 +23,7 @@ import obligo.language.RuleSet;
 import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Verdict;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Knowledge;
@@ -71,7 +72,7 @@ final class Conformance {
   /** Where what {@code backtest} prints differs from what is expected. */
   List<String> checkBacktest() throws IOException {
     var printed = new ByteArrayOutputStream();
-    BacktestCommand.print(folder, /* allowUndeclared= */ true, printed);
+    BacktestCommand.print(folder, EpochOffset.NONE, /* allowUndeclared= */ true, printed);
     return differences("backtest", parse(printed.toString(StandardCharsets.UTF_8)));
   }
 

@@ -20,6 +20,7 @@ import obligo.formats.VerdictJson;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Hands;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
@@ -150,7 +151,11 @@ class StoryTest {
         Instance instance, List<Journal> journals, IntPredicate answers, BooleanSupplier mayGoOn) {
       var subject =
           new Inquest(
-              rule(instance), instance.node(), instance.epoch(), oracle.triggerOf(instance));
+              rule(instance),
+              instance.node(),
+              instance.epoch(),
+              oracle.triggerOf(instance),
+              EpochOffset.NONE);
       Storyteller.Nodes nodes =
           (asked, epochs) ->
               asked.stream()

@@ -290,7 +290,9 @@ public final class Docket {
 
   private void foldOldPages() {
     if (next >= nextFolding) {
-      nextFolding = next + EPOCHS_BETWEEN_FOLDINGS;
+      // Each folding visits every page, so with very many it must come less often.
+      nextFolding =
+          next + Math.max(EPOCHS_BETWEEN_FOLDINGS, pages.size() / EPOCHS_BETWEEN_FOLDINGS);
       pages.values().forEach(page -> page.foldIfDue(next));
     }
   }

@@ -1,0 +1,92 @@
+package obligo.model;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Translates between two numberings of epochs. Ledgers, journals, logged verdicts and operators use
+ * the <b>external</b> one, which begins at the deployment's first epoch. Monitors, their records
+ * and the versions of the rules use the <b>internal</b> one, which always begins at 0, so they need
+ * not know of a first epoch at all.
+ */
+public record EpochOffset(long firstEpoch) {
+  public static final EpochOffset NONE = new EpochOffset(0);
+
+  public EpochOffset {
+    if (firstEpoch < 0 || firstEpoch > Epochs.MAX) {
+      throw new BadInput("the first epoch must be from 0 to " + Epochs.MAX);
+    }
+  }
+
+  /** Negative for an epoch before the first. */
+  public long internal(long external) {
+    return Epochs.plus(external, -firstEpoch);
+  }
+
+  public long external(long internal) {
+    return Epochs.plus(internal, firstEpoch);
+  }
+
+  /** A journal as a monitor reads it. */
+  public SavedEpochs internal(SavedEpochs journal) {
+    return firstEpoch == 0 ? journal : new InternalEpochs(this, journal);
+  }
+
+  /** A sink for verdicts with internal epochs, which passes them on with external ones. */
+  public VerdictSink feeding(VerdictSink external) {
+    return firstEpoch == 0
+        ? external
+        : (rule, node, epoch, index, verdict, evidence) ->
+            external.accept(rule, node, external(epoch), index, verdict, evidence);
+  }
+
+  private record InternalEpochs(EpochOffset offset, SavedEpochs journal) implements SavedEpochs {
+    @Override
+    public long first() {
+      return offset.internal(journal.first());
+    }
+
+    @Override
+    public long next() {
+      return offset.internal(journal.next());
+    }
+
+    @Override
+    public boolean closed() {
+      return journal.closed();
+    }
+
+    @Override
+    public Batch read(long epoch) {
+      Batch saved = journal.read(offset.external(epoch));
+      return new Batch(
+          epoch,
+          saved.offset(),
+          saved.events(),
+          saved.end(),
+          offset.internal(saved.through()),
+          saved.restate(),
+          saved.close());
+    }
+
+    @Override
+    public boolean mayHold(long epoch, Predicate<byte[]> stored) {
+      return journal.mayHold(offset.external(epoch), stored);
+    }
+
+    @Override
+    public Optional<byte[]> checkpoint() {
+      return journal.checkpoint();
+    }
+
+    @Override
+    public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
+      journal.saveCheckpoint(checkpoint, whenSaved);
+    }
+
+    @Override
+    public void releaseBefore(long epoch) {
+      journal.releaseBefore(offset.external(epoch));
+    }
+  }
+}

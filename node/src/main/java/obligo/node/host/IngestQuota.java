@@ -1,0 +1,153 @@
+package obligo.node.host;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import obligo.formats.EvidenceTexts;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Position;
+import obligo.node.deployment.IngestLimits;
+import obligo.node.deployment.IngestLimits.Limit;
+import obligo.storage.Outcome.OverLimit;
+import obligo.storage.Quota;
+import obligo.storage.journal.Admission;
+import obligo.verdicts.triggers.Triggers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one node's batches to the {@link IngestLimits}. A new leader measures the open epoch from
+ * the journal, so a failover gives a ledger no more room. A batch without events is never too
+ * large, so an epoch can always be ended.
+ */
+final class IngestQuota implements Quota {
+  private static final int BYTES_OF_A_VALUE = 8;
+
+  /** The log holds a failed instance's event in memory, so a large one counts several times. */
+  private static final int EVIDENCE_BYTES_OF_AN_INSTANCE = 128;
+
+  /** What some events of one epoch take. */
+  private record Usage(long events, long bytes, long instances) {
+    static final Usage NONE = new Usage(0, 0, 0);
+  }
+
+  private final IngestLimits limits;
+  private final LongSupplier presentEpoch;
+  private final LongFunction<Triggers> triggersAt;
+
+  /** Of the open epoch, once it has been measured. */
+  private @Nullable Usage open;
+
+  /**
+   * Makes the quota of one term of leadership.
+   *
+   * @param presentEpoch by the deployment's timetable
+   * @param triggersAt the node's triggers in an epoch
+   */
+  IngestQuota(IngestLimits limits, LongSupplier presentEpoch, LongFunction<Triggers> triggersAt) {
+    this.limits = limits;
+    this.presentEpoch = presentEpoch;
+    this.triggersAt = triggersAt;
+  }
+
+  @Override
+  public Optional<OverLimit> judge(List<Batch> fresh, Admission.Saved saved) throws IOException {
+    Position at = fresh.getFirst().start();
+    long present = presentEpoch.getAsLong();
+    Usage usage = usageBefore(at, saved);
+    for (Batch batch : fresh) {
+      if (batch.through() - present > limits.maxLeadEpochs() && !onlyCloses(batch)) {
+        return Optional.of(tooFarAhead(fresh.getLast().through(), present, at));
+      }
+      usage = add(usage, batch);
+      Optional<OverLimit> refusal =
+          batch.events().isEmpty() ? Optional.empty() : tooLarge(batch.epoch(), usage, at);
+      if (refusal.isPresent()) {
+        return refusal;
+      }
+      usage = batch.end() == Batch.End.MORE ? usage : Usage.NONE;
+    }
+    open = usage;
+    return Optional.empty();
+  }
+
+  private Usage usageBefore(Position at, Admission.Saved saved) throws IOException {
+    if (open == null) {
+      Usage usage = Usage.NONE;
+      for (Batch batch : at.offset() == 0 ? List.<Batch>of() : saved.batchesOf(at.epoch())) {
+        usage = add(usage, batch);
+      }
+      open = usage;
+    }
+    return open;
+  }
+
+  private Usage add(Usage usage, Batch batch) {
+    List<Event> events = batch.events();
+    if (events.isEmpty()) {
+      return usage;
+    }
+    long bytes = usage.bytes;
+    for (Event event : events) {
+      bytes += bytesOf(event, Integer.MAX_VALUE);
+    }
+    long instances = usage.instances;
+    Triggers triggers = triggersAt.apply(batch.epoch());
+    int[] places = triggers.placesWithRules(events);
+    int[] cells = triggers.cellsOf(events, places);
+    for (int i = 0; i < places.length; i++) {
+      Event event = events.get(places[i]);
+      long evidenceBytes = bytesOf(event, EvidenceTexts.maxChars(event));
+      instances +=
+          triggers.find(event.type(), cells, i * triggers.mostAxes())
+              * (1 + evidenceBytes / EVIDENCE_BYTES_OF_AN_INSTANCE);
+    }
+    return new Usage(usage.events + events.size(), bytes, instances);
+  }
+
+  private static long bytesOf(Event event, int maxTextChars) {
+    long bytes = (long) BYTES_OF_A_VALUE * (event.words().length + event.texts().length);
+    for (String text : event.texts()) {
+      bytes += Math.min(text.length(), maxTextChars);
+    }
+    return bytes;
+  }
+
+  private static boolean onlyCloses(Batch batch) {
+    return batch.close() && batch.end() == Batch.End.MORE && batch.events().isEmpty();
+  }
+
+  private Optional<OverLimit> tooLarge(long epoch, Usage usage, Position at) {
+    if (usage.events > limits.maxEpochEvents()) {
+      return tooLarge(Limit.MAX_EPOCH_EVENTS, epoch, "hold " + usage.events + " events", at);
+    } else if (usage.bytes > limits.maxEpochMib() << 20) {
+      long mib = Math.ceilDiv(usage.bytes, 1 << 20);
+      return tooLarge(Limit.MAX_EPOCH_MIB, epoch, "hold " + mib + " MiB of declared fields", at);
+    } else if (usage.instances > limits.maxEpochInstances()) {
+      String excess = "trigger " + usage.instances + " instances";
+      return tooLarge(Limit.MAX_EPOCH_INSTANCES, epoch, excess, at);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<OverLimit> tooLarge(Limit limit, long epoch, String excess, Position at) {
+    String reason =
+        ("epoch %d would %s, and the limit %s is %d. Nothing of this request is saved. Put the other"
+                + " events in a later epoch; or end this one without them, with \"end\": \"gap\";"
+                + " or raise the limit, and the processes' heaps with it")
+            .formatted(epoch, excess, limit.setting(), limits.get(limit));
+    return Optional.of(new OverLimit(limit.setting(), reason, at));
+  }
+
+  private OverLimit tooFarAhead(long epoch, long present, Position at) {
+    String limit = Limit.MAX_LEAD_EPOCHS.setting();
+    String reason =
+        ("epoch %d is too far ahead: by the deployment's timetable it is epoch %d now, and the limit"
+                + " %s is %d. Nothing of this request is saved. Correct the ledger's clock, and go"
+                + " on from %s; or, to send history faster than it happened, raise the limit")
+            .formatted(epoch, present, limit, limits.maxLeadEpochs(), at);
+    return new OverLimit(limit, reason, at);
+  }
+}
