@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import obligo.model.BadInput;
 import obligo.verdicts.Partition;
@@ -25,6 +27,26 @@ class PartitionTest {
   private static final long CHUNK = 15_000;
 
   @TempDir Path root;
+
+  @Test
+  void theVerdictsOfOneCommandAreArchivedAsTheyComeAndNotKeptInMemory() {
+    long last = 99_999;
+    var replicas = new CopyOnWriteArrayList<LogPartition>();
+    var archivedBeforeTheLast = new CompletableFuture<Long>();
+    LongConsumer watch =
+        number -> {
+          if (number == last) {
+            archivedBeforeTheLast.complete(
+                replicas.stream().mapToLong(LogPartition::end).max().orElse(0));
+          }
+        };
+    try (var cluster = Partitions.cluster(root, watch).startAll()) {
+      cluster.seats().forEach(seat -> replicas.add(cluster.at(seat)));
+      Partitions.logUpTo(cluster, last + 1);
+
+      assertThat(archivedBeforeTheLast.join()).isGreaterThan(last / 2);
+    }
+  }
 
   @Test
   void repliesComeInOrderWithNoneLeftOutAndEveryReplicaNumbersAlike() {

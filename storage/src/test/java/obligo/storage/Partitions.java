@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import obligo.formats.VerdictBlock;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
@@ -21,11 +22,17 @@ final class Partitions {
    * Takes a number as its command, gives verdicts up to that number, and replies with its count.
    */
   private static final class Counter implements Clerk {
+    private final LongConsumer beforeVerdict;
     private long next;
+
+    Counter(LongConsumer beforeVerdict) {
+      this.beforeVerdict = beforeVerdict;
+    }
 
     @Override
     public byte[] apply(byte[] command, VerdictSink sink) {
       for (long end = number(command); next < end; next++) {
+        beforeVerdict.accept(next);
         sink.accept(0, 0, next, 0, Verdict.MET, null);
       }
       return save();
@@ -43,11 +50,17 @@ final class Partitions {
   }
 
   static Cluster<LogPartition> cluster(Path root) {
+    return cluster(root, _ -> {});
+  }
+
+  /** Tells {@code beforeVerdict} the number of each verdict that a replica is about to log. */
+  static Cluster<LogPartition> cluster(Path root, LongConsumer beforeVerdict) {
     return new Cluster<>(
         root,
         3,
         (store, group, host) ->
-            store.openPartition(group, Counter::new, () -> new Rulebook(List.of()), host));
+            store.openPartition(
+                group, () -> new Counter(beforeVerdict), () -> new Rulebook(List.of()), host));
   }
 
   static byte[] bytes(long number) {

@@ -1,6 +1,7 @@
 package obligo.storage.partition;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +37,6 @@ final class PartitionMachine implements Machine {
   private final Archive archive;
   private final Runnable onVerdicts;
   private final VerdictBlock.Builder block = new VerdictBlock.Builder();
-  private final List<VerdictBlock> blocks = new ArrayList<>();
   private final AtomicReference<@Nullable Cut> due = new AtomicReference<>();
   private long snapshotIndex;
   private long commandBytes;
@@ -53,17 +53,18 @@ final class PartitionMachine implements Machine {
   @Override
   public List<byte[]> apply(Pieces.Command command) throws IOException {
     List<byte[]> replies = new ArrayList<>();
-    for (ByteReader in = new ByteReader(command.bytes()); in.hasMore(); ) {
-      replies.add(clerk.apply(in.readBytes(), this::collect));
+    long before = archive.end();
+    try {
+      for (ByteReader in = new ByteReader(command.bytes()); in.hasMore(); ) {
+        replies.add(clerk.apply(in.readBytes(), this::collect));
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
     if (block.count() > 0) {
-      blocks.add(block.build());
+      archive.append(block.build());
     }
-    if (!blocks.isEmpty()) {
-      for (VerdictBlock full : blocks) {
-        archive.append(full);
-      }
-      blocks.clear();
+    if (archive.end() > before) {
       onVerdicts.run();
     }
     commandBytes += command.bytes().length;
@@ -71,11 +72,16 @@ final class PartitionMachine implements Machine {
     return replies;
   }
 
+  /** A full block goes to the disk at once: a small command can yield gigabytes of verdicts. */
   private void collect(
       int rule, int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
     block.accept(rule, node, epoch, index, verdict, evidence);
     if (block.sizeBytes() >= BLOCK_BYTES) {
-      blocks.add(block.build());
+      try {
+        archive.append(block.build());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 

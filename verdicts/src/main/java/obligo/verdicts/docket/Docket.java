@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Docket {
   private static final int EPOCHS_BETWEEN_FOLDINGS = 32;
+  private static final int MAX_SHARED_REASONS = 1024;
 
   private final Layout layout;
   private final int owner;
@@ -40,6 +41,10 @@ public final class Docket {
 
   private final News news = new News();
   private final Page.Builder nextPage = new Page.Builder();
+
+  /** Millions of failures may wait for one record, and most give the same few reasons. */
+  private final Map<String, String> reasons = new HashMap<>();
+
   private Rulebook rulebook;
   private long next;
   private long nextFolding;
@@ -285,7 +290,10 @@ public final class Docket {
       lastTrigger = trigger;
       lastTriggerCut = EvidenceTexts.cut(trigger);
     }
-    return lastTriggerCut == trigger ? evidence : new Evidence(lastTriggerCut, evidence.reason());
+    if (reasons.size() > MAX_SHARED_REASONS) {
+      reasons.clear();
+    }
+    return new Evidence(lastTriggerCut, reasons.computeIfAbsent(evidence.reason(), same -> same));
   }
 
   private void foldOldPages() {
