@@ -9,6 +9,7 @@
   <description>A decentralised monitor for global temporal rules.</description>
 
   <modules>
+    <module>golden</module>
     <module>model</module>
     <module>formats</module>
     <module>language</module>
@@ -29,6 +30,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>dev.obligo</groupId>
+        <artifactId>obligo-golden</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>dev.obligo</groupId>
         <artifactId>obligo-model</artifactId>

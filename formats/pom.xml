@@ -18,6 +18,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.obligo</groupId>
+      <artifactId>obligo-golden</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
       <artifactId>obligo-model</artifactId>
     </dependency>
     <dependency>

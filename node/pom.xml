@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.obligo</groupId>
+      <artifactId>obligo-golden</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.obligo</groupId>
       <artifactId>obligo-monitor</artifactId>
     </dependency>
     <dependency>

@@ -16,7 +16,7 @@ import obligo.model.Schema;
  * The binary body of {@code POST /v1/batches}. An instance may be shared by threads.
  *
  * <pre>
- * body = fingerprint (8 bytes) node (varint) batch+       each batch as in {@link BatchBytes}
+ * body = header fingerprint (8 bytes) node (varint) batch+       each batch as in {@link BatchBytes}
  * </pre>
  *
  * Types, fields and nodes travel as numbers, so a sender with other declarations would be misread
@@ -39,6 +39,7 @@ public final class BatchRequest {
   /** A body of one node's batches, each from {@link BatchBytes#encode}. */
   public byte[] write(int node, List<byte[]> encodedBatches) {
     ByteWriter out = new ByteWriter(32 + encodedBatches.stream().mapToInt(b -> b.length).sum());
+    Format.BATCH_REQUEST.writeHeader(out);
     out.writeLong(fingerprint);
     out.writeVarint(node);
     encodedBatches.forEach(batch -> out.writeRaw(batch, 0, batch.length));
@@ -72,6 +73,11 @@ public final class BatchRequest {
 
   /** Returns the node. */
   private int readHeader(ByteReader in) {
+    try {
+      Format.BATCH_REQUEST.readHeader(in);
+    } catch (UnreadableData e) {
+      throw new UnreadableData("the body", e);
+    }
     long theirs = in.readLong();
     if (theirs != fingerprint && !earlier.get().contains(theirs)) {
       throw new NotDeclared(

@@ -5,6 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.monitor.time.Pace;
 import obligo.verdicts.Reporter;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,7 @@ final class Checkpoints {
         return true;
       }
       ByteWriter out = new ByteWriter();
+      Format.CHECKPOINT.writeHeader(out);
       long floor = take.applyAsLong(out);
       if (floor != lastFloor || pace.epoch() != lastEpoch) {
         taken = new Taken(out.toByteArray(), floor, reporter.newsStamp());

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import obligo.formats.Format;
 import obligo.monitor.letters.Conversation;
 import obligo.monitor.letters.Conversations;
 import obligo.monitor.letters.Notices;
@@ -159,7 +160,7 @@ public final class HubMonitor implements Monitor {
         rule -> seating.layout().ownerOfGlobalRule(rule.name()) == self,
         survey,
         seating.throttle()::allow,
-        reporter.checkpoint().orElse(null));
+        reporter.checkpoint().map(Format.CHECKPOINT::open).orElse(null));
   }
 
   private SurveyChannel channelTo(int participant) {

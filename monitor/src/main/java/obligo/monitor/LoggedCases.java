@@ -1,7 +1,7 @@
 package obligo.monitor;
 
-import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.monitor.owner.EventOwner;
 import obligo.verdicts.Reporter;
 
@@ -26,7 +26,7 @@ final class LoggedCases {
   }
 
   void load(EventOwner owner) {
-    reporter.checkpoint().map(ByteReader::new).ifPresent(owner::load);
+    reporter.checkpoint().map(Format.CHECKPOINT::open).ifPresent(owner::load);
   }
 
   /** Whether the next checkpoint goes without them. */
@@ -45,9 +45,11 @@ final class LoggedCases {
       return floor;
     }
     var cases = new ByteWriter();
+    Format.CHECKPOINT.writeHeader(cases);
+    int header = cases.size();
     floor = owner.save(cases);
     // A case stays in every checkpoint until it is decided, so an empty one would say nothing new.
-    if (cases.size() > 1) {
+    if (cases.size() > header + 1) {
       reporter.saveCheckpoint(cases.toByteArray());
       toSkip = (long) Math.min(MOST_SKIPPED, cases.size() / (1_000 + BYTES_AN_EVENT * events));
     }

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.language.Rulebook;
 import obligo.model.SavedEpochs;
 import obligo.monitor.letters.Conversation;
@@ -74,7 +75,7 @@ public final class NodeMonitor implements Monitor {
     respondent = new Respondent(seating.self().participant(), plans, settler, pace);
     checkpoints = new Checkpoints(tuning, pace, reporter);
     loggedCases = seating.alone() ? new LoggedCases(reporter) : null;
-    checkpoint = journal.checkpoint().map(ByteReader::new).orElse(null);
+    checkpoint = journal.checkpoint().map(Format.CHECKPOINT::open).orElse(null);
     if (checkpoint != null) {
       settler.load(checkpoint);
     }

@@ -1,7 +1,6 @@
 package obligo.node;
 
 import java.nio.file.Path;
-import java.util.concurrent.CountDownLatch;
 import obligo.model.BadInput;
 
 /** Runs one process until it is told to stop. It loads none of the commands, to stay small. */
@@ -9,7 +8,7 @@ public final class Main {
   private Main() {}
 
   /** Takes the deployment file and the name of the process. */
-  public static void main(String[] args) throws InterruptedException {
+  public static void main(String[] args) {
     try {
       if (args.length != 2) {
         throw new BadInput("give a deployment file and the name of one of its processes");
@@ -24,10 +23,10 @@ public final class Main {
     }
   }
 
-  /** Serves until the JVM is shut down. */
-  public static void run(Path deploymentFile, String name) throws InterruptedException {
+  /** Serves until the JVM is shut down, or throws if this build cannot read the process's data. */
+  public static void run(Path deploymentFile, String name) {
     Server server = Server.start(deploymentFile, name);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
-    new CountDownLatch(1).await();
+    throw server.awaitUnreadable();
   }
 }

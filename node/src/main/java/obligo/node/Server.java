@@ -5,6 +5,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import obligo.formats.UnreadableData;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
@@ -67,6 +68,11 @@ public final class Server implements AutoCloseable {
       host.close();
       throw e;
     }
+  }
+
+  /** Waits until some of this process's data proves unreadable. The process must then stop. */
+  UnreadableData awaitUnreadable() {
+    return host.awaitUnreadable();
   }
 
   Api api() {

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.UnreadableData;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
@@ -41,6 +42,7 @@ public final class Store implements AutoCloseable {
   private final FileChannel lock;
   private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, Journal> journals = new ConcurrentHashMap<>();
+  private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
 
   /** Throws {@link BadInput} if the directory cannot be written, or another process uses it. */
   public Store(Settings settings, Transport transport) {
@@ -114,7 +116,8 @@ public final class Store implements AutoCloseable {
         .start(
             (snapshot, gate) ->
                 new Member(settings, peers, replica.disk(), gate, snapshot, machines, leadership),
-            () -> gates.apply(peers.others()));
+            () -> gates.apply(peers.others()),
+            unreadable::complete);
     return machines;
   }
 
@@ -127,6 +130,11 @@ public final class Store implements AutoCloseable {
             : transport.call(process, group.participant(), request))
         .orTimeout(settings.electionTimeout().toMillis(), TimeUnit.MILLISECONDS)
         .thenApply(reply -> Frontier.read(new ByteReader(reply)));
+  }
+
+  /** Completes if a replica has stopped for good, since this build cannot read its data. */
+  public CompletableFuture<UnreadableData> unreadable() {
+    return unreadable.copy();
   }
 
   /**

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class LayeringTest {
   private static final List<String> MODULES =
       List.of(
+          "golden",
           "model",
           "formats",
           "language",

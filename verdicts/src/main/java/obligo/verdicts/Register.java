@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Layout;
@@ -26,7 +27,6 @@ import obligo.verdicts.triggers.Fingerprint;
  * deterministic, and lets each instance's verdict through once.
  */
 public final class Register {
-  private static final int SNAPSHOT_FORMAT = 5;
 
   private final Layout layout;
   private final int partition;
@@ -67,7 +67,7 @@ public final class Register {
 
   public void save(OutputStream snapshot) throws IOException {
     var out = new DataOutputStream(snapshot);
-    out.writeInt(SNAPSHOT_FORMAT);
+    out.writeInt(Format.VERDICT_RECORDS.version());
     out.writeLong(fingerprint);
     var bytes = new ByteWriter();
     amendments.save(bytes);
@@ -84,28 +84,23 @@ public final class Register {
     out.flush();
   }
 
-  /** Replaces this register's state. Reads exactly what {@link #save} wrote. */
+  /** Replaces this register's state with what {@link #save} wrote, or throws {@link BadInput}. */
   public void load(InputStream snapshot) throws IOException {
     var in = new DataInputStream(snapshot);
-    if (in.readInt() != SNAPSHOT_FORMAT) {
-      throw new IOException("The verdict log's snapshot is of an unknown format");
-    }
+    Format.VERDICT_RECORDS.require(in.readInt());
     if (in.readLong() != fingerprint) {
       throw new BadInput(mismatch("this process"));
     }
     SortedMap<Integer, Account> loaded = new TreeMap<>();
     var amended = new Amendments(first);
-    try {
-      amended.load(readPart(in));
-      for (int left = in.readInt(); left > 0; left--) {
-        ByteReader bytes = readPart(in);
-        int owner = bytes.readBelow(layout.participants());
-        loaded.computeIfAbsent(owner, _ -> newAccount(owner, amended)).load(bytes);
-        bytes.expectEnd();
-      }
-    } catch (BadInput e) {
-      throw new IOException("The verdict log's snapshot is damaged: " + e.getMessage(), e);
+    amended.load(readPart(in));
+    for (int left = in.readInt(); left > 0; left--) {
+      ByteReader bytes = readPart(in);
+      int owner = bytes.readBelow(layout.participants());
+      loaded.computeIfAbsent(owner, _ -> newAccount(owner, amended)).load(bytes);
+      bytes.expectEnd();
     }
+
     amendments = amended;
     accounts = loaded;
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import obligo.formats.ByteWriter;
 import obligo.language.RuleSet;
@@ -25,6 +26,7 @@ final class Log {
   record Outcome(Verdict verdict, @Nullable Evidence evidence) {}
 
   final Map<Instance, Outcome> verdicts = new HashMap<>();
+  Consumer<byte[]> onCommand = _ -> {};
   private final Rulebook rulebook;
   private Register register;
 
@@ -33,7 +35,12 @@ final class Log {
     register = new Register(Samples.LAYOUT, 0, rulebook);
   }
 
+  Rulebook rulebook() {
+    return register.rulebook();
+  }
+
   byte[] apply(byte[] command) {
+    onCommand.accept(command);
     return register.apply(
         command,
         (rule, node, epoch, index, verdict, evidence) -> {
@@ -100,9 +107,12 @@ final class Log {
 
   /** Adds a version, of which no owner hears. */
   void amend(long start, RuleSet next) {
+    amend(start, Samples.change(register.rulebook(), next));
+  }
+
+  void amend(long start, byte[] amendment) {
     int version = register.rulebook().version();
-    var enacted =
-        new Message.Version(version + 1, start, start, Samples.change(register.rulebook(), next));
+    var enacted = new Message.Version(version + 1, start, start, amendment);
     apply(new Message.Prepare(version, version, 0));
     apply(new Message.Enact(version, enacted));
     assertThat(register.rulebook().version()).isEqualTo(version + 1);

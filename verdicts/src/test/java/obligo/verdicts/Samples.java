@@ -43,12 +43,16 @@ final class Samples {
   }
 
   static RuleSet rules(Random random, int count) {
+    return compile(rulesText(random, count));
+  }
+
+  static String rulesText(Random random, int count) {
     var text = new StringBuilder();
     for (int rule = 0; rule < count; rule++) {
       String formula = pick(random, FORMULAS).formatted(random.nextInt(12));
       text.append("rule r%d on %s expect %s\n".formatted(rule, trigger(random), formula));
     }
-    return compile(text.toString());
+    return text.toString();
   }
 
   static byte[] change(Rulebook book, RuleSet next) {

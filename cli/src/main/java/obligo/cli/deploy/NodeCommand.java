@@ -19,7 +19,7 @@ public final class NodeCommand implements Subcommand {
   String process = "";
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() {
     Main.run(deployment, process);
     return 0;
   }

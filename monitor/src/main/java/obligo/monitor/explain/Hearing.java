@@ -3,8 +3,8 @@ package obligo.monitor.explain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import obligo.formats.ByteReader;
 import obligo.formats.EventJson;
+import obligo.formats.Format;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
@@ -129,7 +129,7 @@ public final class Hearing {
             watches.getFirst().watched.rule.plans,
             Tuning.DEFAULT.segmentEpochs(),
             Hands.ONE);
-    journal.checkpoint().map(ByteReader::new).ifPresent(settler::load);
+    journal.checkpoint().map(Format.CHECKPOINT::open).ifPresent(settler::load);
     settler.admit(watches);
     while (settler.next() <= last) {
       if (!hasRoom()) {

@@ -62,7 +62,7 @@ public final class GlobalOwner {
       Predicate<Rule> isMine,
       Survey survey,
       LongBinaryOperator throttle,
-      byte @Nullable [] checkpoint) {
+      @Nullable ByteReader checkpoint) {
     this.throttle = throttle;
     this.plans = plans;
     this.docket = docket;
@@ -71,7 +71,7 @@ public final class GlobalOwner {
     docket.declareStart();
     docket.pages().forEach(this::open);
     if (checkpoint != null) {
-      load(new ByteReader(checkpoint));
+      load(checkpoint);
     }
     progress();
   }

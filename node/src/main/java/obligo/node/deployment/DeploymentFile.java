@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import obligo.formats.DurableFiles;
+import obligo.formats.Format;
 import obligo.model.BadInput;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -55,8 +56,10 @@ public final class DeploymentFile {
   /** Checks a deployment and writes it in one step, since running processes watch the file. */
   public static void write(Deployment deployment, Path file) throws IOException {
     Checks.check(deployment);
+    ObjectNode root = JSON.createObjectNode().put("format", Format.DEPLOYMENT_FILE.version());
+    root.setAll(JSON.<ObjectNode>valueToTree(deployment));
     DurableFiles.replace(
-        file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(deployment) + "\n");
+        file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(root) + "\n");
   }
 
   private static Deployment parse(String text) {
@@ -64,6 +67,8 @@ public final class DeploymentFile {
       if (!(JSON.readTree(text) instanceof ObjectNode root)) {
         throw new BadInput("a deployment is one JSON object");
       }
+      // A file that was written by hand may leave its format out.
+      Format.DEPLOYMENT_FILE.require(root.has("format") ? root.remove("format").asLong(-1) : 1);
       root.putIfAbsent("settings", JSON.createObjectNode());
       fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT));
       for (JsonNode process : root.path("processes")) {

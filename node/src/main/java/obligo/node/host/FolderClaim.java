@@ -1,36 +1,96 @@
 package obligo.node.host;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import obligo.formats.DurableFiles;
+import obligo.formats.Format;
+import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Keeps a process from reading a folder that was written under other rules, seats or names. */
+/**
+ * Keeps a process from reading a folder that was written in other formats, or under other rules,
+ * seats or names. It looks at the folder's label before anything else in the folder is touched.
+ *
+ * <pre>
+ * label = "obligo" digest process newline manifest newline checksum newline
+ * </pre>
+ *
+ * Every build must read every other's label, so its layout has no version and never changes.
+ */
 final class FolderClaim {
+  static final String ADVICE =
+      ". Run the build that wrote this data. Or, if its other replicas are sound, move the folder"
+          + " away, and the process will catch up from them";
+
+  private static final Logger LOG = LoggerFactory.getLogger(FolderClaim.class);
+
+  /** Before formats had versions, a label was its first line alone. */
+  private static final Pattern LABEL =
+      Pattern.compile("(obligo \\p{XDigit}{16} [\\w-]+)\n(?:(.+)\n.+\n)?");
+
+  private record Label(String owner, String manifest) {
+    static Optional<Label> parse(String text) {
+      Matcher lines = LABEL.matcher(text);
+      if (!lines.matches()) {
+        return Optional.empty();
+      } else if (lines.group(2) == null) {
+        return Optional.of(new Label(lines.group(1), ""));
+      }
+      return Optional.of(new Label(lines.group(1), lines.group(2)))
+          .filter(label -> label.text().equals(text));
+    }
+
+    String text() {
+      String lines = owner + "\n" + manifest + "\n";
+      CRC32C checksum = new CRC32C();
+      checksum.update(lines.getBytes(ISO_8859_1));
+      return lines + Long.toHexString(checksum.getValue()) + "\n";
+    }
+  }
+
   private FolderClaim() {}
 
   static void claim(Path folder, String process, byte[] clusterDigest) {
     Path file = folder.resolve("owner");
-    String owner = "obligo " + HexFormat.of().formatHex(clusterDigest) + " " + process + "\n";
+    String owner = "obligo " + HexFormat.of().formatHex(clusterDigest) + " " + process;
     try {
-      String found =
-          Files.exists(file)
-              ? new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1)
-              : "";
-      if (!found.matches("obligo \\p{XDigit}{16} [\\w-]+\n")) {
-        // A damaged label is no reason to stay down: the other processes check the digest too.
-        DurableFiles.replaceSecret(file, owner);
-      } else if (!found.equals(owner)) {
-        throw new BadInput(
-            folder
-                + " was written by another process, or with other rules, nodes, seats or undeclared_types. Start"
-                + " with the ones that the cluster began with, or with an empty folder");
+      if (Files.exists(file)) {
+        Optional<Label> found = Label.parse(Files.readString(file, ISO_8859_1));
+        if (found.isPresent()) {
+          check(folder, found.get(), owner);
+          return;
+        }
+        // That is no reason to stay down: peers check the digest, and each file has its version.
+        LOG.warn("{} is damaged, and is written anew", file);
       }
+      DurableFiles.replaceSecret(
+          file, new Label(owner, Format.manifest(Format.Scope.STORED)).text());
     } catch (IOException e) {
       throw new BadInput("cannot use the data folder " + folder + ": " + e, e);
+    }
+  }
+
+  private static void check(Path folder, Label found, String owner) {
+    try {
+      Format.requireManifest(found.manifest(), Format.Scope.STORED);
+    } catch (UnreadableData e) {
+      throw new UnreadableData(folder + " cannot be read: " + e.getMessage() + ADVICE);
+    }
+    if (!found.owner().equals(owner)) {
+      throw new BadInput(
+          folder
+              + " was written by another process, or with other rules, nodes, seats or undeclared_types. Start"
+              + " with the ones that the cluster began with, or with an empty folder");
     }
   }
 }

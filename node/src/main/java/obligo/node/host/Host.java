@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.PrivateFiles;
+import obligo.formats.UnreadableData;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -47,6 +48,7 @@ public final class Host implements AutoCloseable {
   private final Links monitoring;
   private final Links copy;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
   private volatile @Nullable Store store;
   private boolean settledIn;
   private long notServingNanos = System.nanoTime();
@@ -73,6 +75,7 @@ public final class Host implements AutoCloseable {
     Calls calls = new Calls(copy);
     Store opened = new Store(storeSettings(folder, deployment), calls);
     store = opened;
+    var _ = opened.unreadable().thenAccept(unreadable::complete);
     calls.listen(opened::serve);
     for (Address seat : cluster.seats().heldBy(name)) {
       replicas.put(
@@ -83,6 +86,15 @@ public final class Host implements AutoCloseable {
               : new JournalReplica(
                   cluster, seat, deployment.settings(), opened, packets.wire(seat)));
     }
+    for (Replica replica : replicas.values()) {
+      var _ = replica.monitors.unreadable().thenAccept(unreadable::complete);
+    }
+  }
+
+  /** Waits until some of this process's data proves unreadable, and says what to do about it. */
+  public UnreadableData awaitUnreadable() {
+    return new UnreadableData(
+        name + " stops: " + unreadable.join().getMessage() + FolderClaim.ADVICE);
   }
 
   /** The folder may be somebody else's work, as a mount point or a restored copy is. */

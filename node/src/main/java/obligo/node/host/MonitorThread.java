@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.Deposed;
@@ -44,6 +45,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private final IntFunction<String> names;
   private final LongAdder failures = new LongAdder();
   private final LongAdder droppedPackets = new LongAdder();
+  private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
   private @Nullable Thread thread;
   private volatile long term = NO_TERM;
 
@@ -125,6 +127,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return Duration.ofMillis(working ? nowMs() - restedMs : 0);
   }
 
+  /** Completes if a monitor finds saved data that this build cannot read. */
+  CompletableFuture<UnreadableData> unreadable() {
+    return unreadable.copy();
+  }
+
   long failures() {
     return failures.sum();
   }
@@ -202,6 +209,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
       }
     } catch (Deposed deposed) {
       LOG.info("Another monitor has taken over {}: {}", name, deposed.getMessage());
+    } catch (UnreadableData e) {
+      unreadable.complete(new UnreadableData("what is saved for the monitor of " + name, e));
     } catch (BadInput refusal) {
       failures.increment();
       LOG.error("The monitor of {} cannot work: {}", name, refusal.getMessage());

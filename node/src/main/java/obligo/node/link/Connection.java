@@ -8,7 +8,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -18,12 +17,12 @@ import obligo.node.security.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TLS connection. Each end first sends a greeting, whose tag is the protocol's version and
- * whose body is the cluster's digest. No other frame is sent or believed until the greeting has
- * matched. Where the port has datagrams, a busy connection gains a {@link Lane} for them.
+ * One TLS connection. Each end first sends a {@link Greeting}. No other frame is sent or believed
+ * until the greeting has matched. Where the port has datagrams, a busy connection gains a {@link
+ * Lane} for them.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
-  private static final int VERSION = 2;
+
   private static final long GREETING_SECONDS = 15;
 
   private final Links links;
@@ -96,7 +95,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess()) {
       links.meter().sent();
-      write(VERSION, links.credentials().clusterDigest());
+      Frame greeting = Greeting.of(links.credentials().clusterDigest());
+      write(greeting.tag(), greeting.body());
       var _ =
           channel.eventLoop().schedule(this::requireGreeting, GREETING_SECONDS, TimeUnit.SECONDS);
     } else if (event instanceof ChannelInputShutdownEvent) {
@@ -164,12 +164,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (dialledFor != null && !dialledFor.peer().equals(peer)) {
       throw new BadInput(peer + " answered at the address of " + dialledFor.peer());
     }
-    if (greeting.tag() != VERSION) {
-      throw new BadInput(peer + " speaks version " + greeting.tag() + " of the protocol");
-    }
-    if (!Arrays.equals(greeting.body(), links.credentials().clusterDigest())) {
-      throw new BadInput(peer + " was started with other rules, nodes or seats than this process");
-    }
+    Greeting.check(peer, greeting, links.credentials().clusterDigest());
     return links.to(peer);
   }
 

@@ -12,8 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import obligo.formats.DurableFiles;
+import obligo.formats.Format;
 import obligo.formats.PrivateFiles;
 import obligo.formats.Sha256;
 import obligo.model.BadInput;
@@ -22,12 +25,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file of bearer tokens: one a line, as its SHA-256 and its role. A token is 256 random bits,
- * so a fast hash keeps it as safe as a slow one would, and the time that it takes to look a hash up
- * tells nothing of any token.
+ * The file of bearer tokens: a line that gives its format, and then one a line, as its SHA-256 and
+ * its role. A token is 256 random bits, so a fast hash keeps it as safe as a slow one would, and
+ * the time that it takes to look a hash up tells nothing of any token.
  */
 public final class Tokens {
   private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
+  private static final String FORMAT = "format ";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A copy empties the file before it fills it, and a ledger that is refused meanwhile stops. */
@@ -99,7 +103,8 @@ public final class Tokens {
           file,
           all.entrySet().stream()
               .map(token -> token.getKey() + " " + token.getValue().text())
-              .collect(Collectors.joining("\n", "", "\n")));
+              .collect(
+                  Collectors.joining("\n", FORMAT + Format.TOKEN_FILE.version() + "\n", "\n")));
       byHash = all;
       return all.size() - before;
     }
@@ -116,7 +121,12 @@ public final class Tokens {
 
   private static Map<String, Grant> parse(String text) {
     Map<String, Grant> all = new LinkedHashMap<>();
+    Matcher format = Pattern.compile(FORMAT + "(\\d{1,9})\\R").matcher(text);
+    // A file that was written by hand may leave its format out.
+    boolean given = format.lookingAt();
+    Format.TOKEN_FILE.require(given ? Integer.parseInt(format.group(1)) : 1);
     text.lines()
+        .skip(given ? 1 : 0)
         .filter(line -> !line.isBlank())
         .map(line -> line.strip().split(" +", 2))
         .forEach(words -> all.put(words[0], Grant.parse(words[words.length - 1])));

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import obligo.formats.Format;
+import obligo.golden.Golden;
 import obligo.model.BadInput;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,20 @@ class DeploymentFileTest {
     assertThat(DeploymentFile.read(file)).isEqualTo(deployment);
   }
 
+  /** A new field with a default needs no new version: older builds refuse it by its name. */
+  @Test
+  void aStoredFileKeepsItsMeaning() throws IOException {
+    DeploymentFile.write(DeploymentFile.readAsWritten(file), file);
+    String fresh = Files.readString(file);
+    String stored = Golden.of(Format.DEPLOYMENT_FILE.id()).text("deployment.json", () -> fresh);
+
+    Files.writeString(file, stored);
+    DeploymentFile.write(DeploymentFile.readAsWritten(file), file);
+
+    assertThat(Files.readString(file).replace(",", "").lines())
+        .containsSubsequence(stored.replace(",", "").lines().toList());
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -66,6 +82,7 @@ class DeploymentFileTest {
           "x", "y", "a"    | "x", "y", null   | partitions[0].seats[2] is missing
           "seats": ["a"]   | "seats": ["x"]   | the first seat of node a must be
           "partition": 0   | "partition": 1   | partition 1, which does not exist
+          "rules": "rules" | "format": 99     | version 99 of the deployment-file format
           "nodes": [       | "nodes": [[      | not valid JSON at line 11
           """)
   void aMistakeIsNamed(String right, String wrong, String complaint) throws IOException {

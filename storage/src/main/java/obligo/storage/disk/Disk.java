@@ -7,12 +7,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
-import obligo.model.BadInput;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
@@ -46,6 +46,10 @@ public final class Disk {
     this.archive = root.resolve("archive");
     this.incoming = root.resolve("incoming");
     this.log = ratisRoot().resolve(group.getUuid().toString()).resolve("current");
+  }
+
+  public Path root() {
+    return root;
   }
 
   public Path ratisRoot() {
@@ -102,14 +106,13 @@ public final class Disk {
     if (!Files.exists(snapshotFile())) {
       return Snapshot.NONE;
     }
-    try {
-      return Snapshot.decode(Files.readAllBytes(snapshotFile()));
-    } catch (BadInput e) {
+    Optional<Snapshot> intact = Snapshot.decode(Files.readAllBytes(snapshotFile()));
+    if (intact.isEmpty()) {
       damaged.setAside(snapshotFile());
       damaged.setAside(archive);
       Files.createDirectories(archive);
-      return Snapshot.NONE;
     }
+    return intact.orElse(Snapshot.NONE);
   }
 
   /** Makes a snapshot durable with its chunks, and deletes the chunks that it has dropped. */

@@ -2,6 +2,9 @@ package obligo.storage.disk;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * piece is dropped, so each is applied whole or not at all.
  *
  * <pre>
- * entry = (FIRST | LAST) data
+ * entry = header (FIRST | LAST) data
  * </pre>
  */
 public final class Pieces {
@@ -22,6 +25,7 @@ public final class Pieces {
 
   private static final int FIRST = 1;
   private static final int LAST = 2;
+  private static final int MAX_HEAD_BYTES = 16;
 
   /** The entries that hold one command. */
   public record Span(long term, long first, long last) {}
@@ -36,9 +40,11 @@ public final class Pieces {
     for (int at = 0; at == 0 || at < command.length; at += PIECE_BYTES) {
       int length = Math.min(PIECE_BYTES, command.length - at);
       int marks = (at == 0 ? FIRST : 0) | (at + length == command.length ? LAST : 0);
+      ByteWriter head = new ByteWriter(MAX_HEAD_BYTES);
+      Format.RAFT_LOG.writeHeader(head);
+      head.writeByte(marks);
       pieces.add(
-          ByteString.copyFrom(new byte[] {(byte) marks})
-              .concat(ByteString.copyFrom(command, at, length)));
+          ByteString.copyFrom(head.toByteArray()).concat(ByteString.copyFrom(command, at, length)));
     }
     return pieces;
   }
@@ -46,12 +52,16 @@ public final class Pieces {
   /** Takes the next entry, and gives the command if that completes one. */
   public @Nullable Command join(LogEntryProto entry) {
     ByteString piece = entry.getStateMachineLogEntry().getLogData();
-    if ((piece.byteAt(0) & FIRST) != 0) {
+    ByteReader head =
+        new ByteReader(piece.substring(0, Math.min(MAX_HEAD_BYTES, piece.size())).toByteArray());
+    Format.RAFT_LOG.readHeader(head);
+    int marks = head.readByte();
+    if ((marks & FIRST) != 0) {
       joined = ByteString.EMPTY;
       first = entry.getIndex();
     }
-    joined = joined.concat(piece.substring(1));
-    if ((piece.byteAt(0) & LAST) == 0) {
+    joined = joined.concat(piece.substring(head.position()));
+    if ((marks & LAST) == 0) {
       return null;
     }
     byte[] bytes = joined.toByteArray();

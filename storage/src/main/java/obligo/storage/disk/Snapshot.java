@@ -2,9 +2,13 @@ package obligo.storage.disk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.formats.UnreadableData;
+import obligo.model.BadInput;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -12,8 +16,10 @@ import org.apache.ratis.server.protocol.TermIndex;
  * not grow with the archive.
  *
  * <pre>
- * file = checksum (8 bytes) term (index + 1) count (first end bytes checksum)* length state
+ * file = checksum (8 bytes) header term (index + 1) count (first end bytes checksum)* length state
  * </pre>
+ *
+ * The checksum stays as it is in every version, so that damage is never taken for another format.
  */
 public record Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
   /** Before the first entry. */
@@ -29,6 +35,7 @@ public record Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
 
   byte[] encode() {
     ByteWriter body = new ByteWriter(state.length + 256);
+    Format.SNAPSHOT.writeHeader(body);
     TermIndexes.write(last, body);
     body.writeVarint(chunks.size());
     for (Chunk chunk : chunks) {
@@ -44,12 +51,25 @@ public record Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
     return file.toByteArray();
   }
 
-  /** Throws {@link obligo.model.BadInput} if the bytes are damaged. */
-  public static Snapshot decode(byte[] file) {
+  /**
+   * Empty if the bytes are damaged.
+   *
+   * @throws UnreadableData if they are intact, and yet no snapshot that this build can read
+   */
+  public static Optional<Snapshot> decode(byte[] file) {
     ByteReader in = new ByteReader(file);
-    if (in.readLong() != checksum(file, Long.BYTES)) {
-      throw in.bad("the snapshot does not match its checksum");
+    if (file.length <= Long.BYTES || in.readLong() != checksum(file, Long.BYTES)) {
+      return Optional.empty();
     }
+    try {
+      return Optional.of(read(in));
+    } catch (BadInput e) {
+      throw new UnreadableData("the snapshot", e);
+    }
+  }
+
+  private static Snapshot read(ByteReader in) {
+    Format.SNAPSHOT.readHeader(in);
     TermIndex last = TermIndexes.read(in);
     List<Chunk> chunks = new ArrayList<>();
     for (int i = in.readCount(); i > 0; i--) {

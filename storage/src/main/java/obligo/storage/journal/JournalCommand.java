@@ -5,6 +5,7 @@ import java.util.List;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.model.Batch;
 
 /**
@@ -12,9 +13,9 @@ import obligo.model.Batch;
  * purges alike at no cost in messages; and says where it ends, so that followers decode no events.
  *
  * <pre>
- * command = released BATCHES through frontier batch*
- *         | released CHECKPOINT total offset length bytes
- *         | released RELEASE
+ * command = header released BATCHES through frontier batch*
+ *         | header released CHECKPOINT total offset length bytes
+ *         | header released RELEASE
  * </pre>
  */
 final class JournalCommand {
@@ -40,6 +41,7 @@ final class JournalCommand {
 
   static List<Batch> readBatches(byte[] command, BatchBytes codec) {
     ByteReader in = new ByteReader(command);
+    Format.JOURNAL.readHeader(in);
     in.readVarint();
     Kind.read(in);
     in.readVarint();
@@ -66,6 +68,7 @@ final class JournalCommand {
 
   private static ByteWriter begin(long released, Kind kind) {
     ByteWriter out = new ByteWriter(4096);
+    Format.JOURNAL.writeHeader(out);
     out.writeVarint(released);
     out.writeVarint(kind.ordinal());
     return out;

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.model.Batch;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * entry and says only what went before, so whoever has it and the log after it has everything.
  *
  * <pre>
- * snapshot = first frontier hasCheckpoint [length checkpoint]
+ * snapshot = header first frontier hasCheckpoint [length checkpoint]
  * </pre>
  */
 final class JournalMachine implements Machine {
@@ -78,6 +79,7 @@ final class JournalMachine implements Machine {
     frontier = Frontier.before(firstEpoch);
     if (!snapshot.isNone()) {
       ByteReader in = new ByteReader(snapshot.state());
+      Format.JOURNAL.readHeader(in);
       first = in.readVarint();
       frontier = Frontier.read(in);
       checkpoint = in.readBool() ? new Checkpoint(0, in.readBytes()) : null;
@@ -140,6 +142,7 @@ final class JournalMachine implements Machine {
       recentBytes = 0;
       lastDecoded = Map.of();
     }
+    Format.JOURNAL.readHeader(in);
     released = Math.max(released, in.readVarint());
     switch (JournalCommand.Kind.read(in)) {
       case BATCHES ->
@@ -205,6 +208,7 @@ final class JournalMachine implements Machine {
     dropped.clear();
     first = horizon;
     ByteWriter state = new ByteWriter();
+    Format.JOURNAL.writeHeader(state);
     state.writeVarint(first);
     last.after().write(state);
     Optional<Checkpoint> purged =

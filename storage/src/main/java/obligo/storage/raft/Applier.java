@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import obligo.formats.UnreadableData;
+import obligo.model.BadInput;
 import obligo.storage.disk.Disk;
 import obligo.storage.disk.Pieces;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -51,6 +53,9 @@ final class Applier extends BaseStateMachine {
       if (member.isHealthy()) {
         apply(entry);
       }
+    } catch (BadInput e) {
+      // The entry has passed its checksum, so starting again would only find the same.
+      member.fail(new UnreadableData("entry " + entry.getIndex() + " of the log", e));
     } catch (IOException | RuntimeException e) {
       member.fail(e);
     }

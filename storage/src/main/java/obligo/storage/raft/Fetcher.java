@@ -15,7 +15,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.model.BadInput;
 import obligo.storage.disk.Chunk;
 import obligo.storage.disk.Disk;
 import obligo.storage.disk.Snapshot;
@@ -56,12 +55,10 @@ final class Fetcher {
     preferredSeat = seat;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     download(seat, Peers.Call.SNAPSHOT, _ -> {}, bytes);
-    Snapshot snapshot;
-    try {
-      snapshot = Snapshot.decode(bytes.toByteArray());
-    } catch (BadInput e) {
-      throw new IOException("the snapshot was replaced on the way, or is damaged", e);
-    }
+    Snapshot snapshot =
+        Snapshot.decode(bytes.toByteArray())
+            .orElseThrow(
+                () -> new IOException("the snapshot was replaced on the way, or is damaged"));
     Set<Chunk> here = new HashSet<>(disk.snapshot().chunks());
     for (Chunk chunk : snapshot.chunks()) {
       if (!here.contains(chunk) && !chunk.isIntactIn(disk.incomingFile(chunk.first()))) {

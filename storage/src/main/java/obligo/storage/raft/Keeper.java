@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import obligo.formats.UnreadableData;
 import obligo.storage.Settings;
 import obligo.storage.disk.Archive;
 import obligo.storage.disk.Chunk;
@@ -54,9 +56,13 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     this.vigil = new Vigil(peers, settings.electionTimeout());
   }
 
-  /** Starts the thread. Each member that starts afresh gets a gate from {@code gates}. */
-  public void start(Members members, Supplier<Gate> gates) {
-    Replica.threads("keeper", peers).newThread(() -> run(members, gates)).start();
+  /**
+   * Starts the thread. Each member that starts afresh gets a gate from {@code gates}.
+   *
+   * @param onUnreadable told if the replica stops for good, since this build cannot read its data
+   */
+  public void start(Members members, Supplier<Gate> gates, Consumer<UnreadableData> onUnreadable) {
+    Replica.threads("keeper", peers).newThread(() -> run(members, gates, onUnreadable)).start();
   }
 
   Optional<Member> member() {
@@ -82,12 +88,15 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     givenUp.add(seat);
   }
 
-  private void run(Members members, Supplier<Gate> gates) {
+  private void run(Members members, Supplier<Gate> gates, Consumer<UnreadableData> onUnreadable) {
     try {
       while (!isClosing()) {
         try {
           // After a failure nobody knows what reached the disk, so the gate is a new one.
           keep(members, gates.get());
+        } catch (UnreadableData e) {
+          stop();
+          onUnreadable.accept(new UnreadableData("in " + disk.root() + ", " + e.getMessage()));
         } catch (IOException | RuntimeException e) {
           complain("has stopped, and will start again", e);
           pause(settings.electionTimeout().toNanos());

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import obligo.formats.UnreadableData;
+import obligo.model.BadInput;
 import obligo.storage.Leadership;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.ReplicaStatus.Phase;
@@ -72,7 +74,11 @@ public final class Member implements AutoCloseable {
     this.gate = gate;
     this.leadership = leadership;
     this.timeoutNanos = settings.electionTimeout().toNanos();
-    this.machine = machines.restore(snapshot, this::readCommand);
+    try {
+      this.machine = machines.restore(snapshot, this::readCommand);
+    } catch (BadInput e) {
+      throw new UnreadableData("the snapshot", e);
+    }
     this.applier = new Applier(this, machine, disk);
     this.server =
         RaftServer.newBuilder()
@@ -285,7 +291,9 @@ public final class Member implements AutoCloseable {
 
   void checkHealth() throws IOException {
     Throwable cause = failure.get();
-    if (cause != null) {
+    if (cause instanceof UnreadableData unreadable) {
+      throw unreadable;
+    } else if (cause != null) {
       throw new IOException(cause);
     }
     if (!division.getInfo().isAlive() || !log().isOpened()) {

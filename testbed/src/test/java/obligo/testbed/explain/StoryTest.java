@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.formats.VerdictJson;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -194,6 +195,7 @@ class StoryTest {
         settler.advance();
       }
       ByteWriter checkpoint = new ByteWriter();
+      Format.CHECKPOINT.writeHeader(checkpoint);
       settler.save(checkpoint);
       return new Journal(batches, first, Optional.of(checkpoint.toByteArray()));
     }

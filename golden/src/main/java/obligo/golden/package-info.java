@@ -1,0 +1,2 @@
+/** Golden files for the tests of other modules. It depends on none of them, and is not shipped. */
+package obligo.golden;

@@ -1,0 +1,58 @@
+package obligo.node.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import obligo.formats.Format;
+import obligo.formats.UnreadableData;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderClaimTest {
+  private static final byte[] DIGEST = new byte[8];
+  private static final String OWNER = "obligo 0000000000000000 a\n";
+
+  @TempDir Path folder;
+
+  @Test
+  void aFolderFromBeforeFormatsHadVersionsIsRefusedAndLeftAlone() throws IOException {
+    assertRefused(OWNER, "formats had no versions");
+  }
+
+  @Test
+  void aFolderWithAnotherVersionOfAFormatIsRefusedAndLeftAlone() throws IOException {
+    assertRefused(
+        label(Format.manifest(Format.Scope.STORED).replace(Format.JOURNAL.id(), "journal.0")),
+        "[journal.0]");
+  }
+
+  @Test
+  void aDamagedLabelIsNotTakenForAnotherFormat() throws IOException {
+    String sound = label(Format.manifest(Format.Scope.STORED));
+    Files.writeString(folder.resolve("owner"), sound.replace(Format.JOURNAL.id(), "journal.0"));
+
+    FolderClaim.claim(folder, "a", DIGEST);
+
+    assertThat(folder.resolve("owner")).hasContent(sound);
+  }
+
+  private static String label(String manifest) {
+    var checksum = new CRC32C();
+    checksum.update((OWNER + manifest + "\n").getBytes(UTF_8));
+    return OWNER + manifest + "\n" + Long.toHexString(checksum.getValue()) + "\n";
+  }
+
+  private void assertRefused(String label, String complaint) throws IOException {
+    Files.writeString(folder.resolve("owner"), label);
+
+    assertThatThrownBy(() -> FolderClaim.claim(folder, "a", DIGEST))
+        .isInstanceOf(UnreadableData.class)
+        .hasMessageContainingAll(folder.toString(), complaint, "Run the build that wrote");
+    assertThat(folder.resolve("owner")).hasContent(label);
+  }
+}

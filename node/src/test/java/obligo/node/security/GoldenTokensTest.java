@@ -1,0 +1,38 @@
+package obligo.node.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import obligo.formats.Format;
+import obligo.formats.Sha256;
+import obligo.golden.Golden;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GoldenTokensTest {
+  @TempDir Path folder;
+
+  @Test
+  void aStoredFileGrantsWhatItDid() throws IOException {
+    Path file = folder.resolve("tokens");
+    List<String> roles = List.of("operator", "reader", "ledger:a");
+    Files.write(
+        file,
+        roles.stream()
+            .map(role -> HexFormat.of().formatHex(Sha256.of("of " + role)) + " " + role)
+            .toList());
+    assertThat(new Tokens(file).revoke(Grant.parse("ledger:b"))).isZero();
+
+    Golden.of(Format.TOKEN_FILE.id()).pin("tokens", Files.readAllBytes(file));
+    var tokens = new Tokens(file);
+    roles.forEach(role -> assertThat(tokens.check("of " + role)).contains(Grant.parse(role)));
+
+    Files.writeString(file, "format 99\n");
+    assertThatThrownBy(() -> new Tokens(file)).hasMessageContaining("version 99");
+  }
+}

@@ -1,0 +1,86 @@
+package obligo.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.formats.UnreadableData;
+import obligo.golden.Golden;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GoldenDiskTest {
+  private static final RaftGroupId GROUP = RaftGroupId.randomId();
+  private static final Snapshot SNAPSHOT =
+      new Snapshot(
+          TermIndex.valueOf(3, 500), List.of(new Chunk(1, 200, 3000, 40_000)), new byte[] {7, 8});
+
+  @TempDir Path root;
+
+  @Test
+  void aSnapshotIsWrittenAndReadAsItWas() {
+    Golden.of(Format.SNAPSHOT.id()).pin("snapshot", SNAPSHOT.encode());
+
+    assertThat(Snapshot.decode(SNAPSHOT.encode()).orElseThrow().encode())
+        .isEqualTo(SNAPSHOT.encode());
+  }
+
+  @Test
+  void anIntactSnapshotOfAnotherVersionIsNotSetAsideAsDamaged() throws IOException {
+    byte[] file = SNAPSHOT.encode();
+    file[Long.BYTES + 1]++;
+    var checksum = new CRC32C();
+    checksum.update(file, Long.BYTES, file.length - Long.BYTES);
+    ByteBuffer.wrap(file).putLong(checksum.getValue());
+    Files.write(root.resolve("snapshot"), file);
+
+    assertThatThrownBy(new Disk(root, GROUP)::recover)
+        .isInstanceOf(UnreadableData.class)
+        .hasMessageContaining("snapshot format");
+    assertThat(root.resolve("snapshot")).hasBinaryContent(file);
+  }
+
+  /** This also fails if a new release of Ratis changes its files. */
+  @Test
+  void aLogFileIsWrittenAndReadAsItWas() throws IOException {
+    byte[] command = {1, 2, 3};
+    var entry =
+        LogEntryProto.newBuilder()
+            .setTerm(1)
+            .setStateMachineLogEntry(
+                StateMachineLogEntryProto.newBuilder().setLogData(Pieces.cut(command).getFirst()))
+            .build();
+    Path segment = root.resolve("raft/" + GROUP.getUuid() + "/current/log_inprogress_0");
+    Files.createDirectories(segment.getParent());
+    try (var out =
+        new SegmentedRaftLogOutputStream(
+            segment.toFile(), false, 4096, 4096, ByteBuffer.allocateDirect(4096))) {
+      out.write(entry);
+    }
+
+    new Disk(root, GROUP).recover();
+
+    Golden golden = Golden.of(Format.RAFT_LOG.id());
+    golden.pin("log_inprogress_0", Files.readAllBytes(segment));
+    golden.pin("raft-meta", Files.readAllBytes(segment.resolveSibling("raft-meta")));
+    assertThat(Objects.requireNonNull(new Pieces().join(entry)).bytes()).isEqualTo(command);
+
+    var heads = new ByteWriter();
+    Pieces.cut(new byte[2 * Pieces.PIECE_BYTES + 1])
+        .forEach(piece -> heads.writeBytes(piece.substring(0, 4).toByteArray()));
+    golden.pin("heads-of-three-pieces", heads.toByteArray());
+  }
+}

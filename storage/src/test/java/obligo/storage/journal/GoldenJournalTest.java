@@ -1,0 +1,85 @@
+package obligo.storage.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import obligo.formats.BatchBytes;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.formats.UnreadableData;
+import obligo.formats.Vocabulary;
+import obligo.golden.Golden;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Position;
+import obligo.model.Topology;
+import obligo.storage.disk.Pieces;
+import obligo.storage.disk.Snapshot;
+import org.junit.jupiter.api.Test;
+
+class GoldenJournalTest {
+  private static final Golden GOLDEN = Golden.of(Format.JOURNAL.id());
+  private static final Topology NODES = new Topology(List.of("a", "b"), Map.of());
+  private static final BatchBytes CODEC =
+      new BatchBytes(
+          new Vocabulary(
+              Rules.compile("event e(u: uuid, n: int, b: bool, to: node, t: text)", NODES).schema(),
+              NODES));
+  private static final Event EVENT =
+      new Event(0, new long[] {-1, 2, -300, 1, 1}, new String[] {"\u20ac 5"});
+  private static final byte[] CHECKPOINT = {1, 2, 3};
+  private static final List<Batch> EARLY =
+      List.of(
+          new Batch(0, 0, List.of(EVENT, Event.UNDECLARED), Batch.End.MORE, 0, true, false),
+          new Batch(0, 2, List.of(EVENT), Batch.End.GAP, 40, false, false));
+  private static final List<Batch> LATE =
+      List.of(Batch.sealed(41, List.of(EVENT, EVENT)), Batch.closing(new Position(42, 0)));
+
+  private final List<byte[]> commands =
+      List.of(
+          JournalCommand.checkpointPart(0, CHECKPOINT, 0, 2),
+          JournalCommand.checkpointPart(0, CHECKPOINT, 2, 1),
+          JournalCommand.batches(0, EARLY, CODEC),
+          JournalCommand.batches(7, LATE, CODEC),
+          JournalCommand.release(41));
+
+  @Test
+  void commandsAndTheSnapshotAreWrittenAndReadAsTheyWere() throws IOException {
+    var all = new ByteWriter();
+    commands.forEach(all::writeBytes);
+    GOLDEN.pin("commands", all.toByteArray());
+
+    JournalMachine machine = replay(Snapshot.NONE);
+    assertThat(machine.batchesOf(0))
+        .map(Batch::events)
+        .isEqualTo(EARLY.stream().map(Batch::events).toList());
+    Snapshot snapshot = machine.dueCut().orElseThrow().snapshot();
+    GOLDEN.pin("snapshot", snapshot.state());
+
+    JournalMachine restored = replay(snapshot);
+    assertThat(restored.first()).isEqualTo(41);
+    assertThat(restored.frontier()).isEqualTo(machine.frontier());
+    assertThat(restored.checkpoint().orElseThrow()).isEqualTo(CHECKPOINT);
+    assertThat(restored.batchesOf(41)).containsExactly(LATE.getFirst());
+  }
+
+  @Test
+  void aCommandOfAnotherVersionIsNotApplied() {
+    commands.getLast()[1]++;
+
+    assertThatThrownBy(() -> replay(Snapshot.NONE)).isInstanceOf(UnreadableData.class);
+  }
+
+  private JournalMachine replay(Snapshot from) {
+    var machine =
+        new JournalMachine(0, 1, CODEC, from, span -> commands.get((int) span.first()), () -> {});
+    for (int index = (int) from.last().getIndex() + 1; index < commands.size(); index++) {
+      machine.apply(new Pieces.Command(new Pieces.Span(1, index, index), commands.get(index)));
+    }
+    return machine;
+  }
+}

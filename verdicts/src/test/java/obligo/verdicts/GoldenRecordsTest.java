@@ -1,0 +1,210 @@
+package obligo.verdicts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.formats.Sha256;
+import obligo.golden.Golden;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.verdicts.docket.Docket;
+import obligo.verdicts.docket.Page;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A record means nothing by itself: it is read with odds that earlier records have taught, against
+ * triggers that are compiled anew at each start. So this replays a whole stored log, and a snapshot
+ * from its middle, and expects the same verdicts under the same numbers.
+ */
+class GoldenRecordsTest {
+  private static final Golden GOLDEN = Golden.of(Format.VERDICT_RECORDS.id());
+
+  /** Long enough for odds to be learnt, and for old pages to be folded. */
+  private static final int EPOCHS = 180;
+
+  private static final int AMENDED_AT = 120;
+  private static final int COMMANDS_IN_SNAPSHOT = 600;
+
+  private final Rulebook rulebook = Rulebook.of(Samples.compile(rules("rules.obl", 1)));
+
+  @Test
+  void ownersSendTheSameBytes() {
+    GOLDEN.pin("commands", record());
+  }
+
+  @Test
+  void theStoredLogGivesTheSameVerdictsUnderTheSameNumbers() throws IOException {
+    List<byte[]> commands = storedCommands();
+    var register = new Register(Samples.LAYOUT, 0, rulebook);
+
+    GOLDEN.pin("before-snapshot.txt", replay(register, commands.subList(0, COMMANDS_IN_SNAPSHOT)));
+    var snapshot = new ByteArrayOutputStream();
+    register.save(snapshot);
+    GOLDEN.pin("snapshot", snapshot.toByteArray());
+    GOLDEN.pin(
+        "after-snapshot.txt",
+        replay(register, commands.subList(COMMANDS_IN_SNAPSHOT, commands.size())));
+
+    var restored = new Register(Samples.LAYOUT, 0, rulebook);
+    restored.load(new ByteArrayInputStream(snapshot.toByteArray()));
+    GOLDEN.pin(
+        "after-snapshot.txt",
+        replay(restored, commands.subList(COMMANDS_IN_SNAPSHOT, commands.size())));
+  }
+
+  @Test
+  void everyKindOfMessageIsWrittenAndReadAsItWas() {
+    var version = new Message.Version(2, 300, 400, new byte[] {5});
+    List<Message> messages =
+        List.of(
+            new Message.Request(1, 2, 3, 4),
+            new Message.Segment(1, 2, new byte[] {3}),
+            new Message.Grant(1, 2, 3, 4, 5, new byte[] {6}),
+            new Message.Ack(1, 2),
+            new Message.Deposed(1, "why"),
+            new Message.Denied(1),
+            new Message.Refused(1, "why"),
+            new Message.RollCall(),
+            new Message.Holder(1),
+            new Message.Inquiry(),
+            new Message.Knows(1, 2),
+            version,
+            new Message.Prepare(1, 2, 3),
+            new Message.Enact(1, version),
+            new Message.Conclude(1, 2),
+            new Message.Stance(1, 2, 3));
+    var out = new ByteWriter();
+    messages.forEach(message -> out.writeBytes(Message.parse(message.toBytes()).toBytes()));
+
+    GOLDEN.pin("messages", out.toByteArray());
+  }
+
+  private static String rules(String name, int seed) {
+    return GOLDEN.text(name, () -> Samples.rulesText(new Random(seed), 40));
+  }
+
+  private List<byte[]> storedCommands() {
+    List<byte[]> commands = new ArrayList<>();
+    for (var in = new ByteReader(GOLDEN.sample("commands", this::record)); in.hasMore(); ) {
+      commands.add(in.readBytes());
+    }
+    return commands;
+  }
+
+  /** A line for every 50 commands: how many verdicts so far, and a hash of them and the replies. */
+  private static String replay(Register register, List<byte[]> commands) {
+    var lines = new StringBuilder();
+    var said = new StringBuilder();
+    int[] count = {0};
+    VerdictSink sink =
+        (rule, node, epoch, index, verdict, evidence) -> {
+          count[0]++;
+          said.append(List.of(rule, node, epoch, index, verdict, describe(evidence)));
+        };
+    for (int done = 1; done <= commands.size(); done++) {
+      byte[] reply = register.apply(commands.get(done - 1), sink);
+      said.append(Arrays.toString(reply));
+      if (done % 50 == 0 || done == commands.size()) {
+        String hash = HexFormat.of().formatHex(Sha256.of(said.toString()), 0, 8);
+        lines.append("%d commands, %d verdicts: %s\n".formatted(done, count[0], hash));
+      }
+    }
+    assertThat(count[0]).isGreaterThan(500);
+    return lines.toString();
+  }
+
+  private static String describe(@Nullable Evidence evidence) {
+    if (evidence == null) {
+      return "";
+    }
+    Event event = evidence.trigger();
+    return event == null
+        ? evidence.reason()
+        : evidence.reason()
+            + event.type()
+            + Arrays.toString(event.words())
+            + Arrays.toString(event.texts());
+  }
+
+  /** Three nodes and a hub report through a change of rules, new leases and checkpoints. */
+  private byte[] record() {
+    var random = new Random(3);
+    var log = new Log(rulebook);
+    var commands = new ByteWriter();
+    log.onCommand = commands::writeBytes;
+    var reporters = new Reporter[Samples.LAYOUT.participants()];
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      if (epoch == AMENDED_AT) {
+        RuleSet next = Samples.compile(rules("amended.obl", 2));
+        log.amend(AMENDED_AT + 2, GOLDEN.sample("amendment", () -> Samples.change(rulebook, next)));
+      }
+      for (int owner = 0; owner < reporters.length; owner++) {
+        if (epoch % AMENDED_AT == 0) {
+          reporters[owner] = new Reporter(Samples.LAYOUT, owner, epoch, epoch, log.rulebook());
+          report(log, owner, reporters[owner]);
+        }
+        work(random, reporters[owner].docket(), epoch);
+        if (epoch % 50 == 10) {
+          reporters[owner].saveCheckpoint(new byte[] {1, 2, (byte) epoch});
+        }
+        report(log, owner, reporters[owner]);
+      }
+    }
+    return commands.toByteArray();
+  }
+
+  private static void report(Log log, int owner, Reporter reporter) {
+    var command = new ByteWriter();
+    reporter.drain(
+        0, message -> new Message.Envelope(owner, 0, Message.parse(message)).write(command));
+    for (var replies = new ByteReader(log.apply(command.toByteArray())); replies.hasMore(); ) {
+      reporter.receive(Message.Envelope.read(replies).message().toBytes(), 0);
+    }
+    assertThat(reporter.deposedBecause()).isEmpty();
+  }
+
+  /** Most instances end at an age that is usual for their rule, some by chance, and some never. */
+  private static void work(Random random, Docket docket, long epoch) {
+    if (docket.isHub()) {
+      docket.declareStart();
+      docket.declareGlobal(epoch);
+    } else {
+      docket.declare(epoch, Samples.events(random, epoch % 60 == 5 ? 150 : random.nextInt(4)));
+    }
+    for (Page page : docket.pages()) {
+      long age = epoch - page.epoch();
+      boolean lingers = page.epoch() < 8 && age < 160;
+      for (int entry = 0; entry < page.size(); entry++) {
+        int[] rules = page.rules(entry);
+        for (int slot = 0; slot < rules.length; slot++) {
+          boolean due =
+              lingers
+                  ? age < 3 && random.nextInt(4) == 0
+                  : age >= rules[slot] % 12 || random.nextInt(30) == 0;
+          if (due && page.isOpen(entry, slot)) {
+            Verdict verdict =
+                random.nextInt(30) > 0
+                    ? Verdict.MET
+                    : random.nextBoolean() ? Verdict.BROKEN : Verdict.UNDECIDED;
+            docket.decide(page, entry, slot, verdict, Samples.evidence(random));
+          }
+        }
+      }
+    }
+  }
+}
