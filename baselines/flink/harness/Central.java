@@ -106,7 +106,7 @@ final class Central {
     Duration cpuBefore = flink.cpu();
     long bytesBefore = Kernel.bytesThrough(port);
     schedule.await(plan.sizing().epochs(), 0.6);
-    double cores = flink.cpu().minus(cpuBefore).toMillis() / 1000.0 / plan.steadySeconds();
+    double cores = flink.cpu().minus(cpuBefore).toMillis() / 1000.0 / plan.phases().steadySeconds();
     long bytes = Kernel.bytesThrough(port) - bytesBefore;
     int peakMib = flink.peakMib();
     System.err.println("Flink completed " + flink.checkpoints() + " checkpoints");

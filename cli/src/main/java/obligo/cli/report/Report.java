@@ -21,6 +21,11 @@ public record Report(JournalMode journal, long instances, Baseline baseline, Tra
     }
   }
 
+  /** Of monitoring traffic. It is 0 if there were no events. */
+  public double bytesAnEvent() {
+    return baseline.events() == 0 ? 0 : share(traffic.monitoringBytes(), baseline.events());
+  }
+
   public double messageShare() {
     return share(traffic.messages(), baseline.events());
   }

@@ -58,14 +58,13 @@ public final class TraceBaseline {
 
   /** The same for each node, and each epoch in which it has events. */
   public static List<Map<Long, Baseline>> byEpoch(WorkloadFolder folder) {
-    return folder.topology().nodes().parallelStream()
-        .map(folder::traceOf)
-        .map(
-            file ->
-                Files.exists(file)
-                    ? new TraceBaseline(folder.ruleSet()).weigh(file)
-                    : Map.<Long, Baseline>of())
-        .toList();
+    return folder.topology().nodes().parallelStream().map(node -> byEpoch(folder, node)).toList();
+  }
+
+  /** Empty if the node has no file. */
+  public static Map<Long, Baseline> byEpoch(WorkloadFolder folder, String node) {
+    Path file = folder.traceOf(node);
+    return Files.exists(file) ? new TraceBaseline(folder.ruleSet()).weigh(file) : Map.of();
   }
 
   /** The first batch with events in a request that was accepted, as a message of its own. */

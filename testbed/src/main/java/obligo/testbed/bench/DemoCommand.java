@@ -3,6 +3,7 @@ package obligo.testbed.bench;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import obligo.cli.Subcommand;
@@ -20,7 +21,10 @@ import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import obligo.testbed.bench.drive.Crew;
+import obligo.testbed.bench.drive.GeneratedWorkload;
+import obligo.testbed.bench.drive.Part;
 import obligo.testbed.bench.drive.Progress;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.bench.results.Results;
 import obligo.testbed.workload.Folders;
@@ -55,7 +59,7 @@ public final class DemoCommand implements Subcommand {
     Plan plan =
         Plan.of(
             new Sizing(Variant.MERIDIAN, NODES, rate, RULES, seconds, 1),
-            Plan.DEFINED_WARMUP_EPOCHS);
+            Phases.DEFINED_WARMUP_EPOCHS);
     Meridian workload = plan.workload();
     VerdictQuery onlyBroken = VerdictQuery.ALL.following().withOnly(Verdict.BROKEN);
     try (var cluster =
@@ -66,9 +70,10 @@ public final class DemoCommand implements Subcommand {
       introduce(cluster);
       crew.start("broken", () -> broken.forEach(verdict -> show(verdict, workload)));
       crew.start("payloads", () -> showPayloads(workload, cluster.connection()));
-      Results results =
-          new LocalRun(plan, workload, cluster)
+      Part part =
+          new LocalRun(new GeneratedWorkload(workload, plan.phases()), cluster, Optional.empty())
               .drive(List.of(), Duration.ofSeconds(30), this::show);
+      var results = new Results(List.of(part), _ -> {});
       System.out.print("\n" + results.summary());
       return results.passed() ? 0 : 1;
     }

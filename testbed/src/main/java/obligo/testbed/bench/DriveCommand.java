@@ -9,16 +9,22 @@ import java.util.concurrent.Callable;
 import obligo.cli.cluster.Connection;
 import obligo.cli.cluster.DataFolder;
 import obligo.cli.report.Report;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.testbed.bench.drive.Assignment;
 import obligo.testbed.bench.drive.Driver;
+import obligo.testbed.bench.drive.FolderWorkload;
+import obligo.testbed.bench.drive.GeneratedWorkload;
 import obligo.testbed.bench.drive.Part;
 import obligo.testbed.bench.drive.Sounder;
+import obligo.testbed.bench.drive.Workload;
 import obligo.testbed.bench.gauge.KernelGauge;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.bench.plan.Schedule;
 import obligo.testbed.bench.results.Documents;
-import obligo.testbed.workload.Meridian;
+import obligo.testbed.workload.FolderTrace;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +40,10 @@ import picocli.CommandLine.Parameters;
     },
     footer = {"", "Example:", "  ./obligo bench drive run m1 --start 1800000000 --part m1.json"})
 final class DriveCommand implements Callable<Integer> {
-  @Parameters(index = "0", paramLabel = "DIR", description = "What bench plan wrote.")
+  @Parameters(
+      index = "0",
+      paramLabel = "DIR",
+      description = "What bench plan wrote, or, with --folder, what ./obligo place did.")
   Path data = Path.of("");
 
   @Parameters(index = "1..*", arity = "1..*", paramLabel = "MACHINE", description = "Whose nodes.")
@@ -50,30 +59,54 @@ final class DriveCommand implements Callable<Integer> {
   @Option(names = "--part", required = true, paramLabel = "FILE", description = "Where to write.")
   Path file = Path.of("");
 
+  @Option(
+      names = "--folder",
+      paramLabel = "FOLDER",
+      description = "Play this workload folder. It needs only the traces of these machines' nodes.")
+  @Nullable Path folder;
+
+  @Option(
+      names = "--epochs",
+      paramLabel = "N",
+      description = "With --folder: how long the whole trace is. The same for every driver.")
+  int epochs;
+
   @Mixin DriveOptions options = new DriveOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Report.requireWritable(file);
-    Plan plan = Documents.read(data.resolve(PlanCommand.PLAN_FILE), Plan.class);
-    Meridian workload = plan.workload();
-    List<String> named = options.named(workload.topology());
     Connection connection = Connection.to(new DataFolder(data));
+    List<String> own = machines.stream().distinct().toList();
     Instant begin = Instant.ofEpochSecond(start);
-    Schedule own = new Schedule(begin);
-    try (Sounder sounder = sounder(connection.deployment(), own)) {
-      try (var assignment =
-              Assignment.open(workload, connection, machines.stream().distinct().toList());
-          var driver =
-              new Driver(
-                  workload,
-                  assignment,
-                  assignment.run(plan, begin, named),
-                  sounder == null ? own : sounder.agree())) {
-        Part part = drive(driver);
-        return save(sounder == null ? part : part.with(List.of(sounder.reading(plan))));
+    Schedule byOwnClock = new Schedule(begin);
+    try (Sounder sounder = sounder(connection.deployment(), byOwnClock)) {
+      Workload workload = workload(Assignment.nodesOn(connection.deployment(), own));
+      List<String> named = options.named(workload.rules().topology());
+      try (var assignment = Assignment.open(workload, connection, own)) {
+        workload.prepare(assignment);
+        Schedule schedule = sounder == null ? byOwnClock : sounder.agree();
+        try (var driver =
+            new Driver(workload, assignment, assignment.run(begin, named), schedule)) {
+          Part part = drive(driver);
+          return save(
+              sounder == null ? part : part.with(List.of(sounder.reading(workload.phases()))));
+        }
       }
     }
+  }
+
+  private Workload workload(List<String> nodes) throws IOException {
+    if (folder == null) {
+      Plan plan = Documents.read(data.resolve(PlanCommand.PLAN_FILE), Plan.class);
+      return new GeneratedWorkload(plan.workload(), plan.phases());
+    }
+    if (epochs == 0) {
+      throw new BadInput("--folder needs --epochs, since a driver may have only part of the trace");
+    }
+    Phases phases = Phases.ofTrace(epochs, Phases.DEFINED_WARMUP_EPOCHS);
+    return new FolderWorkload(
+        FolderTrace.weigh(WorkloadFolder.load(folder), nodes::contains), phases);
   }
 
   /** Only a driver that runs on one of its machines can speak for it. */

@@ -11,6 +11,7 @@ import obligo.testbed.bench.results.Documents;
 import obligo.testbed.bench.results.Results;
 import obligo.testbed.bench.results.ResultsJson;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,6 +27,8 @@ final class MergeCommand implements Callable<Integer> {
   @Option(names = "--report", required = true, paramLabel = "FILE", description = "Where to write.")
   Path report = Path.of("");
 
+  @Mixin FolderOptions checking = new FolderOptions();
+
   @Override
   public Integer call() throws IOException {
     Report.requireWritable(report);
@@ -33,7 +36,7 @@ final class MergeCommand implements Callable<Integer> {
     for (Path file : files) {
       parts.add(Documents.read(file, Part.class));
     }
-    Results results = new Results(parts);
+    Results results = new Results(parts, checking::check);
     ResultsJson.save(results, report);
     System.out.print(results.summary());
     return results.passed() ? 0 : 1;

@@ -4,6 +4,7 @@ import obligo.model.BadInput;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Settings.JournalMode;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.workload.SizingOptions;
 import picocli.CommandLine.Mixin;
@@ -17,7 +18,7 @@ final class RunOptions {
       names = "--warmup",
       paramLabel = "EPOCHS",
       description = "Run before the measured --seconds. Default: ${DEFAULT-VALUE}.")
-  int warmupEpochs = Plan.DEFINED_WARMUP_EPOCHS;
+  int warmupEpochs = Phases.DEFINED_WARMUP_EPOCHS;
 
   @Option(names = "--journal", paramLabel = "MODE", description = "replicated (default) or local.")
   JournalMode journal = Settings.DEFAULT.journal();

@@ -1,11 +1,14 @@
 package obligo.testbed.load;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
+import obligo.backtest.Capacity;
 import obligo.cli.Subcommand;
 import obligo.model.BadInput;
 import obligo.node.deployment.Settings;
+import obligo.testbed.bench.check.Findings;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.SizingOptions;
 import picocli.CommandLine.Command;
@@ -26,7 +29,8 @@ import picocli.CommandLine.Option;
     })
 public final class EngineCommand implements Subcommand {
   /** What every load has. */
-  private static final int LEAST_WARMUP_SECONDS = LoadRun.WARMUP_EPOCHS / Sizing.EPOCHS_PER_SECOND;
+  private static final int LEAST_WARMUP_SECONDS =
+      Phases.DEFINED_WARMUP_EPOCHS / Sizing.EPOCHS_PER_SECOND;
 
   private static final int MOST_WARMUP_SECONDS = 3_600;
 
@@ -66,18 +70,17 @@ public final class EngineCommand implements Subcommand {
     int seconds = s.seconds() + warmupSeconds - LEAST_WARMUP_SECONDS;
     var longer = new Sizing(s.variant(), s.nodes(), s.rate(), s.rules(), seconds, s.seed());
     Load load = new MeridianLoad(longer, strain);
-    var run = new LoadRun(load, Settings.DEFAULT, /* parallel= */ false);
-    run.warmUp(warmupSeconds * Sizing.EPOCHS_PER_SECOND, _ -> {});
-    run.measureFrom(warmupSeconds * Sizing.EPOCHS_PER_SECOND, _ -> {});
+    var run = new LoadRun(load, Settings.DEFAULT, Capacity.UNLIMITED, /* parallel= */ false);
+    run.run(warmupSeconds, _ -> {});
     double events = run.baseline().events();
     long clusterNanos = run.clusterNanos();
-    long monitorNanos =
-        IntStream.range(0, run.layout().participants()).mapToLong(run::monitorNanos).sum();
+    long monitorNanos = Arrays.stream(run.cpu().monitorNanos()).sum();
     String verdicts = "verdicts not checked";
     if (strain.keepsVerdicts()) {
       run.finish();
-      wrong += load.marks().wrong();
-      verdicts = load.marks().wrong() + " wrong";
+      Findings findings = load.assess().findings();
+      wrong += findings.wrong() + findings.early();
+      verdicts = findings.wrong() + findings.early() + " wrong";
     }
     System.out.printf(
         Locale.ROOT,
@@ -86,7 +89,7 @@ public final class EngineCommand implements Subcommand {
         events * 1e9 / clusterNanos,
         clusterNanos / events,
         monitorNanos / events,
-        (double) load.marks().instances() / s.rate() / load.epochs() * Sizing.EPOCHS_PER_SECOND,
+        (double) load.assess().findings().expected() / s.rate() / load.phases().seconds(),
         verdicts);
   }
 }

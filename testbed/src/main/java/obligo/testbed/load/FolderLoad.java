@@ -1,65 +1,52 @@
 package obligo.testbed.load;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import obligo.formats.Vocabulary;
+import java.util.stream.LongStream;
 import obligo.language.RuleSet;
 import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
-import obligo.model.BadInput;
 import obligo.model.Batch;
-import obligo.model.Verdict;
+import obligo.model.VerdictSink;
 import obligo.node.baseline.Baseline;
-import obligo.node.baseline.TraceBaseline;
-import obligo.testbed.oracle.Instance;
-import obligo.testbed.oracle.Trace;
+import obligo.testbed.bench.check.Assessment;
+import obligo.testbed.bench.check.RecordCheck;
+import obligo.testbed.bench.check.VerdictRecord;
+import obligo.testbed.bench.plan.Phases;
+import obligo.testbed.oracle.EpochReader;
+import obligo.testbed.workload.FolderTrace;
 
-/** A workload folder, held in memory, with a sample of its verdicts checked. */
+/** A workload folder, read as it runs. Its verdicts are checked afterwards, by their checksum. */
 final class FolderLoad implements Load {
   private static final int MOST_KINDS = 12;
 
   private final WorkloadFolder folder;
   private final long seed;
-  private final Trace trace;
-  private final SpotCheck spotCheck;
-  private final List<Map<Long, List<Batch>>> batches;
-  private final List<Map<Long, Baseline>> baselines;
+  private final Surge surge;
+  private final Optional<String> expectedChecksum;
+  private final FolderTrace trace;
+  private final Phases phases;
+  private final TraceFiles files;
+  private final EpochReader reader;
+  private final VerdictRecord verdicts;
 
-  FolderLoad(WorkloadFolder folder, long seed) throws IOException {
-    List<List<Batch>> ledgers = read(folder);
+  FolderLoad(WorkloadFolder folder, long seed, Surge surge, Optional<String> expectedChecksum)
+      throws IOException {
     this.folder = folder;
     this.seed = seed;
-    this.trace = new Trace(ledgers);
-    if (trace.length() <= LoadRun.WARMUP_EPOCHS) {
-      throw new BadInput(
-          "the trace has %d epochs, and the first %d are only a warm-up"
-              .formatted(trace.length(), LoadRun.WARMUP_EPOCHS));
-    }
-    this.spotCheck = new SpotCheck(folder.ruleSet(), trace, seed);
-    this.batches =
-        ledgers.stream()
-            .map(ledger -> ledger.stream().collect(Collectors.groupingBy(Batch::epoch)))
-            .toList();
-    this.baselines = TraceBaseline.byEpoch(folder);
-  }
-
-  private static List<List<Batch>> read(WorkloadFolder folder) throws IOException {
-    var vocabulary = new Vocabulary(folder.ruleSet().schema(), folder.topology(), true);
-    try (var files = new TraceFiles(folder, vocabulary)) {
-      return files.ledgers().parallelStream().map(FolderLoad::all).toList();
-    }
-  }
-
-  private static List<Batch> all(Iterator<Batch> ledger) {
-    List<Batch> all = new ArrayList<>();
-    ledger.forEachRemaining(all::add);
-    return all;
+    this.surge = surge;
+    this.expectedChecksum = expectedChecksum;
+    trace = FolderTrace.weigh(folder, _ -> true);
+    phases =
+        Phases.ofTrace((int) surge.epochOf(trace.epochs() - 1L) + 1, Phases.DEFINED_WARMUP_EPOCHS);
+    files = FolderTrace.open(folder);
+    reader = new EpochReader(files.ledgers().stream().map(surge::apply).toList());
+    verdicts = new VerdictRecord(folder.ruleSet());
   }
 
   @Override
@@ -78,8 +65,8 @@ final class FolderLoad implements Load {
   }
 
   @Override
-  public int epochs() {
-    return trace.length();
+  public Phases phases() {
+    return phases;
   }
 
   @Override
@@ -91,25 +78,32 @@ final class FolderLoad implements Load {
 
   @Override
   public List<Sent> send(int epoch) {
+    List<List<Batch>> batches = reader.next();
     return IntStream.range(0, batches.size())
-        .mapToObj(
-            node ->
-                new Sent(
-                    batches.get(node).getOrDefault((long) epoch, List.of()),
-                    baselines.get(node).getOrDefault((long) epoch, Baseline.ZERO)))
+        .mapToObj(node -> new Sent(batches.get(node), baseline(node, epoch)))
         .toList();
   }
 
+  private Baseline baseline(int node, int epoch) {
+    return LongStream.range(surge.firstTraced(epoch), surge.firstTraced(epoch + 1L))
+        .mapToObj(traced -> trace.baseline(node, traced))
+        .reduce(Baseline.ZERO, Baseline::plus);
+  }
+
   @Override
-  public void note(int rule, int node, long epoch, int index, Verdict verdict, long atMs) {
-    spotCheck.note(new Instance(rule, node, epoch, index), verdict, atMs);
+  public VerdictSink subscriber(LongSupplier clock) {
+    return verdicts.sink(rules(), phases.warmupEpochs(), clock);
   }
 
   @Override
   public void catchUp() {}
 
   @Override
-  public Marks marks() {
-    return spotCheck.marks();
+  public Assessment assess() {
+    reader.close();
+    files.close();
+    var check = new RecordCheck(verdicts, phases);
+    check.compareWith(FolderTrace.oracle(folder, surge::apply), rules(), expectedChecksum);
+    return check.assessment();
   }
 }

@@ -2,10 +2,13 @@ package obligo.testbed.load;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
-import obligo.model.Verdict;
+import obligo.model.VerdictSink;
 import obligo.node.baseline.Baseline;
+import obligo.testbed.bench.check.Assessment;
+import obligo.testbed.bench.plan.Phases;
 
 /** What a {@link LoadRun} runs: rules, ledgers, and something that checks the verdicts. */
 interface Load {
@@ -18,8 +21,7 @@ interface Load {
 
   long seed();
 
-  /** The warm-up included. */
-  int epochs();
+  Phases phases();
 
   /** The kinds of node whose loads are worth telling apart, by name. */
   Map<String, List<Integer>> kinds();
@@ -27,15 +29,12 @@ interface Load {
   /** Each node's share of an epoch. Takes the epochs in order. */
   List<Sent> send(int epoch);
 
-  /** Notes a verdict, with the time at which a subscriber holds it. */
-  void note(int rule, int node, long epoch, int index, Verdict verdict, long atMs);
+  /** Where verdicts go. The clock gives their arrival, in milliseconds since epoch 0 began. */
+  VerdictSink subscriber(LongSupplier clock);
 
   /** A chance to check the verdicts so far, outside any timing. */
   void catchUp();
 
-  /** Once all verdicts have been noted. */
-  Marks marks();
-
-  /** How the verdicts were found. */
-  record Marks(long instances, long wrong, String summary) {}
+  /** Once all verdicts have come. */
+  Assessment assess();
 }

@@ -1,31 +1,53 @@
 package obligo.testbed.load;
 
-import java.util.Arrays;
+import static obligo.testbed.workload.Sizing.EPOCHS_PER_SECOND;
+
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
-import obligo.model.Epochs;
 import obligo.model.Layout;
 import obligo.monitor.Monitor;
 import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings;
-import obligo.testbed.workload.Sizing;
 import obligo.verdicts.Register;
 
-/** One workload on one healthy {@link VirtualCluster}. What it measures leaves out the warm-up. */
+/** One workload on one {@link VirtualCluster}. Its totals leave out the warm-up. */
 final class LoadRun {
-  static final int WARMUP_EPOCHS = 40;
+  static final int EPOCH_MS = 1000 / EPOCHS_PER_SECOND;
 
-  private static final int EPOCH_MS = 1000 / Sizing.EPOCHS_PER_SECOND;
   private static final long START_MS = 2_000;
-  private static final int MOST_EPOCHS_TO_FINISH = 600;
+  private static final int MOST_EPOCHS_TO_FINISH = 1_200;
+
+  /** Closing ends every open instance at once. That is no steady load, so it comes later. */
+  private static final int EPOCHS_BEFORE_CLOSING = 10;
+
+  /**
+   * What happened in one second of a run.
+   *
+   * @param busiestCores the time that the busiest participant was charged
+   * @param droppedPackets by the full queues of links, since their monitors began
+   */
+  record Second(
+      int number,
+      long events,
+      long monitoringBytes,
+      String busiest,
+      double busiestCores,
+      long droppedPackets) {
+    double bytesAnEvent() {
+      return (double) monitoringBytes / Math.max(1, events);
+    }
+  }
 
   private final Load load;
   private final Layout layout;
@@ -34,73 +56,94 @@ final class LoadRun {
   private final VirtualCluster cluster;
   private final SplittableRandom saveTimes;
   private final BatchBytes codec;
-  private final long[] monitorNanos;
-  private final long[] registerNanos;
+  private final CpuUsage cpu;
   private final long[] events;
+  private final List<Second> course = new ArrayList<>();
+  private Optional<Disturbance> disturbance = Optional.empty();
+  private List<Integer> targets = List.of();
   private Baseline baseline = Baseline.ZERO;
   private long clusterNanos;
 
-  LoadRun(Load load, Settings settings, boolean parallel) {
+  LoadRun(Load load, Settings settings, Capacity capacity, boolean parallel) {
     Floorplan floorplan = load.floorplan();
     this.load = load;
     this.layout = floorplan.layout();
-    this.meter = new Meter(layout, floorplan.sites(), time, settings.datagrams());
+    this.meter = new Meter(layout, floorplan.sites(), time, settings.datagrams(), capacity);
     this.cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(load.rules(), layout, settings.tuning(), load.seed(), parallel),
             time,
             meter,
-            (rule, node, epoch, index, verdict, _) ->
-                load.note(rule, node, epoch, index, verdict, time.nowMs() + Sites.SUBSCRIBER_MS));
+            load.subscriber(() -> time.nowMs() + Sites.SUBSCRIBER_MS - START_MS));
     this.saveTimes = new SplittableRandom(load.seed());
     this.codec = new BatchBytes(load.rules().schema(), layout.nodes());
-    this.monitorNanos = new long[layout.participants()];
-    this.registerNanos = new long[layout.participants()];
+    this.cpu = CpuUsage.none(layout.participants());
     this.events = new long[layout.participants()];
   }
 
-  static long endOfEpochMs(long epoch) {
-    return epoch < Epochs.MAX ? START_MS + (epoch + 1) * EPOCH_MS : Epochs.FOREVER;
+  /** Call it before the run. */
+  void plan(Disturbance planned) {
+    disturbance = Optional.of(planned);
+    targets = planned.namedIn(cluster);
   }
 
-  /** Runs every epoch, and tells of each when it is over. */
-  void run(IntConsumer afterEpoch) {
-    warmUp(WARMUP_EPOCHS, afterEpoch);
-    measureFrom(WARMUP_EPOCHS, afterEpoch);
-  }
-
-  void warmUp(int epochs, IntConsumer afterEpoch) {
+  /** Runs every epoch, and tells of each second when it is over. */
+  void run(int warmupSeconds, Consumer<Second> afterSecond) {
     cluster.sharePlans();
     cluster.start();
     cluster.runFor(START_MS + EPOCH_MS);
-    for (int epoch = 0; epoch < epochs; epoch++) {
-      runEpoch(epoch);
-      afterEpoch.accept(epoch);
-    }
-  }
-
-  void measureFrom(int firstEpoch, IntConsumer afterEpoch) {
-    meter.count(true);
-    baseline = Baseline.ZERO;
-    clusterNanos = 0;
-    Arrays.setAll(monitorNanos, this::busyNanos);
-    Arrays.setAll(registerNanos, this::registerBusyNanos);
-    Arrays.fill(events, 0);
-    for (int epoch = firstEpoch; epoch < load.epochs(); epoch++) {
-      runEpoch(epoch);
-      afterEpoch.accept(epoch);
+    for (int second = 0; second < load.phases().seconds(); second++) {
+      course.add(runSecond(second, second >= warmupSeconds));
+      afterSecond.accept(course.getLast());
     }
     meter.count(false);
-    Arrays.setAll(monitorNanos, participant -> busyNanos(participant) - monitorNanos[participant]);
-    Arrays.setAll(registerNanos, each -> registerBusyNanos(each) - registerNanos[each]);
   }
 
-  private void runEpoch(int epoch) {
+  private Second runSecond(int second, boolean steady) {
+    disturbance.filter(it -> it.second() == second).ifPresent(this::begin);
+    meter.count(steady);
+    CpuUsage before = CpuUsage.of(cluster);
+    long bytesBefore = meter.bytesEver();
+    int end = Math.min((second + 1) * EPOCHS_PER_SECOND, load.phases().epochs());
+    long sent = 0;
+    for (int epoch = second * EPOCHS_PER_SECOND; epoch < end; epoch++) {
+      sent += runEpoch(epoch, steady);
+    }
+    CpuUsage after = CpuUsage.of(cluster);
+    CpuUsage used = CpuUsage.none(layout.participants());
+    used.add(before, after);
+    if (steady) {
+      cpu.add(before, after);
+    }
+    int busiest = used.busiestOf(participants());
+    return new Second(
+        second,
+        sent,
+        meter.bytesEver() - bytesBefore,
+        nameOf(busiest),
+        used.chargedNanos()[busiest] / 1e9,
+        participants()
+            .mapToLong(it -> cluster.leader(it).map(VirtualMonitor::droppedPackets).orElse(0L))
+            .sum());
+  }
+
+  private void begin(Disturbance due) {
+    if (targets.isEmpty() && due.kind() != Disturbance.Kind.SURGE) {
+      IntStream among = due.kind() == Disturbance.Kind.LOSS ? hubs() : nodes();
+      targets = List.of(CpuUsage.of(cluster).busiestOf(among));
+    }
+    targets.forEach(target -> due.hit(target, cluster, time));
+  }
+
+  /** Returns how many events the epoch has. */
+  private long runEpoch(int epoch, boolean steady) {
     List<Load.Sent> sent = load.send(epoch);
     for (int node : nodes().toArray()) {
-      baseline = baseline.plus(sent.get(node).baseline());
-      events[node] += sent.get(node).baseline().events();
-      events[layout.hubOf(node)] += sent.get(node).baseline().events();
+      if (steady) {
+        baseline = baseline.plus(sent.get(node).baseline());
+        events[node] += sent.get(node).baseline().events();
+        events[layout.hubOf(node)] += sent.get(node).baseline().events();
+      }
       // Disks do not finish in step, and a relay would gain unfairly if they did.
       long saveMs = Sites.SAVE_MS / 2L * saveTimes.nextInt(1, 5);
       time.after(
@@ -108,13 +151,17 @@ final class LoadRun {
     }
     long startNanos = System.nanoTime();
     cluster.runFor(EPOCH_MS);
-    clusterNanos += System.nanoTime() - startNanos;
+    clusterNanos += steady ? System.nanoTime() - startNanos : 0;
     load.catchUp();
     nodes().parallel().forEach(node -> cluster.journal(node).pack(codec));
+    return sent.stream().mapToLong(it -> it.baseline().events()).sum();
   }
 
-  /** Closes the nodes, and checks the verdicts that are left. Any that never come are missing. */
+  /**
+   * Closes the nodes, and waits for the verdicts that are left. Any that never come are missing.
+   */
   void finish() {
+    cluster.runFor((long) EPOCHS_BEFORE_CLOSING * EPOCH_MS);
     nodes()
         .filter(node -> !cluster.journal(node).closed())
         .forEach(node -> cluster.save(node, Batch.closing(cluster.journal(node).position())));
@@ -142,14 +189,21 @@ final class LoadRun {
     return clusterNanos;
   }
 
-  /** Processor time in one participant's monitor. */
-  long monitorNanos(int participant) {
-    return monitorNanos[participant];
+  CpuUsage cpu() {
+    return cpu;
   }
 
-  /** Processor time in a hub's register. */
-  long registerNanos(int participant) {
-    return registerNanos[participant];
+  List<Second> course() {
+    return course;
+  }
+
+  /** Those whom the disturbance hit. */
+  List<String> targets() {
+    return targets.stream().map(this::nameOf).toList();
+  }
+
+  String nameOf(int participant) {
+    return Disturbance.nameOf(cluster, participant);
   }
 
   /** A node's own, or those of all a hub's nodes. */
@@ -165,15 +219,15 @@ final class LoadRun {
     return cluster.partitionOf(hub).register();
   }
 
-  private long registerBusyNanos(int participant) {
-    return layout.isHub(participant) ? cluster.partitionOf(participant).busyNanos() : 0;
-  }
-
-  private long busyNanos(int participant) {
-    return cluster.leader(participant).map(VirtualMonitor::busyNanos).orElse(0L);
-  }
-
-  private IntStream nodes() {
+  IntStream nodes() {
     return IntStream.range(0, layout.nodes());
+  }
+
+  IntStream hubs() {
+    return IntStream.range(layout.nodes(), layout.participants());
+  }
+
+  IntStream participants() {
+    return IntStream.range(0, layout.participants());
   }
 }

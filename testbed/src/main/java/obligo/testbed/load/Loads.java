@@ -45,7 +45,7 @@ final class Loads {
         ROW.formatted(
             "median / max",
             "own events/s",
-            "packets/s",
+            "messages/s",
             "kB/s",
             "connections",
             "CPU ms/s",
@@ -69,24 +69,19 @@ final class Loads {
     return ROW.formatted(
         name,
         spread(all, "%,.0f", each -> run.events(each) / seconds),
-        spread(all, "%,.0f", each -> meter.portOf(each).traffic().packets / seconds),
+        spread(all, "%,.0f", each -> meter.portOf(each).traffic().messages / seconds),
         spread(all, "%,.0f", each -> meter.portOf(each).traffic().bytes() / 1e3 / seconds),
         spread(all, "%,.0f", each -> meter.portOf(each).peers().cardinality()),
-        spread(
-            all,
-            "%,.0f",
-            each -> (run.monitorNanos(each) + run.registerNanos(each)) / 1e6 / seconds),
+        spread(all, "%,.0f", each -> run.cpu().measuredNanos(each) / 1e6 / seconds),
         spread(some, "%,.1f", this::heapMib));
   }
 
   private String footer() {
-    long nanos = IntStream.range(0, layout.participants()).mapToLong(run::monitorNanos).sum();
     return String.format(
         Locale.ROOT,
         "Traffic is in and out. A hub's figures include its register, and its events are its nodes'.%n"
-            + "Every process also holds %.1f MiB of compiled rules. All monitors together: %.1f cores",
-        scales.sharedBytes() / MIB,
-        nanos / 1e9 / seconds);
+            + "Every process also holds %.1f MiB of compiled rules.",
+        scales.sharedBytes() / MIB);
   }
 
   private double heapMib(int participant) {

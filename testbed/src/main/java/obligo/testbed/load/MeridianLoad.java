@@ -3,12 +3,15 @@ package obligo.testbed.load;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.language.RuleSet;
-import obligo.model.Verdict;
+import obligo.model.VerdictSink;
 import obligo.node.baseline.Collector;
+import obligo.testbed.bench.check.Assessment;
 import obligo.testbed.bench.check.Scorecard;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.workload.Ledger;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sheet;
@@ -25,13 +28,14 @@ final class MeridianLoad implements Load {
 
   /** The seconds of the sizing come after the warm-up. */
   MeridianLoad(Sizing s, Strain strain) {
-    int seconds = s.seconds() + LoadRun.WARMUP_EPOCHS / Sizing.EPOCHS_PER_SECOND;
+    int seconds = s.seconds() + Phases.DEFINED_WARMUP_EPOCHS / Sizing.EPOCHS_PER_SECOND;
     workload =
         new Meridian(new Sizing(s.variant(), s.nodes(), s.rate(), s.rules(), seconds, s.seed()));
     Strain.Strained strained = strain.apply(workload.rules());
     rules = strained.rules();
     origins = strained.origins().stream().mapToInt(Integer::intValue).toArray();
-    scorecard = new Scorecard(workload, LoadRun.WARMUP_EPOCHS, LoadRun::endOfEpochMs);
+    scorecard =
+        new Scorecard(workload, Phases.DEFINED_WARMUP_EPOCHS, it -> (it + 1) * LoadRun.EPOCH_MS);
     ledgers = nodes().mapToObj(workload::ledger).toList();
     collectors = nodes().parallel().mapToObj(_ -> new Collector(workload.rules())).toList();
   }
@@ -52,8 +56,8 @@ final class MeridianLoad implements Load {
   }
 
   @Override
-  public int epochs() {
-    return workload.sizing().epochs();
+  public Phases phases() {
+    return new Phases(workload.sizing().epochs(), Phases.DEFINED_WARMUP_EPOCHS);
   }
 
   @Override
@@ -82,8 +86,9 @@ final class MeridianLoad implements Load {
   }
 
   @Override
-  public void note(int rule, int node, long epoch, int index, Verdict verdict, long atMs) {
-    scorecard.note(origins[rule], node, epoch, index, verdict, atMs);
+  public VerdictSink subscriber(LongSupplier clock) {
+    return (rule, node, epoch, index, verdict, _) ->
+        scorecard.note(origins[rule], node, epoch, index, verdict, clock.getAsLong());
   }
 
   @Override
@@ -92,8 +97,8 @@ final class MeridianLoad implements Load {
   }
 
   @Override
-  public Marks marks() {
-    return new Marks(scorecard.instances(), scorecard.wrong(), scorecard.summary());
+  public Assessment assess() {
+    return scorecard.assessment();
   }
 
   private IntStream nodes() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualTime;
 import obligo.model.Layout;
@@ -28,16 +29,48 @@ final class Meter implements Conditions {
         List.of(NODE_TO_NODE, NODE_TO_HUB, HUB_TO_NODE, HUB_TO_HUB, BARE_RECEIPTS);
   }
 
-  /** Some packets. */
+  /**
+   * What it costs to carry one message over a path with packets of 1,500 bytes.
+   *
+   * @param packets IP packets, TCP's acknowledgements included
+   */
+  record Framing(int packets, int overheadBytes) {
+    static final Framing BARE_RECEIPT = new Framing(1, Costs.BY_DATAGRAM_BYTES);
+
+    private static final int SEGMENT_BYTES = 1_448;
+    private static final int IP_AND_TCP_BYTES = 52;
+    private static final int TLS_RECORD_BYTES = 16_384;
+    private static final int TLS_HEADER_BYTES = 22;
+
+    static Framing ofDatagrams(int length) {
+      int datagrams = Math.max(1, Math.ceilDiv(length, SEGMENT_BYTES));
+      return new Framing(datagrams, datagrams * Costs.BY_DATAGRAM_BYTES);
+    }
+
+    /** The receiver acknowledges every second segment, and the last. */
+    static Framing ofConnection(int length) {
+      int inStream =
+          Costs.BY_CONNECTION_BYTES
+              - 2 * IP_AND_TCP_BYTES
+              + length / TLS_RECORD_BYTES * TLS_HEADER_BYTES;
+      int segments = Math.ceilDiv(length + inStream, SEGMENT_BYTES);
+      int packets = segments + Math.ceilDiv(segments, 2);
+      return new Framing(packets, inStream + packets * IP_AND_TCP_BYTES);
+    }
+  }
+
+  /** Some messages. */
   static final class Tally {
+    long messages;
     long packets;
     long payloadBytes;
     private long overheadBytes;
 
-    void add(int payload, int overhead) {
-      packets++;
+    void add(int payload, Framing framing) {
+      messages++;
+      packets += framing.packets;
       payloadBytes += payload;
-      overheadBytes += overhead;
+      overheadBytes += framing.overheadBytes;
     }
 
     long bytes() {
@@ -47,8 +80,8 @@ final class Meter implements Conditions {
 
   /** What one participant sends and receives, and with whom. */
   record Port(Tally traffic, BitSet peers) {
-    void add(int peer, int payload, int overhead) {
-      traffic.add(payload, overhead);
+    void add(int peer, int payload, Framing framing) {
+      traffic.add(payload, framing);
       peers.set(peer);
     }
   }
@@ -60,10 +93,13 @@ final class Meter implements Conditions {
   private final VirtualTime time;
   private final boolean datagrams;
   private final Lanes lanes =
-      new Lanes((from, to) -> count(Flow.BARE_RECEIPTS, from, to, 0, Costs.BY_DATAGRAM_BYTES));
+      new Lanes((from, to) -> count(Flow.BARE_RECEIPTS, from, to, 0, Framing.BARE_RECEIPT));
+  private final Capacity capacity;
   private boolean counting;
+  private long bytesEver;
 
-  Meter(Layout layout, Sites sites, VirtualTime time, boolean datagrams) {
+  Meter(Layout layout, Sites sites, VirtualTime time, boolean datagrams, Capacity capacity) {
+    this.capacity = capacity;
     this.time = time;
     this.datagrams = datagrams;
     this.layout = layout;
@@ -82,6 +118,16 @@ final class Meter implements Conditions {
     return flows.computeIfAbsent(flow, _ -> new Tally());
   }
 
+  /** All monitoring bytes so far, those of the warm-up too. */
+  long bytesEver() {
+    return bytesEver;
+  }
+
+  @Override
+  public Capacity capacityOf(Address seat) {
+    return capacity;
+  }
+
   Port portOf(int participant) {
     return ports.get(participant);
   }
@@ -94,8 +140,9 @@ final class Meter implements Conditions {
     boolean byDatagram =
         datagrams
             && lanes.send(sender, receiver, packet.length, time.nowMs(), time.nowMs() + delayMs);
-    int overhead = byDatagram ? Costs.BY_DATAGRAM_BYTES : Costs.BY_CONNECTION_BYTES;
-    count(flow(sender, receiver), sender, receiver, packet.length, overhead);
+    Framing framing =
+        byDatagram ? Framing.ofDatagrams(packet.length) : Framing.ofConnection(packet.length);
+    count(flow(sender, receiver), sender, receiver, packet.length, framing);
     arriveAfterMs.accept(delayMs);
   }
 
@@ -104,11 +151,12 @@ final class Meter implements Conditions {
     return Costs.usualBytes(datagrams);
   }
 
-  private void count(Flow flow, int from, int to, int payload, int overhead) {
+  private void count(Flow flow, int from, int to, int payload, Framing framing) {
+    bytesEver += payload + framing.overheadBytes;
     if (counting) {
-      of(flow).add(payload, overhead);
-      portOf(from).add(to, payload, overhead);
-      portOf(to).add(from, payload, overhead);
+      of(flow).add(payload, framing);
+      portOf(from).add(to, payload, framing);
+      portOf(to).add(from, payload, framing);
     }
   }
 
@@ -122,7 +170,7 @@ final class Meter implements Conditions {
   @Override
   public long commitMs(int hub, byte[] command) {
     if (counting) {
-      of(Flow.PROPOSALS).add(command.length, Costs.BY_CONNECTION_BYTES);
+      of(Flow.PROPOSALS).add(command.length, Framing.ofConnection(command.length));
     }
     return Sites.COMMIT_MS;
   }
@@ -130,7 +178,7 @@ final class Meter implements Conditions {
   @Override
   public long checkpointMs(int node, byte[] checkpoint) {
     if (counting) {
-      of(Flow.CHECKPOINTS).add(checkpoint.length, Costs.BY_CONNECTION_BYTES);
+      of(Flow.CHECKPOINTS).add(checkpoint.length, Framing.ofConnection(checkpoint.length));
     }
     return Sites.SAVE_MS;
   }

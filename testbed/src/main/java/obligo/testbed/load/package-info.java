@@ -1,5 +1,5 @@
 /**
- * Runs a synthetic workload at full rate through the production monitors, in one process and in
- * virtual time, to count their bytes and to time their work.
+ * Runs a workload at full rate through the production monitors, in one process and in virtual time,
+ * to count their bytes and to time their work.
  */
 package obligo.testbed.load;

@@ -11,12 +11,12 @@ import obligo.model.Epochs;
 
 /** The table of meanings: the {@link Certainty} of a formula at an epoch, for one binding. */
 final class Judge {
-  private final Observer observer;
+  private final Observations observer;
   private final long horizon;
   private final IdentityHashMap<Formula, Long2LongMap> remembered = new IdentityHashMap<>();
 
   /** From the horizon on, no part of the formula can see anything that was saved. */
-  Judge(Observer observer, long horizon) {
+  Judge(Observations observer, long horizon) {
     this.observer = observer;
     this.horizon = horizon;
   }

@@ -8,15 +8,16 @@ import obligo.language.Formula;
 import obligo.model.Event;
 import obligo.model.Field;
 
-/** Gives the {@link Certainty} of the formulas that read the trace directly. */
-record Observer(Trace trace, Knowledge knowledge, Binding binding) {
+/** Observes a trace by reading every event that a formula could be about. */
+record Observer(Trace trace, Knowledge knowledge, Binding binding) implements Observations {
   /** More than any count in a trace, and still safe to add up. */
   private static final long MANY = 1L << 32;
 
   /** From a moment on, one more part of a sum is known to be {@code least}, or at least that. */
   private record Term(long knownAt, long least, boolean exact) {}
 
-  long atom(Formula.Atom atom, long epoch) {
+  @Override
+  public long atom(Formula.Atom atom, long epoch) {
     long some = Certainty.FALSE;
     for (int node : binding.members(atom.place())) {
       some = Math.max(some, atomAt(atom, node, epoch));
@@ -24,7 +25,8 @@ record Observer(Trace trace, Knowledge knowledge, Binding binding) {
     return some;
   }
 
-  long nodes(Formula.Nodes nodes, long epoch) {
+  @Override
+  public long nodes(Formula.Nodes nodes, long epoch) {
     List<Term> terms = new ArrayList<>();
     for (int node : binding.members(nodes.atom().place())) {
       long holds = atomAt(nodes.atom(), node, epoch);
@@ -33,7 +35,8 @@ record Observer(Trace trace, Knowledge knowledge, Binding binding) {
     return compareSum(terms, 1, nodes.comparison(), nodes.bound());
   }
 
-  long count(Formula.Count count, long epoch) {
+  @Override
+  public long count(Formula.Count count, long epoch) {
     long first = Math.max(0, epoch + count.window().from());
     // Epochs beyond the trace are all alike, so one of them stands for the rest.
     long last = Math.min(epoch + count.window().to(), Math.max(first, trace.length()));

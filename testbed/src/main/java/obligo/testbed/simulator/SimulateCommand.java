@@ -6,12 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.cli.Subcommand;
-import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Settings;
-import obligo.testbed.load.Strain;
-import obligo.testbed.load.TrafficStudy;
+import obligo.testbed.load.StudyOptions;
 import obligo.testbed.workload.SizingOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,7 +23,7 @@ import picocli.CommandLine.Spec;
     name = "simulate",
     description = {
       "Run the monitors in virtual time, under seeded faults, and audit every verdict.",
-      "With --workload, a size or --folder, run that workload with no faults, and count its traffic."
+      "With --workload, a size or --folder, run that workload, check every verdict and count its traffic."
     },
     footer = {
       "",
@@ -33,16 +31,19 @@ import picocli.CommandLine.Spec;
       "  ./obligo simulate --seeds 10000",
       "  ./obligo simulate --seed 4711 --shrink",
       "  ./obligo simulate --folder my-workload",
+      "  ./obligo simulate --folder my-workload --disturb pause --report report.json",
       "  ./obligo simulate --workload meridian --nodes 400 --rate 2000000 --rules 5000 --seconds 10"
     })
 public final class SimulateCommand implements Subcommand {
   private static final int MOST_FAILURES_SHOWN = 10;
   private static final List<String> WORKLOAD_OPTIONS =
-      List.of("--folder", "--workload", "--nodes", "--rate", "--rules", "--seconds");
+      List.of("--folder", "--workload", "--nodes", "--rate", "--rules", "--seconds", "--disturb");
 
   @Spec CommandSpec spec = CommandSpec.create();
 
   @Mixin SizingOptions sizes = new SizingOptions();
+
+  @Mixin StudyOptions study = new StudyOptions();
 
   @Option(
       names = "--seeds",
@@ -56,12 +57,6 @@ public final class SimulateCommand implements Subcommand {
       description =
           "healthy, silent, faulty, siege, changing, changing_healthy, pooled, pooled_healthy, pooled_silent or loaded. Default: a mix of the first five.")
   @Nullable Mode mode;
-
-  @Option(
-      names = "--folder",
-      paramLabel = "FOLDER",
-      description = "Take the workload from a folder, and check a sample of its verdicts.")
-  @Nullable Path folder;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
   boolean healthy;
@@ -96,12 +91,6 @@ public final class SimulateCommand implements Subcommand {
           "With --workload: when keyed atoms at groups meet at hubs: ${COMPLETION-CANDIDATES}.")
   Tuning.Pooling pooling = Tuning.DEFAULT.pooling();
 
-  @Option(
-      names = "--strain",
-      description =
-          "With --workload: harder rules: ${COMPLETION-CANDIDATES}. Longer deadlines change verdicts, which then count as wrong.")
-  Strain strain = Strain.NONE;
-
   @Override
   public Integer call() throws IOException {
     if (WORKLOAD_OPTIONS.stream().anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
@@ -134,12 +123,7 @@ public final class SimulateCommand implements Subcommand {
             usual.segmentEpochs(),
             usual.checkpointEpochs());
     var settings = Settings.DEFAULT.withTuning(tuning).withDatagrams(!noDatagrams);
-    TrafficStudy study =
-        folder == null
-            ? TrafficStudy.of(sizes.sizing(), strain, settings, System.out)
-            : TrafficStudy.of(
-                WorkloadFolder.load(folder), sizes.sizing().seed(), settings, System.out);
-    return study.run(System.err) == 0 ? 0 : 1;
+    return study.run(sizes.sizing(), settings);
   }
 
   private int runCampaign(long seed, Optional<Mode> chosen) {

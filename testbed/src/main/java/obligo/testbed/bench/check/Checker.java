@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import obligo.model.Verdict;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 
 /**
  * Checks every verdict of one node, or of the rules that no event triggers, and times the right
@@ -16,7 +16,7 @@ import obligo.testbed.bench.plan.Plan;
  */
 public final class Checker {
   private final String name;
-  private final Plan plan;
+  private final Phases phases;
   private final LongUnaryOperator millisSinceEnd;
   private final Delays delays;
   private final Long2ObjectMap<Expectation> openEpochs = new Long2ObjectLinkedOpenHashMap<>();
@@ -31,9 +31,9 @@ public final class Checker {
   private long repeated;
   private long early;
 
-  public Checker(String name, Plan plan, LongUnaryOperator millisSinceEnd, Delays delays) {
+  public Checker(String name, Phases phases, LongUnaryOperator millisSinceEnd, Delays delays) {
     this.name = name;
-    this.plan = plan;
+    this.phases = phases;
     this.millisSinceEnd = millisSinceEnd;
     this.delays = delays;
   }
@@ -45,7 +45,7 @@ public final class Checker {
   /** Takes the next epoch's right verdicts. They must be here before any of them can come. */
   public synchronized void expect(Expectation expectation) {
     expected += expectation.open();
-    steadyExpected += plan.periodOf(nextEpoch) == Plan.Period.STEADY ? expectation.open() : 0;
+    steadyExpected += phases.periodOf(nextEpoch) == Phases.Period.STEADY ? expectation.open() : 0;
     if (expectation.open() > 0) {
       openEpochs.put(nextEpoch, expectation);
     }
@@ -67,7 +67,7 @@ public final class Checker {
         long millis = accept(verdict, decidable, expectation.need(place));
         if (millis > Late.PROMISED_MS) {
           Late late = new Late(name, 1, millis, decidable, rule, epoch, index);
-          lateInStep.merge(plan.stepOf(decidable), late, Late::plus);
+          lateInStep.merge(phases.stepOf(decidable), late, Late::plus);
         }
       } else {
         mistaken++;

@@ -1,7 +1,7 @@
 package obligo.testbed.bench.check;
 
 import obligo.model.Verdict;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -27,18 +27,18 @@ public final class Delays {
 
   private static final int KINDS = 4;
 
-  private final Plan plan;
+  private final Phases phases;
   private final Histograms histograms = new Histograms();
 
   // The histograms again, by number: looking one up by label is too slow for every verdict.
-  private final Histogram[] byPeriod = new Histogram[Plan.Period.values().length * KINDS];
+  private final Histogram[] byPeriod = new Histogram[Phases.Period.values().length * KINDS];
   private final Histogram[] byStep;
 
   private long worst;
 
-  public Delays(Plan plan) {
-    this.plan = plan;
-    byStep = new Histogram[plan.steps() * KINDS];
+  public Delays(Phases phases) {
+    this.phases = phases;
+    byStep = new Histogram[phases.steps() * KINDS];
   }
 
   public static String stepLabel(int step) {
@@ -47,8 +47,8 @@ public final class Delays {
 
   /** Takes a verdict that is met or broken. */
   synchronized void verdict(long decidable, Verdict verdict, Need need, long millis) {
-    Plan.Period period = plan.periodOf(decidable);
-    int step = plan.stepOf(decidable);
+    Phases.Period period = phases.periodOf(decidable);
+    int step = phases.stepOf(decidable);
     int kind = 2 * verdict.ordinal() + need.ordinal();
     int fine = period.ordinal() * KINDS + kind;
     int coarse = step * KINDS + kind;
@@ -71,7 +71,9 @@ public final class Delays {
   }
 
   public synchronized void batch(Measure measure, long epoch, long millis) {
-    histograms.at(Histograms.FINE, measure, plan.periodOf(epoch)).recordValue(Math.max(0, millis));
+    histograms
+        .at(Histograms.FINE, measure, phases.periodOf(epoch))
+        .recordValue(Math.max(0, millis));
   }
 
   public synchronized void addTo(Histograms total) {

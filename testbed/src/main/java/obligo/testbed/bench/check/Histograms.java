@@ -44,6 +44,16 @@ public final class Histograms {
     return sum;
   }
 
+  /** The percentiles of some milliseconds, for a person. */
+  public static String describe(Histogram millis) {
+    return "p50 %d, p99 %d, p99.9 %d, max %d ms"
+        .formatted(
+            millis.getValueAtPercentile(50),
+            millis.getValueAtPercentile(99),
+            millis.getValueAtPercentile(99.9),
+            millis.getMaxValue());
+  }
+
   void add(Histograms other) {
     other.byLabels.forEach((labels, histogram) -> add(labels.toArray(), histogram));
   }

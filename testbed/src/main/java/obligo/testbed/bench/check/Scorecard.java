@@ -3,20 +3,16 @@ package obligo.testbed.bench.check;
 import static obligo.model.VerdictSink.NONE;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import obligo.language.Rule;
 import obligo.model.Verdict;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.workload.GlobalOracle;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.NodeOracle;
 import obligo.testbed.workload.Sheet;
-import org.HdrHistogram.Histogram;
 
 /**
  * Checks and times every verdict of a workload that runs in this process. Taking a verdict only
@@ -25,8 +21,7 @@ import org.HdrHistogram.Histogram;
 public final class Scorecard {
   private static final Verdict[] VERDICTS = Verdict.values();
 
-  private final List<Rule> rules;
-  private final Plan plan;
+  private final Phases phases;
   private final GlobalOracle globalOracle;
   private final List<NodeOracle> oracles;
   private final LongUnaryOperator endOfEpochMs;
@@ -37,23 +32,13 @@ public final class Scorecard {
   /** One owner's checker, and its verdicts that wait for it: three words each. */
   private final class Owner {
     final LongArrayList unchecked = new LongArrayList();
-    final Delays delays = new Delays(plan);
+    final Delays delays = new Delays(phases);
     final Checker checker;
-    final String name;
     long arrivedAtMs;
-    long delayMs;
-    long late;
-    long longestMs;
-    String slowest = "";
 
     Owner(String name) {
-      this.name = name;
-      this.checker = new Checker(name, plan, this::delaySince, delays);
-    }
-
-    private long delaySince(long decidable) {
-      delayMs = arrivedAtMs - endOfEpochMs.applyAsLong(decidable);
-      return delayMs;
+      this.checker =
+          new Checker(name, phases, epoch -> arrivedAtMs - endOfEpochMs.applyAsLong(epoch), delays);
     }
 
     void check() {
@@ -63,15 +48,7 @@ public final class Scorecard {
         long epoch = unchecked.getLong(i + 1) >> 2;
         Verdict verdict = VERDICTS[(int) unchecked.getLong(i + 1) & 3];
         arrivedAtMs = unchecked.getLong(i + 2);
-        delayMs = 0;
         checker.check(rule, epoch, index, verdict);
-        late += delayMs > Late.PROMISED_MS ? 1 : 0;
-        if (delayMs > longestMs) {
-          longestMs = delayMs;
-          slowest =
-              "%s at %s, epoch %d, index %d, %s"
-                  .formatted(rules.get(rule).name(), name, epoch, index, verdict);
-        }
       }
       unchecked.clear();
     }
@@ -79,8 +56,7 @@ public final class Scorecard {
 
   public Scorecard(Meridian workload, int warmupEpochs, LongUnaryOperator endOfEpochMs) {
     List<String> nodes = workload.topology().nodes();
-    this.rules = workload.rules().rules();
-    this.plan = new Plan(workload.sizing(), warmupEpochs);
+    this.phases = new Phases(workload.sizing().epochs(), warmupEpochs);
     this.globalOracle = workload.globalOracle();
     this.oracles = nodes.stream().map(_ -> workload.oracle()).toList();
     this.endOfEpochMs = endOfEpochMs;
@@ -138,35 +114,16 @@ public final class Scorecard {
             findings.examples().stream().limit(5).toList());
   }
 
-  public String summary() {
+  public Assessment assessment() {
     var histograms = new Histograms();
     owners.forEach(owner -> owner.delays.addTo(histograms));
-    return String.join(
-        "\n",
-        verdicts(),
-        "delay:    " + percentiles(histograms.sum(Delays.Measure.DELAY)),
-        "  broken: " + percentiles(histograms.sum(Delays.Measure.DELAY, Verdict.BROKEN)),
-        "  over %d ms: %,d; the slowest is %s"
-            .formatted(
-                Late.PROMISED_MS,
-                owners.stream().mapToLong(owner -> owner.late).sum(),
-                Collections.max(owners, Comparator.comparingLong(owner -> owner.longestMs))
-                    .slowest));
+    List<Late> late = owners.stream().flatMap(owner -> owner.checker.late().stream()).toList();
+    return new Assessment(findings(), histograms, late, Optional.empty());
   }
 
   private Findings findings() {
     return owners.stream()
         .map(owner -> owner.checker.findings())
         .reduce(Findings.NONE, Findings::plus);
-  }
-
-  private static String percentiles(Histogram delays) {
-    return String.format(
-        Locale.ROOT,
-        "p50 %d ms, p99 %d, p99.9 %d, max %d",
-        delays.getValueAtPercentile(50),
-        delays.getValueAtPercentile(99),
-        delays.getValueAtPercentile(99.9),
-        delays.getMaxValue());
   }
 }

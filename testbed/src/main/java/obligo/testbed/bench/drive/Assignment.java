@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.cli.cluster.Connection;
 import obligo.client.Ledger;
@@ -21,21 +20,19 @@ import obligo.model.Position;
 import obligo.model.VerdictSink;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
-import obligo.testbed.bench.plan.Plan;
-import obligo.testbed.workload.Meridian;
 
 /** One driver's share of a cluster: some machines, with a ledger open to each of their nodes. */
 public final class Assignment implements AutoCloseable {
   /** Processes may still be starting when a driver does. */
   private static final Duration OPENING_PATIENCE = Duration.ofMinutes(3);
 
-  private final Meridian workload;
+  private final Workload workload;
   private final Connection connection;
   private final Deployment deployment;
   private final List<String> machines;
   private final Map<Integer, Ledger> ledgers = new TreeMap<>();
 
-  private Assignment(Meridian workload, Connection connection, List<String> machines) {
+  private Assignment(Workload workload, Connection connection, List<String> machines) {
     this.workload = workload;
     this.connection = connection;
     this.deployment = connection.deployment();
@@ -43,17 +40,10 @@ public final class Assignment implements AutoCloseable {
   }
 
   /** Returns once each of the nodes has a leader, and is known to be new. */
-  public static Assignment open(Meridian workload, Connection connection, List<String> machines) {
-    for (String machine : machines) {
-      if (connection.deployment().processesOn(machine).isEmpty()) {
-        throw new BadInput("the deployment puts no process on a machine called " + machine);
-      }
-    }
+  public static Assignment open(Workload workload, Connection connection, List<String> machines) {
     Assignment assignment = new Assignment(workload, connection, machines);
     try {
-      IntStream.range(0, workload.sizing().nodes())
-          .filter(assignment::includes)
-          .forEach(assignment::openLedger);
+      nodesOn(connection.deployment(), machines).forEach(assignment::openLedger);
       return assignment;
     } catch (RuntimeException e) {
       assignment.close();
@@ -65,9 +55,27 @@ public final class Assignment implements AutoCloseable {
     return deployment.processes().stream().map(ProcessSpec::machine).distinct().toList();
   }
 
-  public Part.Run run(Plan plan, Instant start, List<String> named) {
+  /** The nodes whose ledgers a driver of these machines plays. */
+  public static List<String> nodesOn(Deployment deployment, List<String> machines) {
+    for (String machine : machines) {
+      if (deployment.processesOn(machine).isEmpty()) {
+        throw new BadInput("the deployment puts no process on a machine called " + machine);
+      }
+    }
+    return deployment.nodes().stream()
+        .map(Deployment.Node::name)
+        .filter(node -> machines.contains(deployment.process(node).machine()))
+        .toList();
+  }
+
+  public Part.Run run(Instant start, List<String> named) {
     return new Part.Run(
-        plan, deployment.settings(), start.toEpochMilli(), allMachines(deployment), named);
+        workload.description(),
+        workload.phases(),
+        deployment.settings(),
+        start.toEpochMilli(),
+        allMachines(deployment),
+        named);
   }
 
   Connection connection() {
@@ -109,7 +117,7 @@ public final class Assignment implements AutoCloseable {
           Stream.concat(
                   ledgers.keySet().stream()
                       .filter(node -> layout.hubOf(node) == hub)
-                      .map(workload.topology().nodes()::get),
+                      .map(workload.rules().topology().nodes()::get),
                   Stream.of(VerdictQuery.NO_NODE).filter(_ -> globalHubs.contains(hub)))
               .toArray(String[]::new);
       VerdictQuery all = VerdictQuery.ALL.following().withPartition(partition);
@@ -135,17 +143,18 @@ public final class Assignment implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** Those go with the quietest region. */
+  /** Those go with the last machine. */
   private boolean takesGlobalRules() {
-    return includes(workload.topology().members("regions").orElseThrow().getLast());
+    return machines.contains(allMachines(deployment).getLast());
   }
 
-  private boolean includes(int node) {
-    return machines.contains(deployment.process(workload.topology().nodes().get(node)).machine());
-  }
-
-  private void openLedger(int node) {
-    String name = workload.topology().nodes().get(node);
+  private void openLedger(String name) {
+    int node =
+        workload
+            .rules()
+            .topology()
+            .number(name)
+            .orElseThrow(() -> new BadInput("the workload has no node called " + name));
     Ledger ledger = Ledger.open(connection.replicasOf(node).withPatience(OPENING_PATIENCE), name);
     ledgers.put(node, ledger);
     if (!ledger.position().equals(Position.START)) {

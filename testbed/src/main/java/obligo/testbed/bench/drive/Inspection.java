@@ -8,25 +8,36 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
-import obligo.model.Evidence;
+import obligo.client.Ledger;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
+import obligo.testbed.bench.check.Assessment;
 import obligo.testbed.bench.check.Checker;
 import obligo.testbed.bench.check.Delays;
 import obligo.testbed.bench.check.Expectation;
 import obligo.testbed.bench.check.Findings;
 import obligo.testbed.bench.check.Histograms;
 import obligo.testbed.bench.check.Late;
+import obligo.testbed.bench.plan.Phases;
+import obligo.testbed.bench.plan.Schedule;
 import obligo.testbed.workload.GlobalOracle;
 import obligo.testbed.workload.Judgements;
 import obligo.testbed.workload.Meridian;
 import org.jspecify.annotations.Nullable;
 
-/** Hands each verdict to the checker of its node, and ignores those that other drivers check. */
-final class Inspection implements VerdictSink {
+/**
+ * A playback of the synthetic workload. It hands each verdict to the checker of its node, and
+ * ignores those that other drivers check.
+ */
+final class Inspection implements Workload.Playback {
   private final Meridian workload;
+  private final Phases phases;
+  private final Schedule schedule;
+  private final Weigher weigher;
   private final GlobalOracle globalOracle;
   private final BitSet named = new BitSet();
   private final boolean namesARegion;
@@ -37,30 +48,48 @@ final class Inspection implements VerdictSink {
   /** It expects nothing, so all that it gets is extra. */
   private final Checker ofUnknownNodes;
 
-  /** {@code owners} are nodes, and {@link #NONE} for the rules that no event triggers. */
-  Inspection(Meridian workload, Part.Run run, List<Integer> owners, LongUnaryOperator sinceEnd) {
+  /**
+   * {@code owners} are nodes, and {@link VerdictSink#NONE} for the rules that no event triggers.
+   */
+  Inspection(
+      Meridian workload,
+      Phases phases,
+      List<String> names,
+      List<Integer> owners,
+      Schedule schedule) {
+    LongUnaryOperator sinceEnd = schedule::millisSinceEnd;
+    this.phases = phases;
+    this.schedule = schedule;
+    weigher = new Weigher(workload.rules());
     this.workload = workload;
     globalOracle = workload.globalOracle();
-    run.named().forEach(name -> named.set(workload.topology().number(name).orElseThrow()));
+    names.forEach(name -> named.set(workload.topology().number(name).orElseThrow()));
     namesARegion = namesAnyOf("regions");
     namesASettler = namesAnyOf("settlement");
     for (int owner : owners) {
       // One set of histograms for every few checkers: fewer would be fought over, more be large.
       if (checkers.size() % 8 == 0) {
-        delays.add(new Delays(run.plan()));
+        delays.add(new Delays(phases));
       }
       String name = owner == NONE ? "no node" : workload.topology().nodes().get(owner);
-      checkers.put(owner, new Checker(name, run.plan(), sinceEnd, delays.getLast()));
+      checkers.put(owner, new Checker(name, phases, sinceEnd, delays.getLast()));
     }
-    ofUnknownNodes = new Checker("an unknown node", run.plan(), sinceEnd, new Delays(run.plan()));
+    ofUnknownNodes = new Checker("an unknown node", phases, sinceEnd, new Delays(phases));
   }
 
-  Checker checker(int owner) {
-    return Objects.requireNonNull(checkers.get(owner));
+  @Override
+  public Feeder.Source sourceOf(int node, Ledger ledger, Crew crew) {
+    String name = workload.topology().nodes().get(node);
+    var epochs = new GeneratedEpochs(node, ledger, phases, schedule, weigher);
+    Checker checker = Objects.requireNonNull(checkers.get(node));
+    crew.start("generating " + name, () -> epochs.generate(workload));
+    crew.start("judging " + name, () -> epochs.judge(workload, checker, dependence(node)));
+    crew.start("encoding " + name, epochs::encode);
+    return epochs;
   }
 
   /** Whether an instance of this owner, which reads a remote node, depends on a named one. */
-  IntPredicate dependence(int owner) {
+  private IntPredicate dependence(int owner) {
     boolean ownerIsNamed = owner != NONE && named.get(owner);
     return remote ->
         ownerIsNamed
@@ -73,8 +102,11 @@ final class Inspection implements VerdictSink {
   }
 
   @Override
-  public void accept(
-      int rule, int node, long epoch, int index, Verdict verdict, @Nullable Evidence evidence) {
+  public VerdictSink sink() {
+    return (rule, node, epoch, index, verdict, _) -> check(rule, node, epoch, index, verdict);
+  }
+
+  private void check(int rule, int node, long epoch, int index, Verdict verdict) {
     if (node == NONE) {
       expectGlobalThrough(epoch);
     }
@@ -85,7 +117,7 @@ final class Inspection implements VerdictSink {
   }
 
   /** On demand, since other drivers' batches start these instances, however late this one is. */
-  synchronized void expectGlobalThrough(long last) {
+  private synchronized void expectGlobalThrough(long last) {
     Checker checker = checkers.get(NONE);
     while (checker != null
         && checker.nextEpoch() <= Math.min(last, workload.sizing().epochs() - 1)) {
@@ -95,23 +127,39 @@ final class Inspection implements VerdictSink {
     }
   }
 
-  Findings findings() {
+  @Override
+  public Findings findingsAt(long epoch) {
+    expectGlobalThrough(epoch);
+    return findings();
+  }
+
+  @Override
+  public boolean isComplete() {
+    return findings().missing() == 0;
+  }
+
+  private Findings findings() {
     return checkers.values().stream()
         .map(Checker::findings)
         .reduce(ofUnknownNodes.findings(), Findings::plus);
   }
 
-  List<Late> late() {
-    return checkers.values().stream().flatMap(checker -> checker.late().stream()).toList();
+  @Override
+  public Assessment assessment() {
+    var histograms = new Histograms();
+    delays.forEach(some -> some.addTo(histograms));
+    List<Late> late = checkers.values().stream().flatMap(it -> it.late().stream()).toList();
+    return new Assessment(findings(), histograms, late, Optional.empty());
   }
 
-  void addDelaysTo(Histograms total) {
-    delays.forEach(some -> some.addTo(total));
+  @Override
+  public byte @Nullable [] unchecked() {
+    return null;
   }
 
-  /** The longest delay since this was last asked. */
-  long takeWorstDelay() {
-    return delays.stream().mapToLong(Delays::takeWorst).max().orElse(0);
+  @Override
+  public OptionalLong takeWorstDelay() {
+    return OptionalLong.of(delays.stream().mapToLong(Delays::takeWorst).max().orElse(0));
   }
 
   private boolean namesAnyOf(String group) {

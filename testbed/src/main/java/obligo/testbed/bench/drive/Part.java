@@ -8,14 +8,17 @@ import obligo.testbed.bench.check.Findings;
 import obligo.testbed.bench.check.Late;
 import obligo.testbed.bench.gauge.KernelGauge;
 import obligo.testbed.bench.gauge.Usage;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one driver saw.
  *
  * @param machines those whose nodes it fed and checked, and whose processes it watched
+ * @param unchecked the record of a folder's verdicts, which the findings and delays do not cover
  * @param failures what kept it from doing all of that
  */
+@SuppressWarnings("ArrayRecordComponent") // JSON has a compact form for bytes alone.
 public record Part(
     Run run,
     List<String> machines,
@@ -24,6 +27,7 @@ public record Part(
     Findings findings,
     List<Late> late,
     Map<String, String> histograms,
+    byte @Nullable [] unchecked,
     List<Usage> processes,
     KernelGauge.Comparison kernel,
     double driverCpuS,
@@ -39,6 +43,7 @@ public record Part(
         findings,
         late,
         histograms,
+        unchecked,
         processes,
         kernel,
         driverCpuS,
@@ -53,5 +58,10 @@ public record Part(
    * @param named the nodes by which delays are split
    */
   public record Run(
-      Plan plan, Settings settings, long startUnixMs, List<String> machines, List<String> named) {}
+      Workload.Description description,
+      Phases phases,
+      Settings settings,
+      long startUnixMs,
+      List<String> machines,
+      List<String> named) {}
 }

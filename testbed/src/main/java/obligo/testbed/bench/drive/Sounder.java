@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Schedule;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +80,8 @@ public final class Sounder implements AutoCloseable {
   }
 
   /** Of the time until the last epoch has ended. */
-  public synchronized Reading reading(Plan plan) {
-    long endMs = plan.sizing().seconds() * 1000L;
+  public synchronized Reading reading(Phases phases) {
+    long endMs = phases.seconds() * 1000L;
     return new Reading(
         machines.get(place),
         answers == 0 ? null : Math.round(offsetNanos() / 1e5) / 10.0,

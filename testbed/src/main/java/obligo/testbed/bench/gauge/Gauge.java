@@ -9,9 +9,10 @@ import obligo.cli.report.Traffic;
 import obligo.client.Operator;
 import obligo.client.Refused;
 import obligo.client.Unavailable;
+import obligo.node.deployment.Deployment;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Schedule;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,9 @@ public final class Gauge {
   }
 
   private final String name;
+  private final Deployment.Role role;
   private final Operator process;
-  private final Plan plan;
+  private final Phases phases;
   private final int[] rssMib;
   private final int[] cpuMs;
   private long pid;
@@ -51,13 +53,14 @@ public final class Gauge {
   private int restarts;
   private int missedSamples;
 
-  public Gauge(String name, Connection connection, Plan plan) {
+  public Gauge(String name, Connection connection, Phases phases) {
     this.name = name;
+    this.role = connection.deployment().process(name).role();
     this.process =
         new Operator(connection.only(connection.deployment().process(name)).withPatience(PATIENCE));
-    this.plan = plan;
-    rssMib = new int[plan.steps()];
-    cpuMs = new int[plan.steps()];
+    this.phases = phases;
+    rssMib = new int[phases.steps()];
+    cpuMs = new int[phases.steps()];
   }
 
   /** Runs until it is interrupted. */
@@ -79,6 +82,7 @@ public final class Gauge {
     Counters end = atSteadyEnd == null ? latest : atSteadyEnd;
     return new Usage(
         name,
+        role,
         latest.cpuS(),
         end.cpuS() - atSteadyStart.cpuS(),
         maxRssMib,
@@ -92,10 +96,10 @@ public final class Gauge {
 
   private synchronized void record(int second, Optional<ProcessReport> sample) {
     sample.ifPresentOrElse(it -> take(second, it), () -> missedSamples++);
-    if (second <= plan.warmupSeconds()) {
+    if (second <= phases.warmupSeconds()) {
       atSteadyStart = latest;
     }
-    if (second >= plan.sizing().seconds() && atSteadyEnd == null && sample.isPresent()) {
+    if (second >= phases.seconds() && atSteadyEnd == null && sample.isPresent()) {
       atSteadyEnd = latest;
     }
   }
@@ -109,8 +113,8 @@ public final class Gauge {
     pid = sample.pid();
     latest = ofEarlierLives.plus(Counters.of(sample));
     maxRssMib = Math.max(maxRssMib, (int) sample.maxRssMib());
-    if (second > 0 && second <= plan.sizing().seconds()) {
-      rssMib[(second - 1) / plan.stepSeconds()] = (int) sample.rssMib();
+    if (second > 0 && second <= phases.seconds()) {
+      rssMib[(second - 1) / phases.stepSeconds()] = (int) sample.rssMib();
     }
     spread(latest.cpuS() - before.cpuS(), second);
   }
@@ -118,8 +122,8 @@ public final class Gauge {
   /** Shares CPU time out evenly over the seconds since the last sample. */
   private void spread(double cpuS, int until) {
     if (sampledAt >= 0) {
-      for (int second = sampledAt; second < Math.min(until, plan.sizing().seconds()); second++) {
-        cpuMs[second / plan.stepSeconds()] += (int) Math.round(1000 * cpuS / (until - sampledAt));
+      for (int second = sampledAt; second < Math.min(until, phases.seconds()); second++) {
+        cpuMs[second / phases.stepSeconds()] += (int) Math.round(1000 * cpuS / (until - sampledAt));
       }
     }
     sampledAt = until;

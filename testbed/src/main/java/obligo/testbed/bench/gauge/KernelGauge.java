@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import obligo.cli.report.Traffic;
 import obligo.node.deployment.Deployment;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Schedule;
 import org.jspecify.annotations.Nullable;
 
@@ -32,15 +32,15 @@ public final class KernelGauge {
   private final Deployment deployment;
   private final Sockets sockets;
   private final List<Gauge> local;
-  private final Plan plan;
+  private final Phases phases;
   private volatile @Nullable Traffic steady;
 
-  public KernelGauge(Deployment deployment, List<Gauge> gauges, Plan plan) {
+  public KernelGauge(Deployment deployment, List<Gauge> gauges, Phases phases) {
     this.deployment = deployment;
     this.sockets = Sockets.of(deployment);
     this.local =
         gauges.stream().filter(it -> isHere(deployment.process(it.usage().name()).host())).toList();
-    this.plan = plan;
+    this.phases = phases;
   }
 
   public void watch(Schedule schedule) throws InterruptedException {
@@ -55,9 +55,9 @@ public final class KernelGauge {
 
   private void watch(Schedule schedule, @Nullable DatagramCounter datagrams)
       throws InterruptedException {
-    int last = plan.sizing().seconds();
-    Optional<Traffic> start = look(schedule, datagrams, plan.warmupSeconds());
-    for (int second = plan.warmupSeconds() + SECONDS_BETWEEN_LOOKS;
+    int last = phases.seconds();
+    Optional<Traffic> start = look(schedule, datagrams, phases.warmupSeconds());
+    for (int second = phases.warmupSeconds() + SECONDS_BETWEEN_LOOKS;
         second < last;
         second += SECONDS_BETWEEN_LOOKS) {
       var _ = look(schedule, datagrams, second);

@@ -1,6 +1,7 @@
 package obligo.testbed.bench.gauge;
 
 import obligo.cli.report.Traffic;
+import obligo.node.deployment.Deployment;
 
 /**
  * What one process used, summed over its restarts.
@@ -12,6 +13,7 @@ import obligo.cli.report.Traffic;
  */
 public record Usage(
     String name,
+    Deployment.Role role,
     double cpuS,
     double steadyCpuS,
     int maxRssMib,

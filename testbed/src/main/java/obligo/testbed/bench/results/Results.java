@@ -3,13 +3,15 @@ package obligo.testbed.bench.results;
 import static obligo.testbed.bench.check.Delays.Measure.ACKNOWLEDGEMENT;
 import static obligo.testbed.bench.check.Delays.Measure.DELAY;
 import static obligo.testbed.bench.check.Delays.Measure.SENDING;
-import static obligo.testbed.bench.plan.Plan.Period.STEADY;
-import static obligo.testbed.bench.plan.Plan.Period.WARMUP;
+import static obligo.testbed.bench.plan.Phases.Period.STEADY;
+import static obligo.testbed.bench.plan.Phases.Period.WARMUP;
 
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import obligo.cli.report.Report;
@@ -17,25 +19,32 @@ import obligo.cli.report.Traffic;
 import obligo.model.BadInput;
 import obligo.model.Verdict;
 import obligo.node.baseline.Baseline;
+import obligo.node.deployment.Deployment.Role;
+import obligo.testbed.bench.check.Assessment;
 import obligo.testbed.bench.check.Findings;
 import obligo.testbed.bench.check.Histograms;
 import obligo.testbed.bench.check.Late;
+import obligo.testbed.bench.check.RecordCheck;
+import obligo.testbed.bench.check.VerdictRecord;
 import obligo.testbed.bench.drive.Part;
 import obligo.testbed.bench.gauge.KernelGauge;
 import obligo.testbed.bench.gauge.Usage;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import org.HdrHistogram.Histogram;
 
 /** A whole run: the sum of its parts. */
 public final class Results {
   private final List<Part> parts;
-  private final Histograms histograms = new Histograms();
+  private final Assessment assessment;
 
-  /** Takes the parts of one run, in which each machine has had exactly one driver. */
-  public Results(List<Part> parts) {
+  /**
+   * Takes the parts of one run, in which each machine has had exactly one driver. The checker is
+   * called if they only recorded their verdicts.
+   */
+  public Results(List<Part> parts, Consumer<RecordCheck> checker) {
     this.parts = parts;
     if (parts.stream().map(Part::run).distinct().count() != 1) {
-      throw new BadInput("the parts differ in their plan, their --start or their --split");
+      throw new BadInput("the parts differ in their workload, their --start or their --split");
     }
     for (String machine : run().machines()) {
       long drivers = parts.stream().filter(part -> part.machines().contains(machine)).count();
@@ -43,7 +52,31 @@ public final class Results {
         throw new BadInput(machine + " must be in exactly one part, but is in " + drivers);
       }
     }
-    parts.forEach(part -> histograms.addEncoded(part.histograms()));
+    assessment =
+        Stream.concat(parts.stream().map(Results::assessmentIn), checkRecords(checker).stream())
+            .reduce(Assessment::plus)
+            .orElseThrow();
+  }
+
+  private static Assessment assessmentIn(Part part) {
+    var histograms = new Histograms();
+    histograms.addEncoded(part.histograms());
+    return new Assessment(part.findings(), histograms, part.late(), Optional.empty());
+  }
+
+  private Optional<Assessment> checkRecords(Consumer<RecordCheck> checker) {
+    Optional<RecordCheck> check =
+        parts.stream()
+            .flatMap(part -> Stream.ofNullable(part.unchecked()))
+            .map(VerdictRecord::decode)
+            .reduce(VerdictRecord::addAll)
+            .map(all -> new RecordCheck(all, run().phases()));
+    check.ifPresent(checker);
+    return check.map(RecordCheck::assessment);
+  }
+
+  Optional<String> checksum() {
+    return assessment.checksum();
   }
 
   Part.Run run() {
@@ -51,14 +84,13 @@ public final class Results {
   }
 
   Findings findings() {
-    return parts.stream().map(Part::findings).reduce(Findings.NONE, Findings::plus);
+    return assessment.findings();
   }
 
   /** Of the steady part, the slowest first. */
   List<Late> late() {
-    return parts.stream()
-        .flatMap(part -> part.late().stream())
-        .filter(late -> run().plan().periodOf(late.decidable()) == STEADY)
+    return assessment.late().stream()
+        .filter(late -> run().phases().periodOf(late.decidable()) == STEADY)
         .sorted(Comparator.comparingLong(Late::delayMs).reversed())
         .toList();
   }
@@ -69,7 +101,7 @@ public final class Results {
 
   Weather weather() {
     return Weather.of(
-        run().plan(), parts.stream().flatMap(part -> part.soundings().stream()).toList(), late());
+        run().phases(), parts.stream().flatMap(part -> part.soundings().stream()).toList(), late());
   }
 
   List<String> failures() {
@@ -90,7 +122,7 @@ public final class Results {
   }
 
   Histograms histograms() {
-    return histograms;
+    return assessment.histograms();
   }
 
   /** Over the defined warm-up and the steady part. */
@@ -100,8 +132,8 @@ public final class Results {
     return sum;
   }
 
-  Histogram during(Plan.Period period, Object... labels) {
-    return histograms.sum(Stream.concat(Stream.of(period), Arrays.stream(labels)).toArray());
+  Histogram during(Phases.Period period, Object... labels) {
+    return histograms().sum(Stream.concat(Stream.of(period), Arrays.stream(labels)).toArray());
   }
 
   /** The largest first. */
@@ -117,7 +149,20 @@ public final class Results {
   }
 
   double steadyCores() {
-    return processes().stream().mapToDouble(Usage::steadyCpuS).sum() / run().plan().steadySeconds();
+    return processes().stream().mapToDouble(Usage::steadyCpuS).sum()
+        / run().phases().steadySeconds();
+  }
+
+  /** The process of this role that took most CPU in the steady part. */
+  Usage busiest(Role role) {
+    return processes().stream()
+        .filter(it -> it.role() == role)
+        .max(Comparator.comparingDouble(Usage::steadyCpuS))
+        .orElseThrow();
+  }
+
+  double steadyCores(Usage process) {
+    return process.steadyCpuS() / run().phases().steadySeconds();
   }
 
   double driverCpuS() {
@@ -145,8 +190,8 @@ public final class Results {
         String.format(
             Locale.ROOT,
             """
-            verdicts         %,d checked, %,d broken, %,d wrong
-            shares           %s
+            verdicts         %,d checked, %,d broken, %,d wrong%s
+            shares           %s; %.3f bytes an event
             delay            %s
               steady         %s
               steady broken  %s
@@ -154,36 +199,34 @@ public final class Results {
             acknowledgement  %s (steady)
             driver's lag     %s (steady)
             monitor          %.1f cores steady, %.0f s in all; %d MiB at most, %d MiB median
+              busiest        %s %.2f cores, %s %.2f
             kernel's count   %s
             machines         %s
             """,
             findings.expected(),
             findings.broken(),
             findings.wrong(),
+            checksum().map(it -> "; checksum " + it).orElse(""),
             steady().shares(),
-            describe(overall(DELAY)),
-            describe(during(STEADY, DELAY)),
-            describe(during(STEADY, DELAY, Verdict.BROKEN)),
+            steady().bytesAnEvent(),
+            Histograms.describe(overall(DELAY)),
+            Histograms.describe(during(STEADY, DELAY)),
+            Histograms.describe(during(STEADY, DELAY, Verdict.BROKEN)),
             lateVerdicts(),
-            describe(during(STEADY, ACKNOWLEDGEMENT)),
-            describe(during(STEADY, SENDING)),
+            Histograms.describe(during(STEADY, ACKNOWLEDGEMENT)),
+            Histograms.describe(during(STEADY, SENDING)),
             steadyCores(),
             cpuS(),
             maxRssMib(),
             medianRssMib(),
+            busiest(Role.NODE).name(),
+            steadyCores(busiest(Role.NODE)),
+            busiest(Role.LOG).name(),
+            steadyCores(busiest(Role.LOG)),
             describe(kernel()),
             weather().describe());
     return Stream.concat(findings.examples().stream(), failures().stream())
         .reduce(figures, (text, line) -> text + line + "\n");
-  }
-
-  private static String describe(Histogram millis) {
-    return "p50 %d, p99 %d, p99.9 %d, max %d ms"
-        .formatted(
-            millis.getValueAtPercentile(50),
-            millis.getValueAtPercentile(99),
-            millis.getValueAtPercentile(99.9),
-            millis.getMaxValue());
   }
 
   private static String describe(KernelGauge.Comparison counts) {

@@ -4,7 +4,9 @@ import static obligo.testbed.bench.check.Delays.Measure.ACKNOWLEDGEMENT;
 import static obligo.testbed.bench.check.Delays.Measure.DELAY;
 import static obligo.testbed.bench.check.Delays.Measure.DELAY_IN_STEP;
 import static obligo.testbed.bench.check.Delays.Measure.SENDING;
-import static obligo.testbed.bench.plan.Plan.Period.STEADY;
+import static obligo.testbed.bench.plan.Phases.Period.STEADY;
+import static obligo.testbed.bench.results.Documents.percentiles;
+import static obligo.testbed.bench.results.Documents.shares;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,14 +14,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
-import obligo.cli.report.Report;
-import obligo.formats.Json;
 import obligo.model.Verdict;
+import obligo.node.deployment.Deployment.Role;
 import obligo.testbed.bench.check.Delays;
 import obligo.testbed.bench.check.Delays.Need;
 import obligo.testbed.bench.check.Histograms;
 import obligo.testbed.bench.gauge.Usage;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -29,11 +30,11 @@ public final class ResultsJson {
   private static final int MOST_SLOWEST = 100;
 
   private final Results results;
-  private final Plan plan;
+  private final Phases phases;
 
   private ResultsJson(Results results) {
     this.results = results;
-    this.plan = results.run().plan();
+    this.phases = results.run().phases();
   }
 
   public static void save(Results results, Path file) throws IOException {
@@ -41,14 +42,13 @@ public final class ResultsJson {
   }
 
   private ObjectNode report() {
-    ObjectNode report = object().put("workload", plan.sizing().variant().toString());
-    report.put("nodes", plan.sizing().nodes()).put("rate", plan.sizing().rate());
-    report.put("rules", plan.sizing().rules()).put("seconds", plan.steadySeconds());
-    report.put("seed", plan.sizing().seed()).put("warmup_epochs", plan.warmupEpochs());
+    ObjectNode report = Documents.tree(results.run().description());
+    report.put("seconds", phases.steadySeconds()).put("warmup_epochs", phases.warmupEpochs());
     report.put("machines", results.run().machines().size());
     report.put("start_unix_ms", results.run().startUnixMs());
     report.setAll(shares(results.steady()));
     report.put("wrong", results.findings().wrong());
+    results.checksum().ifPresent(it -> report.put("checksum", it));
     report.set("delay_ms", delays(labels -> results.overall(DELAY, labels)));
     report.set("steady_delay_ms", delays(labels -> results.during(STEADY, DELAY, labels)));
     report.put("late", results.lateVerdicts());
@@ -56,6 +56,13 @@ public final class ResultsJson {
     report.set("steady_ack_ms", percentiles(results.during(STEADY, ACKNOWLEDGEMENT)));
     report.set("driver_lag_ms", percentiles(results.overall(SENDING)));
     report.put("cpu_s", round(results.cpuS())).put("steady_cores", round(results.steadyCores()));
+    for (Role role : Role.values()) {
+      Usage busiest = results.busiest(role);
+      report
+          .putObject("busiest_" + name(role))
+          .put("name", busiest.name())
+          .put("steady_cores", round(results.steadyCores(busiest)));
+    }
     report.put("max_rss_mib", results.maxRssMib()).put("median_rss_mib", results.medianRssMib());
     report.put("driver_cpu_s", round(results.driverCpuS()));
     report.set("verdicts", Documents.JSON.valueToTree(results.findings()));
@@ -75,9 +82,7 @@ public final class ResultsJson {
 
   /** Of all verdicts, with those of each kind inside. */
   private ObjectNode delays(Function<Object, Histogram> labelled) {
-    ObjectNode delays = percentiles(labelled.apply(DELAY));
-    List.of(Verdict.MET, Verdict.BROKEN)
-        .forEach(verdict -> delays.set(name(verdict), percentiles(labelled.apply(verdict))));
+    ObjectNode delays = Documents.delays(labelled);
     needs().forEach(need -> delays.set(name(need), percentiles(labelled.apply(need))));
     return delays;
   }
@@ -86,7 +91,7 @@ public final class ResultsJson {
     for (Usage usage : results.processes()) {
       list.addObject()
           .put("name", usage.name())
-          .put("steady_cores", round(usage.steadyCpuS() / plan.steadySeconds()))
+          .put("steady_cores", round(results.steadyCores(usage)))
           .put("max_rss_mib", usage.maxRssMib())
           .put("messages", usage.steady().messages())
           .put("monitoring_bytes", usage.steady().monitoringBytes())
@@ -97,10 +102,10 @@ public final class ResultsJson {
   }
 
   private void addCourse(ArrayNode course) {
-    for (int step = 0; step < plan.steps(); step++) {
+    for (int step = 0; step < phases.steps(); step++) {
       String label = Delays.stepLabel(step);
       Histograms histograms = results.histograms();
-      ObjectNode point = course.addObject().put("second", step * plan.stepSeconds());
+      ObjectNode point = course.addObject().put("second", step * phases.stepSeconds());
       point.set("delay_ms", percentiles(histograms.sum(DELAY_IN_STEP, label)));
       point.put("broken", histograms.sum(DELAY_IN_STEP, label, Verdict.BROKEN).getTotalCount());
       needs().forEach(need -> point.set(name(need), percentiles(histograms.sum(label, need))));
@@ -110,7 +115,7 @@ public final class ResultsJson {
 
   private void addUsage(ObjectNode point, int step) {
     List<Usage> processes = results.processes();
-    int seconds = Math.min(plan.stepSeconds(), plan.sizing().seconds() - step * plan.stepSeconds());
+    int seconds = Math.min(phases.stepSeconds(), phases.seconds() - step * phases.stepSeconds());
     long cpuMs = processes.stream().mapToLong(usage -> usage.cpuMs()[step]).sum();
     int[] rss =
         processes.stream()
@@ -126,24 +131,6 @@ public final class ResultsJson {
 
   private List<Need> needs() {
     return results.run().named().isEmpty() ? List.of() : List.of(Need.values());
-  }
-
-  private static ObjectNode percentiles(Histogram millis) {
-    return object()
-        .put("count", millis.getTotalCount())
-        .put("p50", millis.getValueAtPercentile(50))
-        .put("p99", millis.getValueAtPercentile(99))
-        .put("p999", millis.getValueAtPercentile(99.9))
-        .put("max", millis.getMaxValue());
-  }
-
-  private static ObjectNode shares(Report report) {
-    String text = Json.write(out -> report.writeMembers(out.writeStartObject()).writeEndObject());
-    return Documents.JSON.readValue(text, ObjectNode.class);
-  }
-
-  private static ObjectNode object() {
-    return Documents.JSON.createObjectNode();
   }
 
   private static String name(Enum<?> value) {

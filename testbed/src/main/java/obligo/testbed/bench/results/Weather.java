@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import obligo.testbed.bench.check.Late;
 import obligo.testbed.bench.drive.Outage;
 import obligo.testbed.bench.drive.Sounder;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.workload.Sizing;
 
 /**
@@ -36,13 +36,13 @@ public record Weather(
   private static final long EPOCH_MS = Sizing.EPOCH_MICROS / 1000;
   private static final int MOST_LISTED = 200;
 
-  public static Weather of(Plan plan, List<Sounder.Reading> readings, List<Late> late) {
+  public static Weather of(Phases phases, List<Sounder.Reading> readings, List<Late> late) {
     List<Double> offsets =
         readings.stream().map(Sounder.Reading::clockOffsetMs).filter(Objects::nonNull).toList();
     List<Outage> outages =
         readings.stream()
             .flatMap(Weather::ofNetwork)
-            .filter(it -> it.overlaps(plan.warmupEpochs() * EPOCH_MS, Long.MAX_VALUE))
+            .filter(it -> it.overlaps(phases.warmupEpochs() * EPOCH_MS, Long.MAX_VALUE))
             .sorted(comparingLong(Outage::lengthMs).reversed())
             .toList();
     return new Weather(
@@ -53,7 +53,7 @@ public record Weather(
             .filter(it -> meets(outages, it.decidable(), it.delayMs()))
             .mapToLong(Late::count)
             .sum(),
-        LongStream.range(plan.warmupEpochs(), plan.sizing().epochs())
+        LongStream.range(phases.warmupEpochs(), phases.epochs())
             .mapToInt(epoch -> meets(outages, epoch, Late.PROMISED_MS) ? 1 : 0)
             .average()
             .orElse(0),

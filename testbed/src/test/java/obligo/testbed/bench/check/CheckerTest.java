@@ -8,20 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import obligo.testbed.bench.check.Delays.Measure;
 import obligo.testbed.bench.check.Delays.Need;
-import obligo.testbed.bench.plan.Plan;
-import obligo.testbed.workload.Sizing;
-import obligo.testbed.workload.Variant;
+import obligo.testbed.bench.plan.Phases;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CheckerTest {
   private static final int NAMED_NODE = 3;
-  private static final Plan PLAN = Plan.of(new Sizing(Variant.MERIDIAN, 4, 1, 11, 1, 1), 40);
+  private static final Phases PHASES = new Phases(50, 40);
 
-  private final Delays delays = new Delays(PLAN);
+  private final Delays delays = new Delays(PHASES);
   private long nowMillis = 3500;
   private final Checker checker =
-      new Checker("r000", PLAN, epoch -> nowMillis - 100 * (epoch + 1), delays);
+      new Checker("r000", PHASES, epoch -> nowMillis - 100 * (epoch + 1), delays);
 
   @BeforeEach
   void expectThreeVerdictsInEpochZero() {

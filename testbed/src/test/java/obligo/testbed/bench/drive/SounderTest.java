@@ -11,15 +11,13 @@ import obligo.node.deployment.Placement;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
 import obligo.testbed.bench.check.Late;
-import obligo.testbed.bench.plan.Plan;
+import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.plan.Schedule;
 import obligo.testbed.bench.results.Weather;
-import obligo.testbed.workload.Sizing;
-import obligo.testbed.workload.Variant;
 import org.junit.jupiter.api.Test;
 
 class SounderTest {
-  private static final Plan PLAN = new Plan(new Sizing(Variant.MERIDIAN, 4, 100, 1, 14, 1), 40);
+  private static final Phases PHASES = new Phases(140, 40);
 
   @Test
   void aMachineWhoseClockIsBehindTakesTheTimeOfTheFirst() throws Exception {
@@ -33,7 +31,7 @@ class SounderTest {
         var behind = new Sounder(deployment, "n", right.delayedBy(7_000_000_000L))) {
       Schedule agreed = behind.agree();
 
-      assertThat(behind.reading(PLAN).clockOffsetMs()).isBetween(-7100.0, -6900.0);
+      assertThat(behind.reading(PHASES).clockOffsetMs()).isBetween(-7100.0, -6900.0);
       assertThat(agreed.millisSinceEnd(0) - right.millisSinceEnd(0)).isBetween(-1000L, 1000L);
     }
   }
@@ -42,7 +40,7 @@ class SounderTest {
   void aSilenceWhileTheDriverDidNotRunIsNotHeldAgainstTheNetwork() {
     var outages = List.of(new Outage("n", "m", 6_050, 300, 0), new Outage("m", "m", 6_060, 280, 0));
 
-    var weather = Weather.of(PLAN, List.of(new Sounder.Reading("m", 0.0, outages)), List.of());
+    var weather = Weather.of(PHASES, List.of(new Sounder.Reading("m", 0.0, outages)), List.of());
 
     assertThat(weather.outages()).isZero();
   }
@@ -53,7 +51,7 @@ class SounderTest {
     List<Late> late =
         List.of(new Late("a", 3, 700, 55, 0, 50, 0), new Late("a", 40, 700, 70, 0, 65, 0));
 
-    Weather weather = Weather.of(PLAN, List.of(reading), late);
+    Weather weather = Weather.of(PHASES, List.of(reading), late);
 
     assertThat(weather.lateInOutages()).isEqualTo(3);
     assertThat(weather.epochsInOutages()).isEqualTo(0.08);
