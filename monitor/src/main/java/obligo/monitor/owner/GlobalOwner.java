@@ -31,6 +31,9 @@ public final class GlobalOwner {
   /** A ledger that runs far ahead must not fill the heap with instances that only it can see. */
   private static final long MOST_OPEN_INSTANCES = 200_000_000;
 
+  /** Nor with epochs: each that has an open instance takes some 200 bytes here, and in each replica. */
+ private static final long MOST_OPEN_EPOCHS = 2_000_000;
+
   private static final int MOST_EPOCHS_A_STEP = 256;
 
   /** So close to its start a version is asked about, even if that means waiting for its plan. */
@@ -96,7 +99,7 @@ public final class GlobalOwner {
     throttled = ended < survey.lastEnded();
     docket.skipTo(Math.min(firstOwnEpoch, ended + 1));
     long last = Math.min(ended, docket.next() + MOST_EPOCHS_A_STEP);
-    while (docket.next() <= last && docket.openInstances() < MOST_OPEN_INSTANCES) {
+    while (docket.next() <= last && hasRoom()) {
       Page page = docket.declareGlobal(docket.next());
       if (page != null) {
         open(page);
@@ -108,7 +111,11 @@ public final class GlobalOwner {
       long lastChance = plans.lastChance(each.plan, each.number);
       each.progress(lastChance != FOREVER && each.answeredThrough() >= lastChance);
     }
-    return docket.next() > last && last < ended;
+    return docket.next() <= ended && hasRoom();
+  }
+
+  private boolean hasRoom() {
+    return docket.openInstances() < MOST_OPEN_INSTANCES && docket.openEntries() < MOST_OPEN_EPOCHS;
   }
 
   /**
