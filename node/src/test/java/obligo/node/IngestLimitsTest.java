@@ -98,7 +98,10 @@ class IngestLimitsTest {
     assertOver(
         "max_epoch_instances",
         send("a", epoch, 0, "seal", String.join(",", Collections.nCopies(67, page))));
-    assertSaved(send("a", epoch, 0, "seal", asks(1, 20) + "," + asks(0, 80)));
+    assertSaved(send("a", epoch, 0, "more", asks(0, 10) + "," + asks(1, 10)));
+    assertSaved(send("a", epoch, 20, "more", asks(1, 10) + "," + asks(0, 60)));
+    assertOver("max_epoch_instances", send("a", epoch, 90, "seal", asks(1, 1)));
+    assertSaved(send("a", epoch, 90, "seal", asks(0, 10)));
   }
 
   @Test

@@ -31,8 +31,10 @@ public final class GlobalOwner {
   /** A ledger that runs far ahead must not fill the heap with instances that only it can see. */
   private static final long MOST_OPEN_INSTANCES = 200_000_000;
 
-  /** Nor with epochs: each that has an open instance takes some 200 bytes here, and in each replica. */
- private static final long MOST_OPEN_EPOCHS = 2_000_000;
+  /**
+   * Nor with epochs: each that has an open instance takes some 200 bytes here, and in each replica.
+   */
+  private static final long MOST_OPEN_EPOCHS = 2_000_000;
 
   private static final int MOST_EPOCHS_A_STEP = 256;
 
