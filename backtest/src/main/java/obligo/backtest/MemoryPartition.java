@@ -46,7 +46,7 @@ public final class MemoryPartition {
    * Ends a term: the oldest of the commands in flight commit, unanswered, and the rest are lost.
    */
   public void endTerm(int committed) {
-    inFlight.stream().limit(committed).forEach(last -> register.apply(last.command(), sink));
+    inFlight.stream().limit(committed).forEach(last -> apply(last.command()));
     inFlight.clear();
   }
 
@@ -67,11 +67,21 @@ public final class MemoryPartition {
     time.after(commitMs, this::commitWhatIsDue);
   }
 
+  /** No bytes are damaged here, so whatever the register cannot read shows a defect. */
+  private byte[] apply(byte[] command) {
+    return register.apply(
+        command,
+        sink,
+        what -> {
+          throw new IllegalStateException("the verdict log could not read " + what);
+        });
+  }
+
   private void commitWhatIsDue() {
     while (!inFlight.isEmpty() && inFlight.element().commitAtMs() <= time.nowMs()) {
       Proposal proposal = inFlight.remove();
       long startNanos = ThreadTime.nanos();
-      byte[] reply = register.apply(proposal.command(), sink);
+      byte[] reply = apply(proposal.command());
       busyNanos += ThreadTime.nanos() - startNanos;
       proposal.onReply().accept(reply);
     }

@@ -10,12 +10,14 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import obligo.formats.Cursor;
+import obligo.formats.CursorRefused;
 import obligo.formats.EventJson;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictFrame.End;
 import obligo.formats.VerdictFrame.KeepAlive;
+import obligo.formats.VerdictFrame.Refusal;
 import obligo.formats.VerdictFrame.Start;
 import obligo.formats.VerdictFrame.Verdicts;
 import obligo.formats.VerdictFrame.Version;
@@ -32,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  * Reads the verdict log on the calling thread. When a process fails or falls silent, it goes on at
  * another from its cursor, so nothing is repeated or missed. Reading returns at the end of the log,
  * or, if the query follows, once any thread calls {@link #close}.
+ *
+ * <p>Reading throws {@link CursorRefused} if it cannot go on without missing verdicts: the cursor
+ * is from another cluster, or a restore has undone its history, or the log no longer keeps what
+ * follows it.
  */
 public final class Subscriber implements AutoCloseable {
 
@@ -106,6 +112,10 @@ public final class Subscriber implements AutoCloseable {
       while (!readOneStream(consumer)) {
         seeker.moveOn();
       }
+    } catch (Refused e) {
+      throw e.status() == CursorRefused.STATUS
+          ? new CursorRefused(String.valueOf(e.getMessage()))
+          : e;
     } catch (Unavailable e) {
       if (!closed) {
         throw e;
@@ -134,6 +144,7 @@ public final class Subscriber implements AutoCloseable {
           case Version version -> learn(version);
           case Verdicts frame -> gotSomewhere |= take(frame, consumer);
           case KeepAlive() -> gotSomewhere |= query.follow();
+          case Refusal(String reason) -> throw new CursorRefused(reason);
           case End() -> {
             return true;
           }
@@ -164,7 +175,7 @@ public final class Subscriber implements AutoCloseable {
     long next = before.count(frame.partition());
     // A log that keeps only its newer verdicts begins above 0, which is no loss to a new reader.
     if (frame.first() > next && (next > 0 || query.after().isPresent())) {
-      throw new BadInput(
+      throw new CursorRefused(
           "verdicts %d to %d of partition %d are no longer in the log"
               .formatted(next, frame.first() - 1, frame.partition()));
     }
@@ -172,7 +183,7 @@ public final class Subscriber implements AutoCloseable {
       return false;
     }
     consumer.accept(frame.select(next, VerdictFilter.ALL));
-    cursor = before.with(frame.partition(), frame.next());
+    cursor = before.with(frame.partition(), frame.end());
     return true;
   }
 
@@ -210,6 +221,6 @@ public final class Subscriber implements AutoCloseable {
   }
 
   private Cursor cursorAt(Verdicts frame, int covered) {
-    return cursor().orElseThrow().with(frame.partition(), frame.first() + covered);
+    return cursor().orElseThrow().with(frame.partition(), frame.after(covered));
   }
 }

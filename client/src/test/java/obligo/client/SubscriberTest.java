@@ -18,6 +18,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import obligo.formats.Cursor;
+import obligo.formats.CursorRefused;
+import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
@@ -104,15 +106,31 @@ class SubscriberTest {
 
     assertThatThrownBy(() -> subscriber.run((_, _, epoch, _, _, _) -> assertHandles(epoch != 5)))
         .hasMessage("cannot handle it");
-    assertThat(subscriber.cursor()).contains(Cursor.of(BLOCK_VERDICTS, 2));
+    assertThat(subscriber.cursor()).contains(cursor(BLOCK_VERDICTS, 2));
   }
 
   @Test
   void saysSoIfTheLogNoLongerHoldsItsCursor() {
-    first.behave(exchange -> send(exchange, stream(VerdictQuery.ALL.after(Cursor.of(10, 0)))));
+    first.behave(exchange -> send(exchange, stream(VerdictQuery.ALL.after(cursor(10, 0)))));
 
-    assertThatThrownBy(() -> epochs(VerdictQuery.ALL.after(Cursor.of(3, 0))))
+    assertThatThrownBy(() -> epochs(VerdictQuery.ALL.after(cursor(3, 0))))
         .hasMessage("verdicts 3 to 9 of partition 0 are no longer in the log");
+  }
+
+  @Test
+  void stopsIfItsCursorIsRefusedBeforeOrAfterTheStreamBegins() {
+    VerdictQuery query = VerdictQuery.ALL.following().after(cursor(3, 0));
+    first.behave(exchange -> StubProcess.answer(exchange, 410, "{\"detail\": \"undone\"}"));
+    assertThatThrownBy(() -> epochs(query))
+        .isInstanceOf(CursorRefused.class)
+        .hasMessageContaining("undone");
+
+    var late = new ByteArrayOutputStream();
+    late.writeBytes(new VerdictFrame.Start(2, StubJournal.VOCABULARY).encode());
+    late.writeBytes(new VerdictFrame.KeepAlive().encode());
+    late.writeBytes(new VerdictFrame.Refusal("undone").encode());
+    first.behave(exchange -> send(exchange, late.toByteArray()));
+    assertThatThrownBy(() -> epochs(query)).isInstanceOf(CursorRefused.class).hasMessage("undone");
   }
 
   @Test
@@ -120,7 +138,9 @@ class SubscriberTest {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     subscriber(VerdictQuery.ALL).printTo(lines);
 
-    assertThat(lines.toString(UTF_8)).hasLineCount(80).endsWith("\"cursor\":\"c14_14_\"}\n");
+    assertThat(lines.toString(UTF_8))
+        .hasLineCount(80)
+        .endsWith("\"cursor\":\"c2-14.25_14.25_\"}\n");
   }
 
   @Test
@@ -141,7 +161,7 @@ class SubscriberTest {
     subscriber.close();
     reader.join();
 
-    assertThat(subscriber.cursor()).contains(Cursor.of(40, 40));
+    assertThat(subscriber.cursor()).contains(cursor(40, 40));
   }
 
   private static void assertHandles(boolean able) {
@@ -206,6 +226,14 @@ class SubscriberTest {
         block.accept(0, partition, epoch, 0, Verdict.MET, null);
       }
     }
-    return new Verdicts(partition, first, block.build());
+    return new Verdicts(partition, first, 77, block.build());
+  }
+
+  /** In the history that all verdicts here have. */
+  private static Cursor cursor(long... counts) {
+    return Cursor.of(
+        Arrays.stream(counts)
+            .mapToObj(count -> new LogPosition(count, 77))
+            .toArray(LogPosition[]::new));
   }
 }

@@ -31,6 +31,9 @@ public enum Format {
    */
   VERDICT_RECORDS(Scope.STORED, 'R', 1),
 
+  /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
+  VERDICT_LOG(Scope.STORED, 'V', 1),
+
   /** What a monitor saves for its successor. */
   CHECKPOINT(Scope.STORED, 'C', 1),
 
@@ -45,6 +48,15 @@ public enum Format {
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),
+
+  /** The binary answer to {@code GET /v1/verdicts}. */
+  VERDICT_STREAM(Scope.EXTERNAL, 'W', 1),
+
+  /** Version 1 named no history. */
+  CURSOR(Scope.EXTERNAL, 'c', 2),
+
+  /** The cursor file of {@code obligo alert}. */
+  ALERT_FILE(Scope.EXTERNAL, 'A', 1),
 
   DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 1),
 

@@ -16,8 +16,10 @@ import obligo.model.Topology;
  * One piece of the binary answer to {@code GET /v1/verdicts}.
  *
  * <pre>
- * stream = Start (Version | Verdicts | KeepAlive)* End      a followed stream has no End
+ * stream = Start (Version | Verdicts | KeepAlive)* (End | Refusal)    a followed stream has no End
  * frame  = length (4 bytes) kind (1 byte) the record's components, in order
+ *
+ * Start has the header of the format before its components.
  * </pre>
  */
 public sealed interface VerdictFrame {
@@ -39,8 +41,20 @@ public sealed interface VerdictFrame {
   /**
    * A partition's verdicts from the one numbered {@code first}. The partition's next frame begins
    * at {@link #next}, so a block of which a filter left nothing is still sent.
+   *
+   * @param history the {@linkplain LogPosition history id} of all of them
    */
-  record Verdicts(int partition, long first, VerdictBlock block) implements VerdictFrame {
+  record Verdicts(int partition, long first, int history, VerdictBlock block)
+      implements VerdictFrame {
+    /** The place after so many of its verdicts, counting those that a filter has left out. */
+    public LogPosition after(int covered) {
+      return new LogPosition(first + covered, history);
+    }
+
+    public LogPosition end() {
+      return after(block.span());
+    }
+
     public long next() {
       return first + block.span();
     }
@@ -48,7 +62,7 @@ public sealed interface VerdictFrame {
     /** What is left from the verdict numbered {@code from} on, and passes the filter. */
     public Verdicts select(long from, VerdictFilter filter) {
       int skip = Math.clamp(from - first, 0, block.span());
-      return new Verdicts(partition, first + skip, block.select(skip, filter));
+      return new Verdicts(partition, first + skip, history, block.select(skip, filter));
     }
   }
 
@@ -58,12 +72,16 @@ public sealed interface VerdictFrame {
   /** Everything has been sent. A stream that stops without it has failed. */
   record End() implements VerdictFrame {}
 
+  /** The cursor is refused, and the stream had begun before its partition could say so. */
+  record Refusal(String reason) implements VerdictFrame {}
+
   default byte[] encode() {
     ByteWriter out = new ByteWriter(this instanceof Verdicts v ? v.block.bytes().length + 64 : 64);
     out.writeRaw(new byte[Integer.BYTES], 0, Integer.BYTES);
     switch (this) {
       case Start(int partitions, Vocabulary vocabulary) -> {
         out.writeByte('S');
+        Format.VERDICT_STREAM.writeHeader(out);
         out.writeVarint(partitions);
         out.writeText(SchemaJson.toText(vocabulary));
       }
@@ -75,14 +93,19 @@ public sealed interface VerdictFrame {
         rules.forEach(out::writeText);
         out.writeText(SchemaJson.toText(new Vocabulary(schema, new Topology(List.of(), Map.of()))));
       }
-      case Verdicts(int partition, long first, VerdictBlock block) -> {
+      case Verdicts(int partition, long first, int history, VerdictBlock block) -> {
         out.writeByte('V');
         out.writeVarint(partition);
         out.writeVarint(first);
+        out.writeVarint(history);
         out.writeBytes(block.bytes());
       }
       case KeepAlive() -> out.writeByte('K');
       case End() -> out.writeByte('E');
+      case Refusal(String reason) -> {
+        out.writeByte('X');
+        out.writeText(reason);
+      }
     }
     return ByteBuffer.wrap(out.toByteArray()).putInt(0, out.size() - Integer.BYTES).array();
   }
@@ -97,7 +120,7 @@ public sealed interface VerdictFrame {
     ByteReader in = new ByteReader(frame);
     VerdictFrame read =
         switch (in.readByte()) {
-          case 'S' -> new Start(in.readBelow(1 << 16), SchemaJson.fromText(in.readText()));
+          case 'S' -> readStart(in);
           case 'R' ->
               new Version(
                   in.readInt(),
@@ -105,13 +128,27 @@ public sealed interface VerdictFrame {
                   readNames(in),
                   SchemaJson.fromText(in.readText()).schema());
           case 'V' ->
-              new Verdicts(in.readInt(), in.readAtMost(1L << 62), new VerdictBlock(in.readBytes()));
+              new Verdicts(
+                  in.readInt(),
+                  in.readAtMost(1L << 62),
+                  in.readInt(),
+                  new VerdictBlock(in.readBytes()));
           case 'K' -> new KeepAlive();
           case 'E' -> new End();
+          case 'X' -> new Refusal(in.readText());
           default -> throw in.bad("no such kind of frame");
         };
     in.expectEnd();
     return read;
+  }
+
+  private static Start readStart(ByteReader in) {
+    try {
+      Format.VERDICT_STREAM.readHeader(in);
+    } catch (UnreadableData e) {
+      throw new UnreadableData("the stream of verdicts", e);
+    }
+    return new Start(in.readBelow(1 << 16), SchemaJson.fromText(in.readText()));
   }
 
   private static List<String> readNames(ByteReader in) {

@@ -56,7 +56,7 @@ public final class VerdictJson implements VerdictSink {
    */
   public Cursor write(Verdicts frame, Cursor before) {
     String head = ",\"cursor\":\"" + before.textBefore(frame.partition());
-    String tail = before.textAfter(frame.partition()) + '"';
+    String tail = before.textAfter(frame.partition(), frame.history()) + '"';
     VerdictBlock.Reader reader = frame.block().reader();
     reader.replay(
         (rule, node, epoch, index, verdict, evidence) -> {
@@ -65,7 +65,7 @@ public final class VerdictJson implements VerdictSink {
           lines.append(head).append(count).append(tail);
           endLine(epoch, evidence);
         });
-    return before.with(frame.partition(), frame.next());
+    return before.with(frame.partition(), frame.end());
   }
 
   public void flush() throws IOException {

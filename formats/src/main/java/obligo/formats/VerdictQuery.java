@@ -113,8 +113,10 @@ public record VerdictQuery(
   public Cursor start(int partitions) {
     Cursor start = after.orElse(Cursor.start(partitions));
     if (start.partitions() != partitions) {
-      throw new BadInput(
-          "the cursor is not from this log, which has " + partitions + " partitions");
+      throw new CursorRefused(
+          "the cursor is not from this log, which has "
+              + partitions
+              + " partitions. It is cut short, or from another cluster");
     }
     if (partition.orElse(0) >= partitions) {
       throw new BadInput("partitions are numbered from 0 to " + (partitions - 1));

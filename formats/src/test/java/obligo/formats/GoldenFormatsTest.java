@@ -3,6 +3,9 @@ package obligo.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -11,6 +14,42 @@ import obligo.model.Batch;
 import org.junit.jupiter.api.Test;
 
 class GoldenFormatsTest {
+  @Test
+  void aStreamOfVerdictsIsWrittenAndReadAsItWas() throws IOException {
+    List<Samples.Given> verdicts = Samples.verdicts(new Random(1));
+    var written = new ByteArrayOutputStream();
+    List<VerdictFrame> frames =
+        List.of(
+            new VerdictFrame.Start(2, Samples.VOCABULARY),
+            new VerdictFrame.Version(2, 300, List.of("a", "b"), Samples.VOCABULARY.schema()),
+            new VerdictFrame.Verdicts(
+                1, 500, 77, Samples.blockOf(verdicts, new VerdictBlock.Builder())),
+            new VerdictFrame.KeepAlive(),
+            new VerdictFrame.Refusal("why"),
+            new VerdictFrame.End());
+    frames.forEach(frame -> written.writeBytes(frame.encode()));
+    Golden.of(Format.VERDICT_STREAM.id()).pin("frames", written.toByteArray());
+
+    var in = new ByteArrayInputStream(written.toByteArray());
+    for (VerdictFrame frame : frames) {
+      VerdictFrame read = VerdictFrame.read(in);
+      assertThat(read.encode()).isEqualTo(frame.encode());
+      if (read instanceof VerdictFrame.Verdicts logged) {
+        assertThat(Samples.verdictsOf(logged.block())).isNotEmpty().isEqualTo(verdicts);
+      }
+    }
+  }
+
+  @Test
+  void aCursorIsWrittenAndReadAsItWas() {
+    Cursor cursor =
+        Cursor.of(
+            new LogPosition(1L << 40, Integer.MAX_VALUE), LogPosition.START, new LogPosition(1, 0));
+
+    Golden.of(Format.CURSOR.id()).pin("cursor.txt", cursor.toString());
+    assertThat(Cursor.parse(cursor.toString())).isEqualTo(cursor);
+  }
+
   @Test
   void aBatchRequestIsWrittenAndReadAsItWas() {
     var random = new Random(1);

@@ -87,7 +87,7 @@ class ReadersFuzzTest {
         seeds(
             random -> {
               var block = Samples.blockOf(Samples.verdicts(random), new VerdictBlock.Builder());
-              return new VerdictFrame.Verdicts(1, 7, block).encode();
+              return new VerdictFrame.Verdicts(1, 7, 77, block).encode();
             }));
   }
 

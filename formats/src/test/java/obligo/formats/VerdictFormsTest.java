@@ -55,7 +55,7 @@ class VerdictFormsTest {
       List<Given> given = Samples.verdicts(random);
       int from = random.nextInt(given.size() + 1);
       Verdicts frame =
-          new Verdicts(0, 100, Samples.blockOf(given, builder))
+          new Verdicts(0, 100, 77, Samples.blockOf(given, builder))
               .select(100 + from / 2, (rule, _, _, _) -> rule % 2 == 0)
               .select(100 + from, (_, _, _, verdict) -> verdict != UNDECIDED);
       List<Integer> expected =
@@ -123,17 +123,17 @@ class VerdictFormsTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     VerdictJson json = new VerdictJson(Samples.VOCABULARY, VERSIONS, out);
 
-    Cursor after = json.write(new Verdicts(1, 34, builder.build()), Cursor.of(5, 34, 0));
+    Cursor after = json.write(new Verdicts(1, 34, 77, builder.build()), cursor(5, 34, 0));
     json.flush();
 
-    assertThat(after).isEqualTo(Cursor.of(5, 37, 0)).isEqualTo(Cursor.parse("c5_11_0_"));
+    assertThat(after).isEqualTo(cursor(5, 37, 0)).isEqualTo(Cursor.parse("c2-5.25_11.25_0_"));
     assertThat(out.toString(UTF_8))
         .isEqualTo(
             """
-            {"rule":"b","node":"s0","epoch":9,"index":4,"verdict":"met","version":1,"cursor":"c5_z_0_"}
+            {"rule":"b","node":"s0","epoch":9,"index":4,"verdict":"met","version":1,"cursor":"c2-5.25_z.25_0_"}
             {"rule":"c","node":"r0","epoch":10,"index":0,"verdict":"broken","version":2,\
-            "cursor":"c5_10_0_","trigger":{"type":"note","text":"\\u00E9\\""},"reason":"too late"}
-            {"rule":"b","epoch":11,"verdict":"undecided","version":2,"cursor":"c5_11_0_","reason":"a gap"}
+            "cursor":"c2-5.25_10.25_0_","trigger":{"type":"note","text":"\\u00E9\\""},"reason":"too late"}
+            {"rule":"b","epoch":11,"verdict":"undecided","version":2,"cursor":"c2-5.25_11.25_0_","reason":"a gap"}
             """);
   }
 
@@ -141,7 +141,7 @@ class VerdictFormsTest {
   void aQuerySurvivesItsUrl() {
     VerdictQuery query =
         VerdictQuery.ALL
-            .after(Cursor.of(1, 2))
+            .after(cursor(1, 2))
             .following()
             .withOnly(BROKEN, UNDECIDED)
             .withRules("a", "b")
@@ -173,8 +173,11 @@ class VerdictFormsTest {
   @ParameterizedTest
   @CsvSource({
     "after, garbage, is not a cursor",
-    "after, c1_2, is not a cursor",
-    "after, c1_, not from this log",
+    "after, c2-1.a_2.b, is not a cursor",
+    "after, c2-1_2_, is not a cursor",
+    "after, c1_2_, another format of cursors",
+    "after, c3-0_0_, another format of cursors",
+    "after, c2-1.a_, not from this log",
     "follow, yes, must match",
     "only, bad, only takes",
     "partition, 2, numbered from 0 to 1",
@@ -190,5 +193,13 @@ class VerdictFormsTest {
             })
         .isInstanceOf(BadInput.class)
         .hasMessageContaining(complaint);
+  }
+
+  /** In the history that all verdicts here have. */
+  private static Cursor cursor(long... counts) {
+    return Cursor.of(
+        Arrays.stream(counts)
+            .mapToObj(count -> new LogPosition(count, 77))
+            .toArray(LogPosition[]::new));
   }
 }

@@ -69,10 +69,15 @@ paths:
         - {name: partition, in: query, description: Read only this partition., schema: {type: integer}}
       responses:
         "200":
-          description: One verdict a line, unless `Accept` asks for the binary form. A read that fails is cut short.
+          description: >-
+            One verdict a line, unless `Accept` asks for the binary form. A read that fails is cut short.
+            If the cursor is refused after a followed read has begun, the last line is the problem of a 410.
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/LoggedVerdict"}}
             application/x-obligo-verdicts: {}
+        "410":
+          description: The cursor is from another cluster, from a history that a restore has undone, or older than what is kept.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -823,6 +828,13 @@ components:
               partition: {type: integer}
               first: {type: integer, format: int64}
               end: {type: integer, format: int64}
+              recent:
+                type: object
+                description: A little before the end, with the id of its history.
+                required: [count, history]
+                properties:
+                  count: {type: integer, format: int64}
+                  history: {type: integer}
               counts: {$ref: "#/components/schemas/Counts"}
               origins: {$ref: "#/components/schemas/Percentiles"}
 

@@ -97,8 +97,11 @@ class ApiTest {
     problem(cluster.post("c", "{'node':'c','epoch':0}\n{'node':'a','epoch':0}"), 400);
     problem(cluster.post("c", " ".repeat(17 << 20)), 413);
     problem(cluster.get("c", "/v1/verdicts?after=!"), 400);
-    assertThat(problem(cluster.get("c", "/v1/verdicts?after=czzz_zzz_"), 400).get("detail").text())
-        .contains("past the end");
+    assertThat(
+            problem(cluster.get("c", "/v1/verdicts?after=c2-zzz.a_zzz.a_"), 410)
+                .get("detail")
+                .text())
+        .contains("not from this log's history");
     problem(cluster.get("c", "/v1/verdicts?node=nobody"), 400);
     problem(cluster.get("c", "/v1/nodes/nobody/position"), 404);
     problem(cluster.get("c", "/v2"), 404);

@@ -150,6 +150,18 @@ class ConsoleTest {
     }
   }
 
+  @Test
+  void whenItsCursorIsRefusedTheFeedSaysSoAndBeginsAgain() throws IOException {
+    try (var fake = new FullSizeFake()) {
+      fake.refuses.set(true);
+      signIn(fake.url());
+
+      browser.sees("[role=alert]", "undone");
+      browser.sees(".feed li:first-child", "epoch 49,999");
+      browser.click("#sign-out");
+    }
+  }
+
   private void signIn(URI url) {
     browser.open(URI.create(url + "#token=" + cluster.token));
   }

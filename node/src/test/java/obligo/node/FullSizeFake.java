@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import obligo.node.report.Activity.Percentiles;
@@ -31,6 +32,12 @@ final class FullSizeFake implements AutoCloseable {
   static final int RULES = 5000;
   static final int BROKEN = 50_000;
   static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+  private static final String REFUSAL =
+      "{\"title\":\"Gone\",\"status\":410,\"detail\":\"undone\"}\n";
+
+  /** Whether the next read of the log ends as one does that outlives a restore. */
+  final AtomicBoolean refuses = new AtomicBoolean();
 
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -53,7 +60,8 @@ final class FullSizeFake implements AutoCloseable {
           case "/v1/catalog" ->
               ReportJson.write(new RuleCatalog(1, list(RULES, FullSizeFake::rule)));
           case "/v1/counts" -> ReportJson.write(counts());
-          case "/v1/verdicts" -> verdicts();
+          case "/v1/verdicts" ->
+              refuses.getAndSet(false) ? verdict(0, BROKEN) + REFUSAL : verdicts();
           default -> file(path);
         };
     String type = path.substring(path.lastIndexOf('.') + 1).replace("js", "javascript");

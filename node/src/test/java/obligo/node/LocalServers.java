@@ -8,12 +8,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
@@ -38,7 +38,7 @@ final class LocalServers implements AutoCloseable {
   final Secrets secrets;
   final String token;
   final HttpClient http;
-  private final Map<String, Server> running = new HashMap<>();
+  private final Map<String, Server> running = new ConcurrentHashMap<>();
 
   LocalServers(Path folder, Settings settings) throws IOException {
     this(folder, settings, RULES);

@@ -11,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.model.BadInput;
+import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
@@ -101,6 +103,80 @@ class ServerTest {
     Await.until(
         "a serves again", () -> cluster.get("a", "/v1/nodes/a/position").statusCode() == 200);
     assertThat(cluster.get("a", "/v1/nodes/a/position").body()).startsWith("{\"epoch\":2,");
+  }
+
+  @Test
+  void aRestoreOfOnePartitionEndsAFollowedReadAndRefusesOnlyTheCursorsThatItUndid()
+      throws Exception {
+    cluster.startAll();
+    String beforeCopy = cursor(breakRuleAt(0));
+    whileTheLogIsStopped(partition -> copy(partition, partition.resolveSibling("copy")));
+    String undone = cursor(breakRuleAt(3));
+    var request =
+        cluster.request("c", "/v1/verdicts?follow=true&after=" + beforeCopy, cluster.token).build();
+    Iterator<String> followed =
+        cluster.http.send(request, HttpResponse.BodyHandlers.ofLines()).body().iterator();
+    assertThat(cursor(followed.next())).isEqualTo(undone);
+
+    whileTheLogIsStopped(
+        partition -> {
+          Files.move(partition, partition.resolveSibling("undone"));
+          Files.move(partition.resolveSibling("copy"), partition);
+        });
+
+    assertThat(followed.next()).contains("\"status\":410", "partition 0", "restored");
+    for (String node : List.of("a", "b", "c")) {
+      cluster.stop(node);
+      cluster.start(node);
+    }
+    breakRuleAt(6);
+    for (String process : List.of("a", "log-0", "log-1")) {
+      assertThat(cluster.get(process, "/v1/verdicts?after=" + undone).statusCode()).isEqualTo(410);
+      assertThat(read(process, "after=" + beforeCopy)).hasSize(2);
+    }
+    assertThat(read("a", "partition=1&after=" + undone)).isEmpty();
+  }
+
+  private interface Change {
+    void make(Path partition) throws IOException;
+  }
+
+  /** Changes each replica's folder of partition 0. */
+  private void whileTheLogIsStopped(Change change) throws IOException {
+    Deployment deployment = cluster.deployment();
+    int hub = deployment.layout().hub(0);
+    deployment.seats(hub).parallelStream().forEach(cluster::stop);
+    for (String process : deployment.seats(hub)) {
+      change.make(Path.of(deployment.process(process).data(), "partition-" + hub));
+    }
+    deployment.seats(hub).forEach(cluster::start);
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  /** Has a ask in vain, and gives the line of that verdict. */
+  private String breakRuleAt(int epoch) {
+    String epochs = "'epoch':%d,'through':%d".formatted(epoch, epoch + 2);
+    save("a", "{'node':'a'," + epochs + ",'events':[{'type':'ask','id':1}]}");
+    save("b", "{'node':'b'," + epochs + "}");
+    List<String> found = new ArrayList<>();
+    Await.until(
+        "epoch " + epoch + " has its verdict",
+        () ->
+            found.addAll(
+                cluster
+                    .get("c", "/v1/verdicts")
+                    .body()
+                    .lines()
+                    .filter(line -> line.contains("\"epoch\":" + epoch + ","))
+                    .toList()));
+    return found.getFirst();
   }
 
   @Test

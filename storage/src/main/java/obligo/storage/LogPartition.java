@@ -3,6 +3,7 @@ package obligo.storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import obligo.formats.LogPosition;
 import obligo.language.Rulebook;
 import obligo.verdicts.Partition;
 
@@ -31,11 +32,20 @@ public interface LogPartition {
   CompletableFuture<Long> committedEnd();
 
   /**
+   * Whether the log passes through that position. A replica that is behind must not refuse a good
+   * one, so the answer is no only after it has caught up. Fails as {@link #committedEnd} does.
+   */
+  CompletableFuture<Boolean> contains(LogPosition position);
+
+  /** The position so many verdicts before the {@link #end}, or else at the {@link #first}. */
+  LogPosition beforeEnd(long verdicts);
+
+  /**
    * The blocks from the one that holds verdict {@code from}: about {@code maxBytes} of them, and at
    * least one unless {@code from} is at or past the {@link #end}. May wait for the disk.
    *
    * @throws IOException if this replica cannot serve them now; another may
-   * @throws obligo.model.BadInput if {@code from} is older than what is kept
+   * @throws obligo.formats.CursorRefused if {@code from} is older than what is kept
    */
   List<StoredBlock> read(long from, int maxBytes) throws IOException;
 

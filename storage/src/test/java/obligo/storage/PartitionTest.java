@@ -11,13 +11,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
-import obligo.model.BadInput;
+import obligo.formats.CursorRefused;
+import obligo.formats.LogPosition;
 import obligo.verdicts.Partition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,8 +146,128 @@ class PartitionTest {
       assertHolds(cluster.at(2), 3 * CHUNK, 5 * CHUNK);
       assertThat(cluster.at(2).first()).isEqualTo(3 * CHUNK);
       await("the files are gone", () -> cluster.files(2, ".*chunk").size() == 2);
-      assertThatThrownBy(() -> cluster.at(2).read(0, 1)).isInstanceOf(BadInput.class);
+      assertThatThrownBy(() -> cluster.at(2).read(0, 1)).isInstanceOf(CursorRefused.class);
+      LogPosition oldest = cluster.at(2).beforeEnd(Long.MAX_VALUE);
+      assertThat(oldest.count()).isEqualTo(3 * CHUNK);
+      assertThat(contains(cluster, 2, oldest)).isTrue();
     }
+  }
+
+  @Test
+  void aPositionIsRefusedOnceARestoreHasUndoneItEvenIfTheLogRegrowsTheSame() throws IOException {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      fill(cluster, 0, 1);
+      LogPosition beforeCopy = endAt(cluster, CHUNK + 10);
+      cluster.killAll();
+      for (int seat : cluster.seats()) {
+        cluster.backUp(seat);
+      }
+      LogPosition undone = endAt(cluster.startAll(), CHUNK + 20);
+      cluster.killAll();
+      for (int seat : cluster.seats()) {
+        cluster.rollBack(seat);
+      }
+
+      assertThat(contains(cluster.startAll(), 0, undone)).isFalse();
+      LogPosition regrown = endAt(cluster, CHUNK + 20);
+      fill(cluster, 1, 3);
+      cluster.kill(1);
+      cluster.wipe(1);
+      cluster.start(1);
+      for (int seat : cluster.seats()) {
+        assertThat(contains(cluster, seat, undone)).isFalse();
+        assertThat(contains(cluster, seat, beforeCopy)).isTrue();
+        assertThat(contains(cluster, seat, regrown)).isTrue();
+        // As a reader would have, had the copy been taken while its leader went on logging.
+        assertThat(contains(cluster, seat, new LogPosition(CHUNK + 11, beforeCopy.history())))
+            .isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aReplicaThatIsBehindNeverRefusesAGoodPosition() {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      logUpTo(cluster, 10);
+      int old = cluster.leader();
+      cluster.cutOff(old);
+      LogPosition ahead = endAt(cluster, 20);
+
+      assertThat(cluster.at(old).contains(ahead)).failsWithin(Cluster.PATIENCE);
+      cluster.revive(old);
+      assertThat(contains(cluster, old, ahead)).isTrue();
+    }
+  }
+
+  @Test
+  void aBuildThatCannotReadWhatWasOnceAppliedStops() {
+    AtomicLong unreadable = new AtomicLong(-1);
+    try (var cluster = Partitions.rejecting(root, unreadable::get).startAll()) {
+      logUpTo(cluster, 10);
+      logUpTo(cluster, 20);
+      long last = cluster.at(cluster.leader()).status().applied();
+      await(
+          "the last verdicts have their checksum",
+          () ->
+              cluster.seats().stream()
+                  .allMatch(seat -> cluster.at(seat).status().applied() > last));
+      cluster.killAll();
+
+      unreadable.set(20);
+      cluster.startAll();
+
+      assertThat(
+              CompletableFuture.anyOf(
+                  cluster.store(0).unreadable(),
+                  cluster.store(1).unreadable(),
+                  cluster.store(2).unreadable()))
+          .succeedsWithin(Cluster.PATIENCE)
+          .asString()
+          .contains("partition-7", "other verdicts");
+      cluster.killAll();
+      unreadable.set(-1);
+      assertHolds(cluster.startAll().at(0), 0, 20);
+    }
+  }
+
+  @Test
+  void aCommandThatNoReplicaCouldEverReadStopsNone() {
+    try (var cluster = Partitions.rejecting(root, () -> 15).startAll()) {
+      logUpTo(cluster, 10);
+      int leader = cluster.leader();
+      cluster.at(leader).proposer(cluster.termLed(leader)).propose(bytes(15), _ -> {});
+      logUpTo(cluster, 20);
+      cluster.killAll();
+
+      logUpTo(cluster.startAll(), 30);
+
+      for (int seat : cluster.seats()) {
+        assertHolds(cluster.at(seat), 0, 30);
+        assertThat(cluster.store(seat).unreadable()).isNotDone();
+      }
+    }
+  }
+
+  private static LogPosition endAt(Cluster<LogPartition> cluster, long end) {
+    logUpTo(cluster, end);
+    LogPartition log = cluster.at(cluster.leader());
+    assertHolds(log, end - 1, end);
+    return log.beforeEnd(0);
+  }
+
+  /** Asks until the replica can say. */
+  private static boolean contains(Cluster<LogPartition> cluster, int seat, LogPosition position) {
+    List<Boolean> answer = new ArrayList<>();
+    await(
+        "it can say",
+        () ->
+            cluster
+                .at(seat)
+                .contains(position)
+                .thenApply(answer::add)
+                .exceptionally(_ -> false)
+                .join());
+    return answer.getFirst();
   }
 
   private static void fill(Cluster<LogPartition> cluster, int fromChunk, int toChunk) {

@@ -7,7 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import obligo.formats.VerdictBlock;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
@@ -23,14 +26,20 @@ final class Partitions {
    */
   private static final class Counter implements Clerk {
     private final LongConsumer beforeVerdict;
+    private final LongSupplier unreadable;
     private long next;
 
-    Counter(LongConsumer beforeVerdict) {
+    Counter(LongConsumer beforeVerdict, LongSupplier unreadable) {
       this.beforeVerdict = beforeVerdict;
+      this.unreadable = unreadable;
     }
 
     @Override
-    public byte[] apply(byte[] command, VerdictSink sink) {
+    public byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected) {
+      if (number(command) == unreadable.getAsLong()) {
+        onRejected.accept("command " + number(command));
+        return save();
+      }
       for (long end = number(command); next < end; next++) {
         beforeVerdict.accept(next);
         sink.accept(0, 0, next, 0, Verdict.MET, null);
@@ -55,12 +64,20 @@ final class Partitions {
 
   /** Tells {@code beforeVerdict} the number of each verdict that a replica is about to log. */
   static Cluster<LogPartition> cluster(Path root, LongConsumer beforeVerdict) {
+    return cluster(root, () -> new Counter(beforeVerdict, () -> -1));
+  }
+
+  /** Its replicas reject the one command that the supplier names. */
+  static Cluster<LogPartition> rejecting(Path root, LongSupplier unreadable) {
+    return cluster(root, () -> new Counter(_ -> {}, unreadable));
+  }
+
+  private static Cluster<LogPartition> cluster(Path root, Supplier<Clerk> clerks) {
     return new Cluster<>(
         root,
         3,
         (store, group, host) ->
-            store.openPartition(
-                group, () -> new Counter(beforeVerdict), () -> new Rulebook(List.of()), host));
+            store.openPartition(group, clerks, () -> new Rulebook(List.of()), host));
   }
 
   static byte[] bytes(long number) {

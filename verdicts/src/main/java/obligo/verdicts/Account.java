@@ -90,7 +90,7 @@ final class Account {
   }
 
   /** Takes what is new of a segment, unless something before it is missing. */
-  Message append(Message.Segment segment, VerdictSink sink) {
+  Message append(Message.Segment segment, VerdictSink sink, Consumer<String> onRejected) {
     if (segment.incarnation() != incarnation) {
       return new Message.Deposed(Math.min(segment.incarnation(), incarnation - 1), SUCCEEDED);
     }
@@ -100,17 +100,17 @@ final class Account {
       partial.writeRaw(segment.bytes(), (int) known, length);
       offset += length;
       if (partial.size() >= awaited) {
-        applyWholeRecords(sink);
+        applyWholeRecords(sink, onRejected);
       }
     }
     return receipt();
   }
 
   /** Takes up a new version, if there is one, and tries again what was held back. */
-  void resume(VerdictSink sink, Consumer<Envelope> reply) {
+  void resume(VerdictSink sink, Consumer<String> onRejected, Consumer<Envelope> reply) {
     docket.learn(amendments.rulebook());
     if (held) {
-      applyWholeRecords(sink);
+      applyWholeRecords(sink, onRejected);
       reply.accept(new Envelope(owner, seat, receipt()));
     }
   }
@@ -183,7 +183,7 @@ final class Account {
     codec = new RecordCodec(docket);
   }
 
-  private void applyWholeRecords(VerdictSink sink) {
+  private void applyWholeRecords(VerdictSink sink, Consumer<String> onRejected) {
     byte[] bytes = partial.toByteArray();
     int from = 0;
     awaited = 0;
@@ -205,10 +205,14 @@ final class Account {
         report = codec.decode(record);
         docket.check(report);
         from = in.position();
-      } catch (RuntimeException e) {
-        // Not only BadInput: what one replica cannot read, none can, and all would stop for good.
+      } catch (RecordCodec.OutdatedRules e) {
         // The docket is untouched, but the codec has lost step. A new lease starts a new one.
         restartStream("the log refused a record: " + e.getMessage());
+        return;
+      } catch (RuntimeException e) {
+        // Not only BadInput: a record that threw here would stop every replica after every restart.
+        onRejected.accept("a record of participant " + owner + ": " + e);
+        restartStream("the log could not read a record");
         return;
       }
       docket.follow(report, sink);

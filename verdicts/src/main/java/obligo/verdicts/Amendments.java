@@ -4,6 +4,7 @@ import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
@@ -42,7 +43,7 @@ final class Amendments {
    *
    * @param furthest the first epoch that no docket has declared
    */
-  void apply(Message.Motion motion, long furthest) {
+  void apply(Message.Motion motion, long furthest, Consumer<String> onRejected) {
     switch (motion) {
       case Message.Prepare(int number, int version, int margin) -> {
         if (number > attempt && version == rulebook.version()) {
@@ -57,8 +58,13 @@ final class Amendments {
         }
       }
       case Message.Enact(int number, Message.Version version) -> {
-        if (number == attempt && limit != FOREVER && version.notice() >= limit && add(version)) {
-          limit = FOREVER;
+        if (number == attempt && limit != FOREVER && version.notice() >= limit) {
+          try {
+            add(version);
+            limit = FOREVER;
+          } catch (BadInput e) {
+            onRejected.accept("version " + version.number() + " of the rules: " + e.getMessage());
+          }
         }
       }
     }
@@ -76,9 +82,10 @@ final class Amendments {
     attempt = in.readInt();
     limit = in.readAtMost(FOREVER);
     for (int left = in.readCount(); left > 0; left--) {
-      if (!(Message.parse(in.readBytes()) instanceof Message.Version version && add(version))) {
+      if (!(Message.parse(in.readBytes()) instanceof Message.Version version)) {
         throw in.bad("a version cannot be read");
       }
+      add(version);
     }
   }
 
@@ -96,13 +103,8 @@ final class Amendments {
     return book.extend(version.notice(), version.start(), version.text());
   }
 
-  private boolean add(Message.Version version) {
-    try {
-      rulebook = extend(rulebook, version);
-    } catch (BadInput _) {
-      return false;
-    }
+  private void add(Message.Version version) {
+    rulebook = extend(rulebook, version);
     versions.add(version);
-    return true;
   }
 }

@@ -46,11 +46,15 @@ public final class Register {
   /**
    * Applies a committed command, gives its verdicts to the sink, and returns the reply. Never
    * throws: a malformed command does nothing, and a malformed record costs its sender the lease.
+   *
+   * @param onRejected told of each thing that could not be read. Either its sender is at fault, or
+   *     this build reads it otherwise than the build that first applied it. Only the caller can
+   *     tell which, by comparing with what the leader made of the same command
    */
-  public byte[] apply(byte[] command, VerdictSink sink) {
+  public byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected) {
     var reply = new ByteWriter();
-    for (Envelope envelope : parse(command)) {
-      apply(envelope, sink, answer -> answer.write(reply));
+    for (Envelope envelope : parse(command, onRejected)) {
+      apply(envelope, sink, onRejected, answer -> answer.write(reply));
     }
     return reply.toByteArray();
   }
@@ -109,7 +113,8 @@ public final class Register {
     return new ByteReader(in.readNBytes(Math.max(0, in.readInt())));
   }
 
-  private void apply(Envelope envelope, VerdictSink sink, Consumer<Envelope> reply) {
+  private void apply(
+      Envelope envelope, VerdictSink sink, Consumer<String> onRejected, Consumer<Envelope> reply) {
     int owner = envelope.owner();
     int seat = envelope.seat();
     switch (envelope.message()) {
@@ -120,9 +125,11 @@ public final class Register {
       case Message.Motion motion -> {
         int known = amendments.versions().size();
         amendments.apply(
-            motion, accounts.values().stream().mapToLong(Account::next).max().orElse(0));
+            motion,
+            accounts.values().stream().mapToLong(Account::next).max().orElse(0),
+            onRejected);
         tellStance(known, reply);
-        accounts.values().forEach(each -> each.resume(sink, reply));
+        accounts.values().forEach(each -> each.resume(sink, onRejected, reply));
       }
       case Message.Request request when request.fingerprint() != fingerprint || !serves(owner) -> {
         var refused = new Message.Refused(request.nonce(), mismatch("participant " + owner));
@@ -135,10 +142,13 @@ public final class Register {
       case Message.Segment segment -> {
         Account account = accounts.get(owner);
         if (account != null) {
-          reply.accept(new Envelope(owner, seat, account.append(segment, sink)));
+          reply.accept(new Envelope(owner, seat, account.append(segment, sink, onRejected)));
         }
       }
-      default -> {}
+      default ->
+          onRejected.accept(
+              "a message that is not for the log: "
+                  + envelope.message().getClass().getSimpleName());
     }
   }
 
@@ -165,13 +175,14 @@ public final class Register {
         .formatted(who, partition);
   }
 
-  private static List<Envelope> parse(byte[] command) {
+  private static List<Envelope> parse(byte[] command, Consumer<String> onRejected) {
     List<Envelope> envelopes = new ArrayList<>();
     try {
       for (var in = new ByteReader(command); in.hasMore(); ) {
         envelopes.add(Envelope.read(in));
       }
     } catch (BadInput e) {
+      onRejected.accept("a command: " + e.getMessage());
       return List.of();
     }
     return envelopes;

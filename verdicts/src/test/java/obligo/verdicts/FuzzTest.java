@@ -104,6 +104,21 @@ class FuzzTest {
   }
 
   @Test
+  void whatTheRegisterCannotReadIsReported() {
+    var log = new Log(Rulebook.of(Samples.rules(new Random(1), 5)));
+    log.lease(0, 1, 1);
+
+    log.apply(command(0, new Message.Segment(1, 0, new byte[] {3, 0, 0, 0})));
+    log.apply(new byte[] {0, 0, 99});
+    log.apply(new Message.Prepare(1, 1, 0));
+    log.apply(new Message.Enact(1, new Message.Version(2, 5, 5, new byte[] {1})));
+
+    assertThat(log.rejected)
+        .map(what -> what.substring(0, what.indexOf(':')))
+        .containsExactly("a record of participant 0", "a command", "version 2 of the rules");
+  }
+
+  @Test
   void theDocketRefusesASecondVerdictWhateverTheCodecSays() {
     var rules = Rulebook.of(Samples.compile("rule r on h: hold at all expect ping at b"));
     var docket = new Docket(Samples.LAYOUT, 0, rules);

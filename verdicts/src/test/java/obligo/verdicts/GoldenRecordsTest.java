@@ -24,6 +24,7 @@ import obligo.model.VerdictSink;
 import obligo.verdicts.docket.Docket;
 import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -117,7 +118,7 @@ class GoldenRecordsTest {
           said.append(List.of(rule, node, epoch, index, verdict, describe(evidence)));
         };
     for (int done = 1; done <= commands.size(); done++) {
-      byte[] reply = register.apply(commands.get(done - 1), sink);
+      byte[] reply = register.apply(commands.get(done - 1), sink, Assertions::fail);
       said.append(Arrays.toString(reply));
       if (done % 50 == 0 || done == commands.size()) {
         String hash = HexFormat.of().formatHex(Sha256.of(said.toString()), 0, 8);

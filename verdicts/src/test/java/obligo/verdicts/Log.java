@@ -26,6 +26,7 @@ final class Log {
   record Outcome(Verdict verdict, @Nullable Evidence evidence) {}
 
   final Map<Instance, Outcome> verdicts = new HashMap<>();
+  final List<String> rejected = new ArrayList<>();
   Consumer<byte[]> onCommand = _ -> {};
   private final Rulebook rulebook;
   private Register register;
@@ -48,7 +49,8 @@ final class Log {
           if (verdicts.put(instance, new Outcome(verdict, evidence)) != null) {
             throw new AssertionError("A second verdict for " + instance);
           }
-        });
+        },
+        rejected::add);
   }
 
   byte[] snapshot() {

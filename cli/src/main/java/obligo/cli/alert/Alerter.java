@@ -12,6 +12,7 @@ import obligo.client.Endpoints;
 import obligo.client.Operator;
 import obligo.client.Subscriber;
 import obligo.client.Unavailable;
+import obligo.formats.CursorRefused;
 import obligo.formats.VerdictQuery;
 import obligo.model.Verdict;
 import obligo.node.report.ReportJson;
@@ -21,6 +22,7 @@ import obligo.node.watch.RuleCatalog;
 final class Alerter {
   private static final Duration TURN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(8);
+  private static final Duration REFUSAL_LASTS = Duration.ofHours(1);
 
   /**
    * How alerts are timed.
@@ -61,12 +63,31 @@ final class Alerter {
       tasks.submit(this::lookForStalls);
       switch (tasks.take().exceptionNow()) {
         case IOException failure -> throw failure;
+        case CursorRefused refused -> throw giveUp(refused, file);
         case RuntimeException failure -> throw failure;
         case Throwable failure -> throw new IllegalStateException(failure);
       }
     } finally {
       threads.forEach(Thread::interrupt);
     }
+  }
+
+  /** Nobody watches this program's output, so its last act is to page somebody. */
+  private CursorRefused giveUp(CursorRefused refused, Path file) {
+    String why =
+        refused.getMessage()
+            + ". To alert again, delete "
+            + file
+            + ", and give such a cursor as --after, or none";
+    long nowMs = System.currentTimeMillis();
+    send(
+        List.of(
+            new Alert(
+                Map.of("alertname", "ObligoCursorRefused"),
+                Map.of("summary", "Broken rules are no longer reported", "description", why),
+                nowMs,
+                nowMs + REFUSAL_LASTS.toMillis())));
+    return new CursorRefused(why);
   }
 
   private Void deliver(Subscriber subscriber, Episodes episodes, Path file)

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import obligo.formats.Cursor;
 import obligo.formats.DurableFiles;
+import obligo.formats.Format;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.node.report.ReportJson;
@@ -17,9 +18,13 @@ import tools.jackson.core.JacksonException;
  * The cursor file: a place in the log, with the episodes of all that lies before it. The two are
  * saved as one, so whichever bookmark a crash leaves, no verdict is missed or counted twice.
  */
-record Bookmark(@Nullable String cursor, List<Episode> episodes) {
+record Bookmark(int format, @Nullable String cursor, List<Episode> episodes) {
   Bookmark {
     episodes = List.copyOf(episodes);
+  }
+
+  Bookmark(@Nullable String cursor, List<Episode> episodes) {
+    this(Format.ALERT_FILE.version(), cursor, episodes);
   }
 
   static Optional<Bookmark> read(Path file) throws IOException {
@@ -28,10 +33,17 @@ record Bookmark(@Nullable String cursor, List<Episode> episodes) {
     }
     try {
       String text = Files.readString(file);
-      var _ = Json.parse(text).get("episodes");
+      Json json = Json.parse(text);
+      var _ = json.get("episodes");
+      Format.ALERT_FILE.require(json.find("format").map(Json::integer).orElse(0L));
       return Optional.of(ReportJson.read(text, Bookmark.class));
     } catch (BadInput | JacksonException e) {
-      throw new BadInput(file + " is not a cursor file. Delete it to begin again");
+      throw new BadInput(
+          file
+              + " is not a cursor file that this build can read ("
+              + e.getMessage()
+              + "). Delete it to begin again",
+          e);
     }
   }
 

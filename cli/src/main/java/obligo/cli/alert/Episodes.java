@@ -34,7 +34,7 @@ final class Episodes {
     Cursor furthest = Optional.ofNullable(cursor).orElse(read);
     for (int partition = 0; partition < read.partitions(); partition++) {
       furthest =
-          furthest.with(partition, Math.max(furthest.count(partition), read.count(partition)));
+          furthest.with(partition, furthest.position(partition).orLater(read.position(partition)));
     }
     cursor = furthest;
   }

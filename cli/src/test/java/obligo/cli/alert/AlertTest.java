@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,6 +80,20 @@ class AlertTest {
       send(1, "'epoch':20,'through':199");
       await("the rest break", () -> broken().equals(Map.of("answered", "3500", "soon", "3500")));
       await("b is resolved", () -> stalled().isEmpty());
+
+      alerter.destroyForcibly().waitFor();
+      new Bookmark("c2-1.a_1.a_", List.of()).write(folder.resolve("cursor.json"));
+      alerter = startAlerter();
+      assertThat(alerter.onExit())
+          .succeedsWithin(Duration.ofMinutes(1))
+          .extracting(Process::exitValue)
+          .isEqualTo(2);
+      assertThat(alertmanager.alerts("ObligoCursorRefused"))
+          .singleElement()
+          .satisfies(
+              alert ->
+                  assertThat(texts(alert, "annotations").get("description"))
+                      .contains("history", "cursor.json"));
     } finally {
       alerter.destroyForcibly().waitFor();
     }

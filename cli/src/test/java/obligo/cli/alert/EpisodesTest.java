@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import obligo.client.LoggedVerdict;
 import obligo.formats.Cursor;
+import obligo.formats.LogPosition;
 import obligo.model.BadInput;
 import obligo.model.Verdict;
 import org.junit.jupiter.api.Test;
@@ -51,9 +53,9 @@ class EpisodesTest {
   @Test
   void theCursorPassesVerdictsThatWereMetAndNeverGoesBack() {
     episodes.add(broken(5), 0);
-    episodes.readTo(Cursor.of(3, 70));
+    episodes.readTo(cursor(3, 70));
 
-    assertThat(episodes.bookmark(0).after()).contains(Cursor.of(5, 70));
+    assertThat(episodes.bookmark(0).after()).contains(cursor(5, 70));
   }
 
   @Test
@@ -75,6 +77,14 @@ class EpisodesTest {
         Verdict.BROKEN,
         Map.of(),
         Optional.empty(),
-        Cursor.of(number, 0));
+        cursor(number, 0));
+  }
+
+  /** In the history that all verdicts here have. */
+  private static Cursor cursor(long... counts) {
+    return Cursor.of(
+        Arrays.stream(counts)
+            .mapToObj(count -> new LogPosition(count, 77))
+            .toArray(LogPosition[]::new));
   }
 }

@@ -28,6 +28,9 @@ import obligo.verdicts.Register;
 public final class PartitionReplica extends Replica {
   private static final Duration AMENDING = Duration.ofSeconds(8);
 
+  /** How far back in each partition the console looks for verdicts that were not met. */
+  private static final long RECENT_VERDICTS = 1_000_000;
+
   private final LogPartition log;
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
@@ -95,7 +98,12 @@ public final class PartitionReplica extends Replica {
     tend();
     Counts counts = Counts.of(tally.totals());
     return new Activity.Output(
-        number(), log.first(), log.end(), counts, tally.origins().orElse(null));
+        number(),
+        log.first(),
+        log.end(),
+        log.beforeEnd(RECENT_VERDICTS),
+        counts,
+        tally.origins().orElse(null));
   }
 
   @Override

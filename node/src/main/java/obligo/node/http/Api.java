@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
+import obligo.formats.CursorRefused;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
@@ -130,6 +131,7 @@ public final class Api {
   private static Problem problemOf(RuntimeException failure, Request request) {
     return switch (failure) {
       case Problem problem -> problem;
+      case CursorRefused refused -> Problem.gone(String.valueOf(refused.getMessage()));
       case BadInput bad -> Problem.badRequest(String.valueOf(bad.getMessage()));
       default -> {
         LOG.error("{} {} failed", request.method(), request.path(), failure);

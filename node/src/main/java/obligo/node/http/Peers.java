@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
+import obligo.formats.CursorRefused;
 import obligo.formats.Json;
 import obligo.formats.VerdictFrame;
 import obligo.model.BadInput;
@@ -114,8 +115,9 @@ final class Peers {
       int status = connection.getResponseCode();
       if (status != 200) {
         String problem = problemIn(connection);
-        if (status == 400) {
-          throw new BadInput(Json.parse(problem).get("detail").text());
+        if (status == 400 || status == CursorRefused.STATUS) {
+          String detail = Json.parse(problem).get("detail").text();
+          throw status == 400 ? new BadInput(detail) : new CursorRefused(detail);
         }
         throw new IOException(process + " answered " + status);
       }

@@ -3,6 +3,7 @@ package obligo.node.http;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import obligo.formats.CursorRefused;
 import obligo.formats.Json;
 import obligo.model.Position;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,10 @@ final class Problem extends RuntimeException {
 
   static Problem conflict(String detail, @Nullable Position next) {
     return new Problem(409, "Conflict", detail, Map.of(), next);
+  }
+
+  static Problem gone(String detail) {
+    return new Problem(CursorRefused.STATUS, "Gone", detail, Map.of(), null);
   }
 
   static Problem tooLarge(String detail) {

@@ -1,5 +1,7 @@
 package obligo.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -114,7 +116,9 @@ final class Verdicts {
       throws IOException, InterruptedException {
     VerdictFrame frame =
         new VerdictFrame.Start(cluster.layout().partitions(), cluster.vocabulary());
-    for (; !(frame instanceof VerdictFrame.End); frame = subscription.next()) {
+    for (;
+        !(frame instanceof VerdictFrame.End || frame instanceof VerdictFrame.Refusal);
+        frame = subscription.next()) {
       out.write(frame.encode());
       if (!subscription.hasVerdictsReady()) {
         out.flush();
@@ -133,7 +137,14 @@ final class Verdicts {
     for (var frame = subscription.next();
         !(frame instanceof VerdictFrame.End);
         frame = subscription.next()) {
-      if (frame instanceof VerdictFrame.Version version) {
+      if (frame instanceof VerdictFrame.Refusal refusal) {
+        // The status has gone, so the problem is the last line. The stream is then cut short.
+        Problem problem = Problem.gone(refusal.reason());
+        lines.flush();
+        out.write((problem.json().strip() + "\n").getBytes(UTF_8));
+        out.flush();
+        throw problem;
+      } else if (frame instanceof VerdictFrame.Version version) {
         versions.add(version);
       } else if (frame instanceof VerdictFrame.Verdicts verdicts) {
         cursor = lines.write(verdicts, cursor);

@@ -1,6 +1,7 @@
 package obligo.node.report;
 
 import java.util.List;
+import obligo.formats.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +32,16 @@ public record Activity(List<Intake> nodes, List<Output> partitions) {
    *
    * @param first the number of the oldest verdict that is kept
    * @param end the number of the next
+   * @param recent a little before the end, where the console begins to read
    * @param origins of the last few seconds' verdicts, if any could be timed
    */
   public record Output(
-      int partition, long first, long end, Counts counts, @Nullable Percentiles origins) {}
+      int partition,
+      long first,
+      long end,
+      LogPosition recent,
+      Counts counts,
+      @Nullable Percentiles origins) {}
 
   /** In milliseconds. There is no median: most verdicts that can be timed are local, and quick. */
   public record Percentiles(long p99, long max) {}

@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import obligo.formats.CursorRefused;
+import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
@@ -15,7 +18,6 @@ import obligo.formats.VerdictQuery;
 import obligo.formats.Versions;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
-import obligo.model.BadInput;
 import obligo.model.VerdictSink;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.PartitionReplica;
@@ -36,22 +38,27 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
   public Frames open(VerdictQuery query) throws IOException {
     requireLead();
     LogPartition log = replica.log();
-    long from = query.after().map(cursor -> cursor.count(replica.number())).orElseGet(log::first);
-    if (from < log.first()) {
-      throw new BadInput(
-          "the cursor is older than the verdicts that " + replica.name() + " still keeps");
+    LogPosition from =
+        query
+            .after()
+            .map(cursor -> cursor.position(replica.number()))
+            .orElseGet(() -> log.beforeEnd(Long.MAX_VALUE));
+    if (from.count() < log.first()) {
+      throw CursorRefused.olderThan(log.first());
     }
-    long end = query.follow() && from <= log.end() ? from : committedEnd();
-    if (from > end) {
-      throw new BadInput(
-          "the cursor is past the end of " + replica.name() + ": is it from this log?");
-    }
-    return new Reader(query, from, query.follow() ? Long.MAX_VALUE : end);
+    requireInHistory(from);
+    return new Reader(query, from, query.follow() ? Long.MAX_VALUE : confirmed(log.committedEnd()));
   }
 
-  private long committedEnd() throws IOException {
+  private void requireInHistory(LogPosition position) throws IOException {
+    if (!confirmed(replica.log().contains(position))) {
+      throw CursorRefused.ofAnotherHistory(replica.number());
+    }
+  }
+
+  private <T> T confirmed(CompletableFuture<T> answer) throws IOException {
     try {
-      return replica.log().committedEnd().join();
+      return answer.join();
     } catch (CompletionException e) {
       throw new IOException("no majority of " + replica.name() + " answers", e);
     }
@@ -70,12 +77,15 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     private final VerdictFilter filter;
     private final long end;
     private final VerdictBlock.Builder unsent = new VerdictBlock.Builder();
-    private long next;
+
+    /** After all that has been read. What is unsent is of the same history. */
+    private LogPosition position;
+
     private int versionsSent;
 
-    Reader(VerdictQuery query, long from, long end) {
+    Reader(VerdictQuery query, LogPosition from, long end) {
       this.filter = query.filter(cluster.vocabulary().topology(), versions);
-      this.next = from;
+      this.position = from;
       this.end = end;
     }
 
@@ -91,18 +101,25 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
       if (!ready.isEmpty()) {
         return ready.remove();
       } else if (unsent.span() > 0) {
-        return new VerdictFrame.Verdicts(replica.number(), next - unsent.span(), unsent.build());
+        return takeUnsent();
       }
-      return next >= end ? new VerdictFrame.End() : new VerdictFrame.KeepAlive();
+      return position.count() >= end ? new VerdictFrame.End() : new VerdictFrame.KeepAlive();
+    }
+
+    private VerdictFrame takeUnsent() {
+      return new VerdictFrame.Verdicts(
+          replica.number(), position.count() - unsent.span(), position.history(), unsent.build());
     }
 
     private boolean mayReadOn(long dueNanos) {
-      return next < end && unsent.span() < MOST_LEFT_OUT && dueNanos - System.nanoTime() > 0;
+      return position.count() < end
+          && unsent.span() < MOST_LEFT_OUT
+          && dueNanos - System.nanoTime() > 0;
     }
 
     private void awaitMore(long dueNanos) throws IOException {
       try {
-        log.await(next).get(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        log.await(position.count()).get(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException nothingNew) {
         // The caller sends a keep-alive.
       } catch (ExecutionException | InterruptedException e) {
@@ -111,7 +128,9 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     }
 
     private void read() throws IOException {
-      List<StoredBlock> blocks = log.read(next, READ_BYTES);
+      List<StoredBlock> blocks = log.read(position.count(), READ_BYTES);
+      // The replica may have started again on another disk while a slow subscriber held this up.
+      requireInHistory(position);
       // Taken after the blocks, the rulebook has the version of every verdict in them.
       List<Rulebook.Version> known = log.rulebook().versions();
       for (;
@@ -122,8 +141,12 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
         ready.add(version);
       }
       for (StoredBlock block : blocks) {
-        unsent.add(new VerdictBlock(block.bytes()), (int) (next - block.first()), filter);
-        next = block.end();
+        if (block.history() != position.history() && unsent.span() > 0) {
+          ready.add(takeUnsent());
+        }
+        unsent.add(
+            new VerdictBlock(block.bytes()), (int) (position.count() - block.first()), filter);
+        position = new LogPosition(block.end(), block.history());
       }
     }
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import obligo.formats.CursorRefused;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
 import obligo.model.BadInput;
@@ -62,9 +63,12 @@ public final class Subscription implements AutoCloseable {
     }
   }
 
-  /** The next frame: a keep-alive if none comes in time, and an end after the last. */
+  /** The next frame: a keep-alive if none comes in time, and an end or a refusal as the last. */
   public VerdictFrame next() throws IOException, InterruptedException {
     while (ended < tails.size()) {
+      if (failure instanceof CursorRefused refused) {
+        return new VerdictFrame.Refusal(String.valueOf(refused.getMessage()));
+      }
       requireNoFailure();
       VerdictFrame frame =
           Optional.ofNullable(queue.poll(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS))

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.Cursor;
+import obligo.formats.CursorRefused;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
 
@@ -82,6 +83,9 @@ final class Tail implements Runnable {
         if (frame instanceof VerdictFrame.Start) {
           continue;
         }
+        if (frame instanceof VerdictFrame.Refusal refusal) {
+          throw new CursorRefused(refusal.reason());
+        }
         if (frame instanceof VerdictFrame.Verdicts verdicts) {
           advance(verdicts);
         }
@@ -102,6 +106,6 @@ final class Tail implements Runnable {
       throw new IllegalStateException(
           "a replica of partition " + partition + " skipped or repeated verdicts");
     }
-    query = query.after(start.with(partition, verdicts.next()));
+    query = query.after(start.with(partition, verdicts.end()));
   }
 }

@@ -1,15 +1,16 @@
 package obligo.node.watch;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import obligo.formats.Cursor;
+import obligo.formats.LogPosition;
 import obligo.node.report.Activity;
 import obligo.node.report.Activity.Percentiles;
 import obligo.node.report.Counts;
@@ -17,8 +18,6 @@ import obligo.node.report.ProcessReport;
 
 /** The reports of the processes that answered at one time. */
 public record Look(long atMs, List<ProcessReport> reports) {
-  /** How far back in each partition the console looks for verdicts that were not met. */
-  private static final long RECENT_VERDICTS = 1_000_000;
 
   private record Pair(ProcessReport before, ProcessReport now) {}
 
@@ -67,14 +66,12 @@ public record Look(long atMs, List<ProcessReport> reports) {
 
   /** Absent unless a replica of every partition has answered. */
   Optional<Cursor> recent(int partitions) {
-    long[] counts = new long[partitions];
-    Arrays.fill(counts, -1);
+    Map<Integer, LogPosition> furthest = new TreeMap<>();
     for (Activity.Output log : outputs()) {
-      long from = Math.max(log.first(), log.end() - RECENT_VERDICTS);
-      counts[log.partition()] = Math.max(counts[log.partition()], from);
+      furthest.merge(log.partition(), log.recent(), LogPosition::orLater);
     }
-    return Arrays.stream(counts).allMatch(count -> count >= 0)
-        ? Optional.of(Cursor.of(counts))
+    return furthest.size() == partitions
+        ? Optional.of(Cursor.of(furthest.values().toArray(LogPosition[]::new)))
         : Optional.empty();
   }
 

@@ -55,8 +55,8 @@ export async function poll(path, everyMs, signal, { onAnswer, onFailure }) {
   }
 }
 
-/** Follows the verdict log until the signal, and resumes from its cursor after a failure. */
-export async function follow(query, signal, { onVerdict, onState }) {
+/** Follows the verdict log, and resumes from its cursor after a failure, unless that is refused. */
+export async function follow(query, signal, { onVerdict, onState, onCursorRefused }) {
   let after = query.after;
   while (!signal.aborted) {
     try {
@@ -65,10 +65,12 @@ export async function follow(query, signal, { onVerdict, onState }) {
       onState("live");
       for await (const line of lines(response.body)) {
         const verdict = parse(line);
+        if (verdict.status) throw new Refused(verdict.status, verdict.detail);
         after = verdict.cursor;
         onVerdict(verdict);
       }
     } catch (error) {
+      if (error.status === 410) return onCursorRefused(error.message);
       if (error.status === 400) return onState(error.message);
     }
     onState("reconnecting");

@@ -32,6 +32,7 @@ export function feed(signal, filter = {}) {
   const list = html("ol.feed", { "data-empty": "Nothing was broken or undecided of late." });
   const state = html("span.state", "connecting");
   const pause = html("button", { type: "button", onclick: togglePause }, "Pause");
+  const notice = html("p.reason", { role: "alert", hidden: true });
   let paused = false;
   let fresh = [];
   let rules = new Map();
@@ -50,6 +51,16 @@ export function feed(signal, filter = {}) {
     state.classList.toggle("live", word === "live");
   }
 
+  // What is shown may have been undone, so it goes. The notice stays until the page is left.
+  function onCursorRefused(why) {
+    fresh = [];
+    list.replaceChildren();
+    notice.hidden = false;
+    notice.textContent = `This list began again at ${new Date().toLocaleTimeString()}: ${why}.`;
+    onState("reconnecting");
+    setTimeout(start, 2000);
+  }
+
   // Rows hold still under the pointer, or nobody could click one.
   async function draw() {
     if (paused || fresh.length === 0 || list.matches(":has(li:hover), :focus-within")) return;
@@ -62,12 +73,13 @@ export function feed(signal, filter = {}) {
 
   async function start() {
     const after = (await get("v1/overview", signal).catch(() => null))?.recent_cursor;
-    if (after) follow({ ...filter, only: "broken,undecided", after }, signal, { onVerdict, onState });
+    const listeners = { onVerdict, onState, onCursorRefused };
+    if (after) follow({ ...filter, only: "broken,undecided", after }, signal, listeners);
     else if (!signal.aborted) setTimeout(start, 2000);
   }
 
   const timer = setInterval(draw, DRAW_MS);
   signal.addEventListener("abort", () => clearInterval(timer));
   start();
-  return card("Broken and undecided", [state, pause], list);
+  return card("Broken and undecided", [state, pause], [notice, list]);
 }

@@ -55,6 +55,6 @@ class LogSearchTest {
       int node = i / EVENTS;
       block.accept(0, node, number + (node == 0 ? BEHIND : 0), i % EVENTS, Verdict.MET, null);
     }
-    return new StoredBlock(number * BLOCK, BLOCK, block.build().bytes());
+    return new StoredBlock(number * BLOCK, BLOCK, 1, block.build().bytes());
   }
 }

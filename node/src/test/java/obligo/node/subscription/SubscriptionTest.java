@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import obligo.formats.Cursor;
+import obligo.formats.CursorRefused;
+import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
@@ -71,7 +73,12 @@ class SubscriptionTest {
 
   @Test
   void withNoCursorItBeginsAtTheOldestThatIsKept() throws Exception {
-    Tap trimmed = query -> replica(9, 1).open(query.after(query.after().orElse(Cursor.of(7, 0))));
+    Tap trimmed =
+        query ->
+            replica(9, 1)
+                .open(
+                    query.after(
+                        query.after().orElse(Cursor.of(new LogPosition(7, 1), LogPosition.START))));
     subscription.add(VerdictQuery.ALL.withPartition(0), List.of(trimmed), LONG);
 
     assertThat(numbersByPartition().getFirst()).containsExactly(7L, 8L);
@@ -98,6 +105,27 @@ class SubscriptionTest {
 
     assertThat(frame).isInstanceOf(VerdictFrame.Verdicts.class);
     assertThat(subscription.next()).isInstanceOf(VerdictFrame.KeepAlive.class);
+  }
+
+  @Test
+  void aCursorThatIsRefusedAfterTheReadHasBegunEndsItWithTheReason() throws Exception {
+    var comesBack = new CompletableFuture<Void>();
+    subscription.add(
+        partition(0),
+        List.of(
+            _ -> {
+              comesBack.join();
+              throw new CursorRefused("undone");
+            }),
+        LONG);
+    subscription.awaitOpen(Duration.ZERO);
+    comesBack.complete(null);
+
+    VerdictFrame frame;
+    do {
+      frame = subscription.next();
+    } while (frame instanceof VerdictFrame.KeepAlive);
+    assertThat(frame).isEqualTo(new VerdictFrame.Refusal("undone"));
   }
 
   @Test
@@ -147,7 +175,7 @@ class SubscriptionTest {
         block.accept(0, 0, number, 0, Verdict.MET, null);
         return number == verdicts
             ? new VerdictFrame.End()
-            : new VerdictFrame.Verdicts(partition, number, block.build());
+            : new VerdictFrame.Verdicts(partition, number, 1, block.build());
       };
     };
   }

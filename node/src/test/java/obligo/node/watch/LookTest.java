@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import obligo.formats.Cursor;
+import obligo.formats.LogPosition;
 import obligo.node.link.Traffic;
 import obligo.node.report.Activity;
 import obligo.node.report.Activity.Percentiles;
@@ -43,10 +44,10 @@ class LookTest {
   }
 
   @Test
-  void theRecentCursorIsOfEveryPartitionAndWithinWhatIsKept() {
+  void theRecentCursorIsOfEveryPartition() {
     Look look = new Look(0, List.of(log(0, new Percentiles(0, 0))));
 
-    assertThat(look.recent(1)).contains(Cursor.of(40));
+    assertThat(look.recent(1)).contains(Cursor.of(new LogPosition(40, 1)));
     assertThat(look.recent(2)).isEmpty();
   }
 
@@ -74,7 +75,8 @@ class LookTest {
   }
 
   private static ProcessReport log(int partition, Percentiles origins) {
-    var output = new Activity.Output(partition, 40, 90, Counts.ZERO, origins);
+    var output =
+        new Activity.Output(partition, 40, 90, new LogPosition(40, 1), Counts.ZERO, origins);
     var activity = new Activity(List.of(), List.of(output));
     return new ProcessReport("log-" + partition, 9, 0, 0, 0, 0, 0, NONE, NONE, List.of(), activity);
   }

@@ -17,8 +17,11 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
+import obligo.formats.ByteWriter;
+import obligo.formats.CursorRefused;
+import obligo.formats.Format;
+import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
-import obligo.model.BadInput;
 import obligo.storage.StoredBlock;
 
 /**
@@ -26,12 +29,13 @@ import obligo.storage.StoredBlock;
  * log can rebuild it, and readers who follow the stream find it in the page cache.
  *
  * <pre>
- * chunk = (length count checksum block)*     4 bytes each; the checksum covers the first number too
+ * chunk = header (length count checksum block)*     4 bytes each; the checksum covers the first number too
  * </pre>
  */
 public final class Archive implements AutoCloseable {
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int CACHED_INDEXES = 4;
+  private static final byte[] FILE_HEADER = fileHeader();
 
   /** Who mends what cannot be read. */
   public interface Repairs {
@@ -45,7 +49,7 @@ public final class Archive implements AutoCloseable {
   /** Each block's first number and offset, and then those of the block that would follow. */
   private record Index(LongArrayList numbers, LongArrayList offsets) {
     Index(long first) {
-      this(LongArrayList.of(first), LongArrayList.of(0L));
+      this(LongArrayList.of(first), LongArrayList.of((long) FILE_HEADER.length));
     }
 
     long first() {
@@ -58,6 +62,10 @@ public final class Archive implements AutoCloseable {
 
     long bytes() {
       return offsets.getLong(offsets.size() - 1);
+    }
+
+    boolean isEmpty() {
+      return numbers.size() == 1;
     }
 
     void add(int count, int length) {
@@ -82,18 +90,27 @@ public final class Archive implements AutoCloseable {
 
   private final Disk disk;
   private final Repairs repairs;
+  private final Histories histories;
   private final TreeMap<Long, Chunk> sealed = new TreeMap<>();
   private final SequencedMap<Chunk, Index> indexes = new LinkedHashMap<>();
   private final CRC32C checksum = new CRC32C();
   private Index growing;
   private OutputStream out;
 
-  public Archive(Disk disk, List<Chunk> chunks, Repairs repairs) throws IOException {
+  public Archive(Disk disk, List<Chunk> chunks, Histories histories, Repairs repairs)
+      throws IOException {
     this.disk = disk;
     this.repairs = repairs;
+    this.histories = histories;
     chunks.forEach(chunk -> sealed.put(chunk.first(), chunk));
     this.growing = new Index(chunks.isEmpty() ? 0 : chunks.getLast().end());
     this.out = new FileOutputStream(disk.chunkFile(growing.first()).toFile());
+  }
+
+  private static byte[] fileHeader() {
+    ByteWriter header = new ByteWriter();
+    Format.VERDICT_LOG.writeHeader(header);
+    return header.toByteArray();
   }
 
   public synchronized long first() {
@@ -104,30 +121,50 @@ public final class Archive implements AutoCloseable {
     return growing.end();
   }
 
+  /** Whether the verdicts that this replica has archived so far pass through that position. */
+  public synchronized boolean contains(LogPosition position) {
+    long count = position.count();
+    return count == 0
+        || (count <= end()
+            && (histories.has(count - 1, position.history())
+                || histories.has(count, position.history())));
+  }
+
+  /** As {@link LogPartition#beforeEnd}. */
+  public synchronized LogPosition beforeEnd(long verdicts) {
+    long count = Math.max(first(), end() - verdicts);
+    return count == 0 ? LogPosition.START : new LogPosition(count, histories.of(count - 1));
+  }
+
   public synchronized long unsealedBytes() {
     return growing.bytes();
   }
 
   /** Only the thread that applies commands may call this, and {@link #seal}. */
-  public void append(VerdictBlock block) throws IOException {
+  public void append(VerdictBlock block, int history) throws IOException {
     byte[] bytes = block.bytes();
     byte[] frame =
         ByteBuffer.allocate(HEADER_BYTES + bytes.length)
             .putInt(bytes.length)
             .putInt(block.count())
-            .putInt(checksumOf(new StoredBlock(end(), block.count(), bytes)))
+            .putInt(checksumOf(new StoredBlock(end(), block.count(), history, bytes)))
             .put(bytes)
             .array();
+    if (growing.isEmpty()) {
+      out.write(FILE_HEADER);
+      checksum.update(FILE_HEADER);
+    }
     out.write(frame);
     checksum.update(frame);
     synchronized (this) {
+      histories.note(end(), history);
       growing.add(block.count(), bytes.length);
     }
   }
 
   /** Seals the growing chunk, forgets those that are not needed to keep so much, gives the rest. */
   public synchronized List<Chunk> seal(long keepBytes) throws IOException {
-    if (growing.bytes() > 0) {
+    if (!growing.isEmpty()) {
       out.close();
       Chunk chunk = new Chunk(growing.first(), growing.end(), growing.bytes(), checksum.getValue());
       sealed.put(chunk.first(), chunk);
@@ -140,6 +177,7 @@ public final class Archive implements AutoCloseable {
     while (sealed.size() > 1 && bytes - sealed.firstEntry().getValue().bytes() >= keepBytes) {
       bytes -= sealed.pollFirstEntry().getValue().bytes();
     }
+    histories.forgetBefore(first() - 1);
     return List.copyOf(sealed.values());
   }
 
@@ -159,7 +197,7 @@ public final class Archive implements AutoCloseable {
 
   private synchronized Optional<Chunk> sealedChunkWith(long number) {
     if (number < first()) {
-      throw new BadInput("verdict " + number + " is no longer kept; the oldest is " + first());
+      throw CursorRefused.olderThan(first());
     }
     return number < growing.first()
         ? Optional.of(sealed.floorEntry(number).getValue())
@@ -187,13 +225,21 @@ public final class Archive implements AutoCloseable {
     for (long number = run.first(); frames.hasRemaining(); number = blocks.getLast().end()) {
       int length = frames.remaining() < HEADER_BYTES ? -1 : frames.getInt();
       check(length >= 0 && length <= frames.remaining() - 2 * Integer.BYTES, run.chunk());
-      StoredBlock block = new StoredBlock(number, frames.getInt(), new byte[length]);
+      StoredBlock block =
+          new StoredBlock(number, frames.getInt(), historyOf(number), new byte[length]);
       int expected = frames.getInt();
       frames.get(block.bytes());
       check(checksumOf(block) == expected, run.chunk());
       blocks.add(block);
     }
     return blocks;
+  }
+
+  private synchronized int historyOf(long number) {
+    if (number < first()) {
+      throw CursorRefused.olderThan(first());
+    }
+    return histories.of(number);
   }
 
   private Index indexOf(Chunk chunk) throws IOException {
@@ -207,6 +253,8 @@ public final class Archive implements AutoCloseable {
     try (DataInputStream in =
         new DataInputStream(
             new BufferedInputStream(Files.newInputStream(disk.chunkFile(chunk.first()))))) {
+      // The snapshot that names the chunk is of this version, so any other header is damage.
+      check(Arrays.equals(in.readNBytes(FILE_HEADER.length), FILE_HEADER), chunk.first());
       while (index.bytes() < chunk.bytes()) {
         int length = in.readInt();
         check(length >= 0, chunk.first());

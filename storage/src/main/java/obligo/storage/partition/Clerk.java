@@ -11,7 +11,8 @@ import obligo.verdicts.Register;
 
 /** What a partition needs of its {@link Register}, whose commands it does not look into. */
 public interface Clerk {
-  byte[] apply(byte[] command, VerdictSink sink);
+  /** As {@link Register#apply}. */
+  byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected);
 
   byte[] save() throws IOException;
 
@@ -21,8 +22,8 @@ public interface Clerk {
   static Clerk of(Register register, EpochOffset offset, Consumer<Rulebook> onRulebook) {
     return new Clerk() {
       @Override
-      public byte[] apply(byte[] command, VerdictSink sink) {
-        byte[] reply = register.apply(command, offset.feeding(sink));
+      public byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected) {
+        byte[] reply = register.apply(command, offset.feeding(sink), onRejected);
         onRulebook.accept(register.rulebook());
         return reply;
       }

@@ -7,26 +7,34 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
 import obligo.formats.VerdictBlock;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.storage.Settings;
 import obligo.storage.disk.Archive;
+import obligo.storage.disk.Disk;
+import obligo.storage.disk.Histories;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Machine;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the register, and archives the verdicts that it lets through. Blocks end, and snapshots are
  * taken, at places that depend on the log alone, so all replicas write the same chunks.
  *
  * <pre>
- * command = (length proposal)*
+ * command  = header history leader's-checksum (length proposal)*
+ * snapshot = header histories checksum length register
  * </pre>
  */
 final class PartitionMachine implements Machine {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionMachine.class);
   private static final int BLOCK_BYTES = 64 << 10;
   private static final int SEGMENTS_IN_A_CHUNK = 16;
   private static final int SEGMENTS_TO_REPLAY = 2;
@@ -34,6 +42,8 @@ final class PartitionMachine implements Machine {
 
   private final Settings settings;
   private final Clerk clerk;
+  private final Histories histories;
+  private final OutputChecksum output;
   private final Archive archive;
   private final Runnable onVerdicts;
   private final VerdictBlock.Builder block = new VerdictBlock.Builder();
@@ -41,29 +51,78 @@ final class PartitionMachine implements Machine {
   private long snapshotIndex;
   private long commandBytes;
 
+  /** Of the command that is being applied. */
+  private int history;
+
   PartitionMachine(
-      Settings settings, Snapshot snapshot, Clerk clerk, Archive archive, Runnable onVerdicts) {
+      Settings settings,
+      Snapshot snapshot,
+      Clerk clerk,
+      Disk disk,
+      Archive.Repairs repairs,
+      Runnable onVerdicts)
+      throws IOException {
     this.settings = settings;
     this.clerk = clerk;
-    this.archive = archive;
+    if (snapshot.isNone()) {
+      histories = new Histories();
+      output = new OutputChecksum(OutputChecksum.Mark.START);
+    } else {
+      ByteReader in = new ByteReader(snapshot.state());
+      Format.VERDICT_LOG.readHeader(in);
+      histories = Histories.read(in);
+      output = new OutputChecksum(OutputChecksum.Mark.read(in));
+      clerk.load(in.readBytes());
+    }
+    this.archive = new Archive(disk, snapshot.chunks(), histories, repairs);
     this.onVerdicts = onVerdicts;
     this.snapshotIndex = snapshot.last().getIndex();
   }
 
+  /** A command for these proposals, each of which follows its length. */
+  static byte[] command(int history, OutputChecksum.Mark checksum, ByteWriter proposals) {
+    ByteWriter out = new ByteWriter(proposals.size() + 32);
+    Format.VERDICT_LOG.writeHeader(out);
+    out.writeVarint(history);
+    checksum.write(out);
+    out.writeRaw(proposals);
+    return out.toByteArray();
+  }
+
+  Archive archive() {
+    return archive;
+  }
+
+  OutputChecksum.Mark checksum() {
+    return output.latest();
+  }
+
   @Override
   public List<byte[]> apply(Pieces.Command command) throws IOException {
+    ByteReader in = new ByteReader(command.bytes());
+    Format.VERDICT_LOG.readHeader(in);
+    history = in.readInt();
+    output.verify(OutputChecksum.Mark.read(in));
     List<byte[]> replies = new ArrayList<>();
+    List<String> rejected = new ArrayList<>();
     long before = archive.end();
     try {
-      for (ByteReader in = new ByteReader(command.bytes()); in.hasMore(); ) {
-        replies.add(clerk.apply(in.readBytes(), this::collect));
+      while (in.hasMore()) {
+        replies.add(clerk.apply(in.readBytes(), this::collect, rejected::add));
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    if (block.count() > 0) {
-      archive.append(block.build());
+    for (String what : rejected) {
+      LOG.error(
+          "Entry {} of the verdict log is not applied in full. This build cannot read {}",
+          command.span().last(),
+          what);
     }
+    if (block.count() > 0) {
+      archiveBlock();
+    }
+    output.endEntry(command.span().last(), rejected.size());
     if (archive.end() > before) {
       onVerdicts.run();
     }
@@ -78,11 +137,17 @@ final class PartitionMachine implements Machine {
     block.accept(rule, node, epoch, index, verdict, evidence);
     if (block.sizeBytes() >= BLOCK_BYTES) {
       try {
-        archive.append(block.build());
+        archiveBlock();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  private void archiveBlock() throws IOException {
+    VerdictBlock full = block.build();
+    output.add(full);
+    archive.append(full, history);
   }
 
   /** After a restart nobody leads until all the log since the snapshot has been applied again. */
@@ -92,12 +157,21 @@ final class PartitionMachine implements Machine {
     if (logBytes >= SEGMENTS_TO_REPLAY * segment
         || archive.unsealedBytes() >= SEGMENTS_IN_A_CHUNK * segment) {
       TermIndex last = TermIndex.valueOf(span.term(), span.last());
-      Snapshot snapshot = new Snapshot(last, archive.seal(settings.verdictBytes()), clerk.save());
+      Snapshot snapshot = new Snapshot(last, archive.seal(settings.verdictBytes()), state());
       // The entries since the snapshot before stay, for a follower that is only a little behind.
       due.set(new Cut(snapshot, snapshotIndex));
       snapshotIndex = span.last();
       commandBytes = 0;
     }
+  }
+
+  private byte[] state() throws IOException {
+    ByteWriter out = new ByteWriter();
+    Format.VERDICT_LOG.writeHeader(out);
+    histories.write(out);
+    output.latest().write(out);
+    out.writeBytes(clerk.save());
+    return out.toByteArray();
   }
 
   @Override

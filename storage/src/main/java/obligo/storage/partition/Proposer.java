@@ -1,11 +1,13 @@
 package obligo.storage.partition;
 
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import obligo.formats.ByteWriter;
 import obligo.storage.raft.Tenure;
 import obligo.verdicts.Partition;
@@ -16,17 +18,28 @@ import obligo.verdicts.Partition;
  */
 final class Proposer implements Partition {
   private static final Duration BETWEEN_ENTRIES = Duration.ofMillis(20);
+
+  /** When proposals stop, the last verdicts still need a command that carries their checksum. */
+  private static final Duration CONFIRM_AFTER = Duration.ofMillis(300);
+
   private static final long MAX_PENDING_BYTES = 64 << 20;
   private static final int PROPOSAL_OVERHEAD_BYTES = 64;
 
   private final Tenure tenure;
   private final ScheduledExecutorService writer;
+  private final Supplier<OutputChecksum.Mark> checksum;
+
+  /** Not the Raft term, which comes again once the replicas are restored from a copy. */
+  private final int history = new SecureRandom().nextInt(Integer.MAX_VALUE);
+
+  private OutputChecksum.Mark logged = OutputChecksum.Mark.START;
   private ByteWriter gathered = new ByteWriter();
   private List<Consumer<byte[]>> callbacks = new ArrayList<>();
   private long submittedNanos = System.nanoTime() - BETWEEN_ENTRIES.toNanos();
   private long pendingBytes;
 
-  Proposer(Tenure tenure, ScheduledExecutorService writer) {
+  Proposer(Tenure tenure, ScheduledExecutorService writer, Supplier<OutputChecksum.Mark> checksum) {
+    this.checksum = checksum;
     this.tenure = tenure;
     this.writer = writer;
   }
@@ -62,22 +75,39 @@ final class Proposer implements Partition {
   private void submit() {
     byte[] command;
     List<Consumer<byte[]>> waiting;
+    int proposalBytes;
     synchronized (this) {
-      command = gathered.toByteArray();
+      logged = checksum.get();
+      command = PartitionMachine.command(history, logged, gathered);
+      proposalBytes = gathered.size();
       waiting = callbacks;
       gathered = new ByteWriter();
       callbacks = new ArrayList<>();
       submittedNanos = System.nanoTime();
     }
-    var _ = tenure.submit(command).thenAccept(replies -> reply(waiting, replies, command.length));
+    var _ = tenure.submit(command).thenAccept(replies -> reply(waiting, replies, proposalBytes));
   }
 
-  private void reply(List<Consumer<byte[]>> waiting, List<byte[]> replies, int commandBytes) {
+  private void confirmIfQuiet() {
     synchronized (this) {
-      pendingBytes -= commandBytes + (long) waiting.size() * PROPOSAL_OVERHEAD_BYTES;
+      boolean quiet =
+          callbacks.isEmpty() && System.nanoTime() - submittedNanos >= CONFIRM_AFTER.toNanos();
+      if (!quiet || logged.equals(checksum.get())) {
+        return;
+      }
+    }
+    submit();
+  }
+
+  private void reply(List<Consumer<byte[]>> waiting, List<byte[]> replies, int proposalBytes) {
+    synchronized (this) {
+      pendingBytes -= proposalBytes + (long) waiting.size() * PROPOSAL_OVERHEAD_BYTES;
     }
     for (int i = 0; i < waiting.size(); i++) {
       waiting.get(i).accept(replies.get(i));
+    }
+    if (!writer.isShutdown()) {
+      var _ = writer.schedule(this::confirmIfQuiet, CONFIRM_AFTER.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 }

@@ -2,10 +2,12 @@ package obligo.storage.partition;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import obligo.formats.LogPosition;
 import obligo.language.Rulebook;
 import obligo.storage.LogPartition;
 import obligo.storage.ReplicaStatus;
@@ -25,7 +27,7 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   private final Replica replica;
   private final Supplier<Clerk> clerks;
   private final Supplier<Rulebook> rulebook;
-  private volatile @Nullable Archive archive;
+  private volatile @Nullable PartitionMachine machine;
   private @Nullable Proposer proposer;
   private @Nullable CompletableFuture<Void> growth;
 
@@ -39,13 +41,16 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
 
   @Override
   public Machine restore(Snapshot snapshot, Machine.Commands log) throws IOException {
-    Clerk clerk = clerks.get();
-    if (!snapshot.isNone()) {
-      clerk.load(snapshot.state());
-    }
-    Archive restored = new Archive(replica.disk(), snapshot.chunks(), replica.keeper());
-    archive = restored;
-    return new PartitionMachine(settings, snapshot, clerk, restored, this::wakeReaders);
+    var restored =
+        new PartitionMachine(
+            settings, snapshot, clerks.get(), replica.disk(), replica.keeper(), this::wakeReaders);
+    machine = restored;
+    return restored;
+  }
+
+  /** Empty until the replica has started. Each start makes a new one. */
+  private Optional<Archive> archive() {
+    return Optional.ofNullable(machine).map(PartitionMachine::archive);
   }
 
   @Override
@@ -55,7 +60,8 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
       if (tenure.isEmpty()) {
         return (_, _) -> {};
       }
-      proposer = new Proposer(tenure.get(), replica.writer());
+      proposer =
+          new Proposer(tenure.get(), replica.writer(), Objects.requireNonNull(machine)::checksum);
     }
     return proposer;
   }
@@ -67,35 +73,49 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
 
   @Override
   public long first() {
-    Archive current = archive;
-    return current == null ? 0 : current.first();
+    return archive().map(Archive::first).orElse(0L);
   }
 
   @Override
   public long end() {
-    Archive current = archive;
-    return current == null ? 0 : current.end();
+    return archive().map(Archive::end).orElse(0L);
   }
 
   @Override
   public CompletableFuture<Long> committedEnd() {
-    Archive before = archive;
+    return caughtUp().thenApply(Archive::end);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> contains(LogPosition position) {
+    return archive().filter(held -> held.contains(position)).isPresent()
+        ? CompletableFuture.completedFuture(true)
+        : caughtUp().thenApply(held -> held.contains(position));
+  }
+
+  @Override
+  public LogPosition beforeEnd(long verdicts) {
+    return archive().map(held -> held.beforeEnd(verdicts)).orElse(LogPosition.START);
+  }
+
+  private CompletableFuture<Archive> caughtUp() {
+    Optional<Archive> before = archive();
     return replica
         .catchUp()
         .thenCompose(
             _ ->
-                before != null && before == archive
-                    ? CompletableFuture.completedFuture(before.end())
+                before.isPresent() && before.equals(archive())
+                    ? CompletableFuture.completedFuture(before.get())
                     : CompletableFuture.failedFuture(new IOException("the replica has restarted")));
   }
 
   @Override
   public List<StoredBlock> read(long from, int maxBytes) throws IOException {
-    Archive current = archive;
-    if (current == null || !status().serving()) {
+    Optional<Archive> current = archive();
+    if (current.isEmpty() || !status().serving()) {
       throw new IOException(replica.peers() + " has not caught up");
     }
-    return current.read(from, maxBytes);
+    return current.get().read(from, maxBytes);
   }
 
   @Override

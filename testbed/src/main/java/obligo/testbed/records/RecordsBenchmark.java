@@ -65,7 +65,13 @@ public final class RecordsBenchmark implements Registrar.Listener {
             Tuning.DEFAULT.epochMs(),
             (command, onReply) -> {
               long start = System.nanoTime();
-              byte[] reply = register.apply(command, (_, _, _, _, _, _) -> cost.verdicts++);
+              byte[] reply =
+                  register.apply(
+                      command,
+                      (_, _, _, _, _, _) -> cost.verdicts++,
+                      what -> {
+                        throw new IllegalStateException("could not read " + what);
+                      });
               cost.applyNs += System.nanoTime() - start;
               onReply.accept(reply);
             },

@@ -40,6 +40,13 @@ public final class RecordCodec {
   private static final int MAX_CHECKPOINT_BYTES = 1 << 28;
   private static final int MAX_PAGES = 1 << 20;
 
+  /** The one refusal that is no fault: its owner had not heard of a change of rules in time. */
+  public static final class OutdatedRules extends BadInput {
+    OutdatedRules() {
+      super("it was made without a version of the rules that it needs");
+    }
+  }
+
   private enum Count {
     EPOCHS,
     STARTED,
@@ -163,10 +170,10 @@ public final class RecordCodec {
     next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
     Rulebook book = docket.rulebook();
     int known = (int) count(coder, Count.VERSION, Integer.MAX_VALUE, book.version());
-    if (known < 1
-        || known > book.version()
-        || (known < book.version() && next > book.version(known + 1).notice())) {
-      throw new BadInput("it was made without a version of the rules that it needs");
+    if (known < 1 || known > book.version()) {
+      throw new BadInput("it was made with a version of the rules that the log does not have");
+    } else if (known < book.version() && next > book.version(known + 1).notice()) {
+      throw new OutdatedRules();
     }
     return count(coder, Count.STARTED, 1, started ? 1 : 0) == 1;
   }

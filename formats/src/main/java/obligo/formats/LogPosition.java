@@ -1,0 +1,25 @@
+package obligo.formats;
+
+/**
+ * A place in one partition of the verdict log.
+ *
+ * <p>A count alone would also fit another cluster's log, or one that was restored from a copy and
+ * has grown again. So each leader of a partition draws a random <b>history id</b> for the verdicts
+ * that it logs. Two logs that have the same id at a place hold the same verdicts before it.
+ *
+ * @param count how many of the partition's verdicts lie before it
+ * @param history the id of the verdict just before it, or just after it; 0 at the start
+ */
+public record LogPosition(long count, int history) {
+  /** Before the first verdict, which is the same place in every history. */
+  public static final LogPosition START = new LogPosition(0, 0);
+
+  public LogPosition {
+    history = count == 0 ? 0 : history;
+  }
+
+  /** The further of two positions in the same log. */
+  public LogPosition orLater(LogPosition other) {
+    return other.count > count ? other : this;
+  }
+}
