@@ -32,6 +32,7 @@ public final class Refused extends BadInput {
           problem.find("offset").isPresent() ? Ledger.position(problem) : null,
           problem.find("limit").map(Json::text).orElse(null));
     } catch (BadInput e) {
+      // The body is no problem document, so only the status is known.
       return new Refused(status, "the request was refused", null, null);
     }
   }

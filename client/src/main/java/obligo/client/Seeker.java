@@ -230,6 +230,7 @@ final class Seeker {
       future.get(wait.toNanos(), TimeUnit.NANOSECONDS);
       return true;
     } catch (ExecutionException | CancellationException e) {
+      // A failure has arrived, and the caller takes it from the future.
       return true;
     } catch (TimeoutException e) {
       return false;

@@ -210,6 +210,7 @@ public final class Store implements AutoCloseable {
     try {
       return file.tryLock() != null;
     } catch (OverlappingFileLockException e) {
+      // This JVM holds the lock already, which the caller reports.
       return false;
     }
   }

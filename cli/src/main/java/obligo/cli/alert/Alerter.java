@@ -115,6 +115,7 @@ final class Alerter {
         episodes.heard(due, endsMs);
       }
     } catch (Unavailable noCatalog) {
+      // The episodes stay unheard, so the next turn sends them.
       report("no leader of the verdict log gives the rules' labels");
     }
   }

@@ -93,6 +93,7 @@ record Heap(int cores, long memoryMib, boolean hasShenandoah, boolean hasHugePag
       var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
       return true;
     } catch (IllegalArgumentException _) {
+      // This is how the JVM says that it has no such option.
       return false;
     }
   }

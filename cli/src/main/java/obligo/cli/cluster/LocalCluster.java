@@ -158,6 +158,7 @@ public final class LocalCluster implements AutoCloseable {
       new Operator(connection.only(process).withPatience(Duration.ZERO)).get("/healthz");
       return true;
     } catch (Unavailable notYet) {
+      // The caller asks again, and reports a process that never serves.
       return false;
     }
   }

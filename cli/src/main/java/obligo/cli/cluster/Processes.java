@@ -215,8 +215,8 @@ public final class Processes implements AutoCloseable {
       String last = lines.filter(line -> line.matches("\\S.*")).reduce("", (_, later) -> later);
       String said = status > 128 || last.isEmpty() ? "" : ": " + last;
       return child.spec().name() + " ended " + how + said + " (see " + child.log() + ")";
-    } catch (IOException | UncheckedIOException _) {
-      return child.spec().name() + " ended " + how;
+    } catch (IOException | UncheckedIOException e) {
+      return child.spec().name() + " ended " + how + ", and its log cannot be read: " + e;
     }
   }
 }

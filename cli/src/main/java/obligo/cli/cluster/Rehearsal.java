@@ -230,6 +230,7 @@ final class Rehearsal {
     try (var _ = new ServerSocket(0, 1, InetAddress.getByName(host))) {
       return new Machine("stage", "stage", host);
     } catch (IOException _) {
+      // This system has only the usual loopback address.
       return Machine.LOCAL;
     }
   }

@@ -78,9 +78,10 @@ public final class ReplaceCommand implements Subcommand {
       for (ProcessSpec gone : connection.deployment().processesOn(lost)) {
         operator.post("/v1/processes/" + gone.name() + "/lost", "{}");
       }
-    } catch (Unavailable _) {
+    } catch (Unavailable e) {
       System.err.printf(
-          "%s does not answer; once it runs, it will wait for %s%n", survivor.name(), machine);
+          "%s does not answer (%s); once it runs, it will wait for %s%n",
+          survivor.name(), e.getMessage(), machine);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import obligo.cli.cluster.Feed;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
+import obligo.client.Unavailable;
 import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings.JournalMode;
 
@@ -86,7 +87,7 @@ final class SteadyPart {
           readings.put(epoch, reading);
         }
       }
-    } catch (InterruptedException | RuntimeException _) {
+    } catch (InterruptedException | Unavailable _) {
       // The feed is over; or a process has died, which the feed will report.
     }
   }

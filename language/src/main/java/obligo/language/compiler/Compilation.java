@@ -197,6 +197,7 @@ public final class Compilation {
       check.run();
       return true;
     } catch (Mistake _) {
+      // This is only a trial. The caller reports the mistakes that count.
       return false;
     }
   }

@@ -39,6 +39,7 @@ final class Literals {
             }
           });
     } catch (IllegalArgumentException notOfThisType) {
+      // The text is tried against every type, and need not fit this one.
       return Optional.empty();
     }
   }

@@ -47,6 +47,7 @@ public final class Post {
   private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
   private final int[] incarnations;
   private final Set<Peer> busyPeers = new LinkedHashSet<>();
+  private final Map<Integer, String> malformedLogMessages = new TreeMap<>();
   private final Queue<Arrival> arrivals = new ArrayDeque<>();
   private final Queue<Runnable> beforeLease = new ArrayDeque<>(0);
   private int incarnation;
@@ -103,7 +104,7 @@ public final class Post {
 
   /** The peers whose letters are read no more, each with what was malformed. */
   public Map<Integer, String> spoiled() {
-    Map<Integer, String> spoiled = new TreeMap<>();
+    Map<Integer, String> spoiled = new TreeMap<>(malformedLogMessages);
     peers.forEach(
         (number, peer) -> peer.spoiledBecause().ifPresent(why -> spoiled.put(number, why)));
     return spoiled;
@@ -237,8 +238,10 @@ public final class Post {
     for (byte[] message : packet.logMessages()) {
       try {
         office.logMessage(from, message);
-      } catch (BadInput _) {
+        malformedLogMessages.remove(from.participant());
+      } catch (BadInput e) {
         // It is never acknowledged, so its sender can hold up nobody but itself.
+        malformedLogMessages.put(from.participant(), "a message for the log: " + e.getMessage());
       }
     }
     for (Parcel parcel : packet.parcels()) {

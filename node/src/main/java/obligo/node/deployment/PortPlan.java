@@ -53,6 +53,7 @@ public interface PortPlan {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return true;
     } catch (IOException inUse) {
+      // The caller tries the next port.
       return false;
     }
   }

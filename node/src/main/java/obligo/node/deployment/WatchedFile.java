@@ -33,6 +33,7 @@ public final class WatchedFile {
       BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
       return Arrays.asList(file.fileKey(), file.lastModifiedTime(), file.size());
     } catch (IOException missing) {
+      // That counts as a change, and whoever then reads the file reports why it cannot.
       return List.of();
     }
   }

@@ -19,12 +19,15 @@ import obligo.node.report.Activity.Percentiles;
 import obligo.node.watch.Stopwatch;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Counts and times a partition's verdicts by reading behind it, so that logging them waits for
  * nothing.
  */
 final class VerdictCounter {
+  private static final Logger LOG = LoggerFactory.getLogger(VerdictCounter.class);
   private static final int KINDS = Verdict.values().length;
   private static final int READ_BYTES = 1 << 20;
   private static final long SUSPENDED = -1;
@@ -80,7 +83,10 @@ final class VerdictCounter {
         }
       }
     } catch (IOException | BadInput unreadable) {
-      next.set(end);
+      LOG.warn(
+          "The metrics leave out {} verdicts: {}",
+          end - next.getAndSet(end),
+          unreadable.toString());
     }
     stopwatch.readTo(next.get());
   }

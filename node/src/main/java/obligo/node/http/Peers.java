@@ -24,6 +24,8 @@ import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
 import obligo.node.subscription.Tap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -35,6 +37,7 @@ final class Peers {
   /** Asks a process for what it leads itself, so that a request is never passed on twice. */
   static final String RELAYED = "Obligo-Relayed";
 
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final int CONNECT_MS = 1000;
 
   private static final int REPORT_MS = 2500;
@@ -78,7 +81,12 @@ final class Peers {
       String process, String path, String token, Class<R> type, int silenceMs) {
     try (InputStream body = connect(process, path, token, silenceMs).getInputStream()) {
       return Optional.of(ReportJson.read(new String(body.readAllBytes(), UTF_8), type));
-    } catch (IOException | JacksonException down) {
+    } catch (IOException down) {
+      // The caller shows this process as one that does not answer.
+      return Optional.empty();
+    } catch (JacksonException e) {
+      LOG.warn(
+          "{} answered {} with what this build cannot read: {}", process, path, e.getMessage());
       return Optional.empty();
     }
   }
@@ -102,6 +110,7 @@ final class Peers {
         return new Answer(200, new String(body.readAllBytes(), UTF_8));
       }
     } catch (IOException down) {
+      // The caller tries another replica, or passes the status on.
       return new Answer(503, "{}");
     }
   }

@@ -51,6 +51,7 @@ final class Schemas {
       try {
         return reading.apply(heardOf());
       } catch (NotDeclared _) {
+        // The log may know events that this process has not heard of. If not, this throws.
         return reading.apply(confirmed(request));
       }
     }

@@ -121,6 +121,7 @@ public final class Links implements AutoCloseable {
       thread.execute(task);
       return true;
     } catch (RejectedExecutionException closed) {
+      // The process is stopping, and its peers treat that as a lost connection.
       return false;
     }
   }

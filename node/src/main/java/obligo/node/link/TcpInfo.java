@@ -29,6 +29,7 @@ record TcpInfo(ByteBuffer struct) {
               new TcpInfo(channel.config().getOption(OPTION).order(ByteOrder.nativeOrder())))
           : Optional.empty();
     } catch (ChannelException closedMeanwhile) {
+      // The meter keeps its last reading of this connection.
       return Optional.empty();
     }
   }

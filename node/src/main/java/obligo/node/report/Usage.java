@@ -19,6 +19,7 @@ public record Usage(double cpuS, double rssMib, double maxRssMib) {
           .mapToDouble(line -> Long.parseLong(line.replaceAll("\\D", "")) / 1024.0)
           .sum();
     } catch (IOException notLinux) {
+      // Only Linux has this file, and elsewhere memory is not reported.
       return 0;
     }
   }

@@ -21,6 +21,7 @@ public record Chunk(long first, long end, long bytes, long checksum) {
     try (InputStream in = new CheckedInputStream(Files.newInputStream(file), crc)) {
       return in.transferTo(OutputStream.nullOutputStream()) == bytes && crc.getValue() == checksum;
     } catch (NoSuchFileException e) {
+      // A missing chunk is fetched like a damaged one.
       return false;
     }
   }

@@ -2,8 +2,8 @@ package obligo.storage.disk;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -13,15 +13,16 @@ import java.util.List;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import obligo.formats.ByteReader;
 import obligo.formats.DurableFiles;
+import obligo.formats.UnreadableData;
+import obligo.model.BadInput;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
-import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
  * Before Ratis starts, cuts its log back to the entries that follow on from the snapshot and match
@@ -31,15 +32,12 @@ final class Salvage {
   private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
   private static final int CHECKSUM_BYTES = 4;
 
-  /** If its buffer has grown to this limit, Ratis's reader fails on the padding of an open file. */
-  private static final SizeInBytes READ_LIMIT = SizeInBytes.valueOf(2L * Pieces.ENTRY_BYTES);
-
   private final Path directory;
   private final TermIndex snapshot;
   private final Disk.Damaged damaged;
   private long next;
   private long term;
-  private long intactBytes;
+  private int intactBytes;
 
   Salvage(Path directory, TermIndex snapshot, Disk.Damaged damaged) {
     this.directory = directory;
@@ -103,34 +101,69 @@ final class Salvage {
     return whole;
   }
 
-  /** Returns false if it comes to something that is not the next entry. */
+  /**
+   * Returns false if it comes to damage. A file that cannot be read is not known to be damaged, so
+   * that throws. Ratis's own reader throws the same exceptions for both.
+   *
+   * <pre>
+   * file = header (length entry checksum)* zeros       the checksum covers the length too
+   * </pre>
+   */
   private boolean read(Path segment) throws IOException {
+    byte[] file = Files.readAllBytes(segment);
     next = firstIn(segment);
-    intactBytes = SegmentedRaftLogFormat.getHeaderLength();
-    try {
-      LogSegment.readSegmentFile(
-          segment.toFile(),
-          LogSegmentPath.matchLogSegment(segment).getStartEnd(),
-          READ_LIMIT,
-          CorruptionPolicy.EXCEPTION,
-          null,
-          this::take);
-      return true;
-    } catch (FileSystemException e) {
-      throw e; // It could not be opened, which says nothing of what it holds.
-    } catch (IOException | RuntimeException e) {
-      return false;
+    intactBytes = Math.min(SegmentedRaftLogFormat.getHeaderLength(), file.length);
+    int differs =
+        ByteBuffer.wrap(file, 0, intactBytes)
+            .mismatch(SegmentedRaftLogFormat.getHeaderBytebuffer());
+    if (differs >= 0) {
+      return isPaddingFrom(file, differs);
     }
+    while (next <= lastIn(segment) && !isPaddingFrom(file, intactBytes)) {
+      var in = new ByteReader(file, intactBytes, file.length - intactBytes);
+      int length;
+      try {
+        length = in.readBelow(Pieces.ENTRY_BYTES);
+      } catch (BadInput _) {
+        // No entry has such a length, so this is damage, which the caller reports.
+        return false;
+      }
+      if (length + CHECKSUM_BYTES > in.remaining()) {
+        return true; // The process stopped in the middle of this write.
+      }
+      int end = in.position() + length;
+      CRC32C checksum = new CRC32C();
+      checksum.update(file, intactBytes, end - intactBytes);
+      if ((int) checksum.getValue() != ByteBuffer.wrap(file).getInt(end)) {
+        return false;
+      }
+      LogEntryProto entry = parse(segment, ByteBuffer.wrap(file, in.position(), length));
+      if (entry.getIndex() != next) {
+        return false;
+      }
+      term = Math.max(term, entry.getTerm());
+      intactBytes = end + CHECKSUM_BYTES;
+      next++;
+    }
+    return true;
   }
 
-  private void take(LogEntryProto entry) {
-    if (entry.getIndex() != next) {
-      throw new IllegalStateException("entry " + entry.getIndex() + " is out of place");
+  private static boolean isPaddingFrom(byte[] file, int from) {
+    return IntStream.range(from, file.length).allMatch(at -> file[at] == 0);
+  }
+
+  private LogEntryProto parse(Path segment, ByteBuffer intact) {
+    try {
+      return LogEntryProto.parseFrom(intact);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UnreadableData(
+          "entry "
+              + next
+              + " of "
+              + segment.getFileName()
+              + " is intact, but cannot be read: "
+              + e.getMessage());
     }
-    int size = entry.getSerializedSize();
-    intactBytes += CodedOutputStream.computeUInt32SizeNoTag(size) + size + CHECKSUM_BYTES;
-    term = Math.max(term, entry.getTerm());
-    next++;
   }
 
   /** A lost vote does no harm, since the gate allows none in a term that has seen one. */
@@ -142,7 +175,7 @@ final class Salvage {
         return;
       }
     } catch (NoSuchFileException | IllegalArgumentException e) {
-      // It is written anew below.
+      // It is missing or garbled, and is written anew below.
     }
     DurableFiles.replace(file, "term=" + term + "\nvotedFor=\n");
   }

@@ -28,9 +28,12 @@ import obligo.storage.raft.Peers;
 import obligo.storage.raft.Replica;
 import obligo.storage.raft.Tenure;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's journal, on a replica. */
 public final class ReplicatedJournal implements Journal, Machine.Factory {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedJournal.class);
   private static final long MAX_WAITING_EVENTS = 250_000;
   private static final long EVENTS_FOR_A_REQUEST = 500;
   private static final int ANSWER_WITHIN_S = 20;
@@ -122,8 +125,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
 
   private static Outcome unavailable(Throwable problem) {
     Throwable cause = problem instanceof CompletionException ? problem.getCause() : problem;
-    return new Outcome.Unavailable(
-        cause instanceof IOException ? String.valueOf(cause.getMessage()) : String.valueOf(cause));
+    if (cause instanceof IOException) {
+      return new Outcome.Unavailable(String.valueOf(cause.getMessage()));
+    }
+    LOG.error("A batch could not be saved", cause);
+    return new Outcome.Unavailable(String.valueOf(cause));
   }
 
   @Override

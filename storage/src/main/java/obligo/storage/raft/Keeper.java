@@ -167,6 +167,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
       try {
         gate.heard(seat, Standing.ask(peers, seat));
       } catch (IOException e) {
+        // It is asked again in the next round, and the status shows who waits at the gate.
         if (givenUp.remove(seat)) {
           LOG.warn("{} goes on without seat {}, on the operator's word", peers, seat);
           gate.heard(seat, Standing.NOTHING);
@@ -201,8 +202,13 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     String complaint = what + ": " + cause;
     if (!isClosing() && !complaint.equals(lastComplaint)) {
       lastComplaint = complaint;
-      LOG.warn("{} {}", peers, complaint);
-      LOG.debug("in detail", cause);
+      if (cause instanceof RuntimeException || cause.getCause() instanceof RuntimeException) {
+        // A disk or a peer can fail by itself, but this may be a defect.
+        LOG.error("{} {}", peers, what, cause);
+      } else {
+        LOG.warn("{} {}", peers, complaint);
+        LOG.debug("in detail", cause);
+      }
     }
   }
 

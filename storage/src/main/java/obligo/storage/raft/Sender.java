@@ -75,6 +75,7 @@ final class Sender extends LogAppenderBase {
         member.fail(e);
       }
     } catch (IOException e) {
+      // The follower is away. It gets the same entries once it answers.
       answering = false;
     }
     troubleNanos = System.nanoTime();

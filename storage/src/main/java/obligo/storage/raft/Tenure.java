@@ -146,6 +146,7 @@ public final class Tenure {
           ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
       return !reply.isDone() || reply.join().isSuccess();
     } catch (IOException | RuntimeException e) {
+      end("Ratis refused an entry: " + e);
       return false;
     }
   }

@@ -1,12 +1,15 @@
 package obligo.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
+import obligo.formats.UnreadableData;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -43,6 +46,36 @@ class SalvageTest {
 
     assertThat(root.resolve("damaged")).isNotEmptyDirectory();
     assertThat(segment()).hasBinaryContent(written);
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsNotTakenForDamaged() throws IOException {
+    // It opens, and then every read fails, as on a disk that is briefly out of order.
+    Files.createDirectories(segment());
+
+    assertThatThrownBy(new Disk(root, GROUP)::recover).isInstanceOf(IOException.class);
+
+    assertThat(root.resolve("damaged")).doesNotExist();
+    assertThat(segment()).exists();
+  }
+
+  @Test
+  void anEntryThatMatchesItsChecksumIsNeverDropped() throws IOException {
+    byte[] notAnEntry = {2, -1, -1};
+    var checksum = new CRC32C();
+    checksum.update(notAnEntry);
+    byte[] written = writeLargestEntry();
+    byte[] file =
+        ByteBuffer.allocate(written.length + 7)
+            .put(written)
+            .put(notAnEntry)
+            .putInt((int) checksum.getValue())
+            .array();
+    Files.write(segment(), file);
+
+    assertThatThrownBy(new Disk(root, GROUP)::recover).isInstanceOf(UnreadableData.class);
+
+    assertThat(segment()).hasBinaryContent(file);
   }
 
   private byte[] writeLargestEntry() throws IOException {
