@@ -41,6 +41,17 @@ class GoldenRecordsTest {
   private static final int AMENDED_AT = 120;
   private static final int COMMANDS_IN_SNAPSHOT = 600;
 
+  /** The coder predicts from the shape of a rule's formula, so each shape is here. */
+  private static final String OTHER_SHAPES =
+      """
+      rule nested on h: hold(amount > 20) at all expect always[0,3] eventually[0,4] ping at b
+      rule local on h: hold(shop < 30) at all expect eventually[0,5] ping at here
+      rule addressed on h: hold at all expect eventually[1,7] hold(id == h.id) at h.settle
+      rule past on h: hold at ends expect ping at a since[0,5] previous ping at b
+      rule waiting on h: hold(urgent == true) at all expect ping at a unless next ping at c
+      rule counted on p: ping at all expect nodes(ping at all) >= 2 implies historically[0,2] ping at a
+      """;
+
   private final Rulebook rulebook = Rulebook.of(Samples.compile(rules("rules.obl", 1)));
 
   @Test
@@ -96,7 +107,7 @@ class GoldenRecordsTest {
   }
 
   private static String rules(String name, int seed) {
-    return GOLDEN.text(name, () -> Samples.rulesText(new Random(seed), 40));
+    return GOLDEN.text(name, () -> Samples.rulesText(new Random(seed), 40) + OTHER_SHAPES);
   }
 
   private List<byte[]> storedCommands() {
@@ -179,13 +190,18 @@ class GoldenRecordsTest {
     assertThat(reporter.deposedBecause()).isEmpty();
   }
 
-  /** Most instances end at an age that is usual for their rule, some by chance, and some never. */
+  /**
+   * Most instances end at an age that is usual for their rule, and some by chance. Those of the
+   * first pages linger, and end one entry at a time.
+   */
   private static void work(Random random, Docket docket, long epoch) {
     if (docket.isHub()) {
       docket.declareStart();
       docket.declareGlobal(epoch);
     } else {
-      docket.declare(epoch, Samples.events(random, epoch % 60 == 5 ? 150 : random.nextInt(4)));
+      docket.declare(
+          epoch,
+          Samples.events(random, epoch == 5 ? 1500 : epoch % 60 == 5 ? 150 : random.nextInt(4)));
     }
     for (Page page : docket.pages()) {
       long age = epoch - page.epoch();
@@ -195,7 +211,7 @@ class GoldenRecordsTest {
         for (int slot = 0; slot < rules.length; slot++) {
           boolean due =
               lingers
-                  ? age < 3 && random.nextInt(4) == 0
+                  ? (age < 3 || entry == age) && random.nextInt(4) == 0
                   : age >= rules[slot] % 12 || random.nextInt(30) == 0;
           if (due && page.isOpen(entry, slot)) {
             Verdict verdict =
