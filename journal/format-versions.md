@@ -3,11 +3,12 @@
 **Problem.** One build was started on its parent's data, and 150 of 250 verdicts came back at other cursors. The coder had changed, the
 register failed on committed records, and it treated that as it treats a bad record from a monitor: it ended the lease and went on.
 
-**Versions and golden files** stop that in the build. We tried seven one-line changes to the coder's constants and to how rules are classed. The
-first scenario missed two: it had no page large enough to be coded as a list, and no nested formula. With those added it catches all seven.
+**Versions and golden files** stop that in the build. We tried eight one-line changes to the coder's constants and to how rules and triggers are compiled. The
+first scenario missed two. One was a real hole, since it had no nested formula, and is now caught. The other moves the size from which a page is coded as a list. We added
+such a page and it still passed, rightly: the record says which coding it uses, so any reader follows.
 A version number alone would have caught none, since nobody thinks of such a change as one of format.
 
-Packets carry no version. The greeting of a connection lists all of them, which costs about 130 bytes once.
+Packets carry no version. The greeting of a connection lists all of them, which costs about 115 bytes each way, once.
 
 **At run time** a record that fails has two possible causes, and the same bytes cannot tell them apart. If the monitor wrote a bad record,
 stopping would kill all three replicas after every restart. If this build reads a good record wrongly, going on loses verdicts.
@@ -33,4 +34,5 @@ too, in the same `IOException` that it throws for a bad length. A test with a fi
 bytes itself, in 35 lines. The price is that a sector which never reads again keeps its replica down, with a warning, until its folder is moved away.
 
 **Other catches.** A test that parses the shipped sources found 27 that neither threw, used their exception, nor said why. Five now report it, one
-was narrowed, and the rest were sound and say why. Error Prone's `EmptyCatch` was already on, and accepts any catch with a statement in it.
+was narrowed, one was Salvage's, and the rest were sound and say why. Reading found what it cannot see: the register dropped malformed commands and versions, a monitor dropped
+malformed messages for the log, and a replica that restarted on a defect gave no stack trace. Error Prone's `EmptyCatch` was already on, and accepts any catch with a statement in it.

@@ -7,15 +7,19 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import obligo.formats.Json;
 import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
@@ -125,10 +129,9 @@ class ServerTest {
         });
 
     assertThat(followed.next()).contains("\"status\":410", "partition 0", "restored");
-    for (String node : List.of("a", "b", "c")) {
-      cluster.stop(node);
-      cluster.start(node);
-    }
+    List<String> nodes = List.of("a", "b", "c");
+    nodes.parallelStream().forEach(cluster::stop);
+    nodes.forEach(cluster::start);
     breakRuleAt(6);
     for (String process : List.of("a", "log-0", "log-1")) {
       assertThat(cluster.get(process, "/v1/verdicts?after=" + undone).statusCode()).isEqualTo(410);
@@ -215,6 +218,25 @@ class ServerTest {
     DeploymentFile.write(cluster.deployment().replacing("local", "local", "0.0.0.0"), cluster.file);
 
     assertRefused("\"client_tls\": true");
+  }
+
+  @Test
+  void aProcessStopsAtASnapshotOfAnotherVersionEvenIfItsFolderHasNoLabel() throws IOException {
+    byte[] body = {'S', 99};
+    var checksum = new CRC32C();
+    checksum.update(body);
+    Path journal =
+        Files.createDirectories(Path.of(cluster.deployment().process("a").data(), "journal-0"));
+    Files.write(
+        journal.resolve("snapshot"),
+        ByteBuffer.allocate(10).putLong(checksum.getValue()).put(body).array());
+
+    cluster.start("a");
+
+    assertThat(CompletableFuture.supplyAsync(cluster.server("a")::awaitUnreadable))
+        .succeedsWithin(Duration.ofSeconds(50))
+        .asString()
+        .contains("a stops", "journal-0", "version 99 of the snapshot format", "Run the build");
   }
 
   @Test

@@ -48,6 +48,20 @@ class PostTest {
   }
 
   @Test
+  void aMalformedMessageForTheLogIsReported() {
+    var packet =
+        new Packet(Packet.UNNUMBERED, List.of(), Turn.UNTOLD, List.of(new byte[0]), List.of());
+
+    network
+        .post(NEAR_HUB)
+        .receive(new Address(1, 0), new PacketCodec(6, 1, NEAR_HUB).write(packet));
+    network.post(NEAR_HUB).deliver();
+
+    assertThat(network.post(NEAR_HUB).spoiled())
+        .isEqualTo(Map.of(1, "a message for the log: it is empty"));
+  }
+
+  @Test
   void aDeposedMonitorsLettersAreIgnored() {
     network.post(0).meet(1, 2, 1);
 

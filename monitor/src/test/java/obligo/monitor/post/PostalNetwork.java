@@ -125,7 +125,11 @@ final class PostalNetwork {
     public void restart() {}
 
     @Override
-    public void logMessage(Address from, byte[] message) {}
+    public void logMessage(Address from, byte[] message) {
+      if (message.length == 0) {
+        throw new BadInput("it is empty");
+      }
+    }
 
     @Override
     public void enclose(int participant, Consumer<byte[]> logMessages) {}

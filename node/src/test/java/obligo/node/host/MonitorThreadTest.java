@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import obligo.formats.Format;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.Deposed;
@@ -91,6 +92,16 @@ class MonitorThreadTest {
     Await.until("it has stepped once more", () -> probe.steps.get() == 3);
 
     assertThat(probe.packets).hasValue(1);
+  }
+
+  @Test
+  void savedDataThatCannotBeReadIsReportedSoThatTheProcessStops() {
+    running(0).inbox.execute(() -> Format.CHECKPOINT.open(new byte[] {'C', 99}));
+
+    assertThat(thread.unreadable())
+        .succeedsWithin(Duration.ofMinutes(1))
+        .asString()
+        .contains("version 99 of the checkpoint format");
   }
 
   @Test
