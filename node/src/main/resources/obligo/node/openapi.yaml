@@ -676,6 +676,7 @@ components:
               served_by: {type: [string, "null"]}
               position: {oneOf: [{$ref: "#/components/schemas/Position"}, {type: "null"}]}
               closed: {type: boolean}
+              silent: {type: boolean, description: Whether it is open but its ledger has ended no epoch in the last seconds.}
               progressed_through: {type: [integer, "null"], format: int64}
               open_instances: {type: [integer, "null"], format: int64}
               behind_epochs: {type: [integer, "null"], format: int64}
@@ -712,6 +713,7 @@ components:
               site: {type: string}
               served_by: {type: [string, "null"]}
               closed: {type: boolean}
+              silent: {type: boolean, description: Whether it is open but its ledger has ended no epoch in the last seconds.}
               saved_through: {type: [integer, "null"], format: int64}
               behind_epochs: {type: [integer, "null"], format: int64}
               ahead_epochs: {type: integer, format: int64, description: "How far its ledger is ahead of the others, or 0."}

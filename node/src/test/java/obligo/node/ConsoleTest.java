@@ -99,6 +99,44 @@ class ConsoleTest {
   }
 
   @Test
+  void aClusterWhoseLedgersHaveAllStoppedIsNotCalledWell() {
+    signIn(home);
+
+    browser.sees(".banner", "No ledger is sending");
+    assertThat(browser.texts(".map .node.well")).isEmpty();
+    assertThat(cluster.status("c").nodes()).allMatch(node -> node.silent());
+  }
+
+  @Test
+  void theBannerSaysAllIsWellOnlyOfLedgersThatSendOnTime() {
+    signIn(home);
+    browser.sees("#role", "operator");
+
+    assertThat(banner("{}", "{}")).isEqualTo("well: 2 nodes, all keeping up");
+    assertThat(banner("{silent: true}", "{silent: true}"))
+        .isEqualTo("behind: No ledger is sending");
+    assertThat(banner("{silent: true}", "{closed: true}"))
+        .isEqualTo("behind: No ledger is sending");
+    assertThat(banner("{silent: true}", "{}")).isEqualTo("behind: Ledger silent: n0");
+    assertThat(banner("{closed: true}", "{closed: true}")).isEqualTo("closed: 2 nodes, all closed");
+    assertThat(banner("{}", "{ahead_epochs: 99}")).isEqualTo("behind: Ledger ahead: n1");
+  }
+
+  /** What the banner would say of nodes that differ from a healthy one in these ways. */
+  private String banner(String... nodes) {
+    return String.valueOf(
+        browser.run(
+            """
+            const well = { served_by: "p", behind_epochs: 0, ahead_epochs: 0 };
+            const nodes = [%s].map((node, n) => ({ name: "n" + n, ...well, ...node }));
+            return import("./console/health.js")
+              .then((health) => health.summary({ nodes, partitions: [], down: [] }))
+              .then(({ level, text }) => level + ": " + text);
+            """
+                .formatted(String.join(",", nodes))));
+  }
+
+  @Test
   void aKeyLeadsToItsInstancesAndEachToItsTimeline() {
     signIn(home);
     browser.sees("#role", "operator");

@@ -103,6 +103,7 @@ final class FullSizeFake implements AutoCloseable {
         "site" + n % 4,
         "n" + n,
         false,
+        n == 7,
         9000 - behind,
         behind,
         0,

@@ -21,6 +21,7 @@ record StatusText(ClusterStatus status, boolean all) {
     processes(out);
     partitions(out);
     nodes(out);
+    silentLedgers(out);
     clocks(out);
     if (status.settled()) {
       out.append("\nEvery instance so far has its verdict in the log.\n");
@@ -85,6 +86,20 @@ record StatusText(ClusterStatus status, boolean all) {
     if (shown < worstFirst.size()) {
       out.append("and " + (worstFirst.size() - shown) + " more, none further behind; see --all\n");
     }
+  }
+
+  private void silentLedgers(StringBuilder out) {
+    List<String> silent = status.nodes().stream().filter(Node::silent).map(Node::name).toList();
+    if (silent.isEmpty()) {
+      return;
+    }
+    if (status.nodes().stream().allMatch(node -> node.silent() || node.closed())) {
+      out.append("\nNo ledger is sending, so no epoch ends and no deadline passes.\n");
+      return;
+    }
+    int shown = all ? silent.size() : Math.min(NODES_TO_SHOW, silent.size());
+    out.append("\nLedgers that are not sending: " + String.join(", ", silent.subList(0, shown)));
+    out.append(shown < silent.size() ? ", and " + (silent.size() - shown) + " more\n" : "\n");
   }
 
   private void clocks(StringBuilder out) {

@@ -53,7 +53,8 @@ class StallsTest {
 
   private static Overview overview(long epochs, long aheadEpochs) {
     var node =
-        new Overview.Node("a", "east", "a", false, 0L, epochs, aheadEpochs, 0L, 0, 0, Map.of());
+        new Overview.Node(
+            "a", "east", "a", false, false, 0L, epochs, aheadEpochs, 0L, 0, 0, Map.of());
     return new Overview(
         "local", 100, epochs, 1, List.of(), List.of(node), List.of(), List.of(), null, List.of());
   }

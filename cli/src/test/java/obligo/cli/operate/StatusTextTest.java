@@ -22,8 +22,8 @@ class StatusTextTest {
                 new Member("r0", "m1", "", true, Map.of("r0", "leading", "s0", "at_gate")),
                 new Member("s0", "m2", "", false, Map.of())),
             List.of(
-                new Node("r0", "r0", new Position(18, 0), false, 17L, 50L, 0L, 0, Map.of()),
-                new Node("s0", null, null, false, null, null, null, 0, waiting)),
+                new Node("r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of()),
+                new Node("s0", null, null, false, false, null, null, null, 0, waiting)),
             List.of(new Partition(0, null, null, null)));
     assertThat(new StatusText(status, false).text())
         .isEqualTo(
@@ -38,5 +38,22 @@ class StatusTextTest {
             s0         nobody              ?         ?           ?  50 (b 40, c 7, d 2, and 1 more)
             r0         r0                 18         0          50  0
             """);
+  }
+
+  @Test
+  void ledgersThatHaveStoppedAreReportedThoughNoneIsBehind() {
+    assertThat(textOf(node("a", true), node("b", true))).contains("No ledger is sending");
+    assertThat(textOf(node("a", true), node("b", false)))
+        .contains("Ledgers that are not sending: a\n");
+    assertThat(textOf(node("a", false))).doesNotContain("sending");
+  }
+
+  private static Node node(String name, boolean silent) {
+    return new Node(name, name, new Position(18, 0), false, silent, 17L, 0L, 0L, 0, Map.of());
+  }
+
+  private static String textOf(Node... nodes) {
+    return new StatusText(new ClusterStatus(true, List.of(), List.of(nodes), List.of()), false)
+        .text();
   }
 }

@@ -97,6 +97,7 @@ public final class Census {
         leader(node).map(Leader::process).orElse(null),
         lead.map(Lead::position).orElse(null),
         lead.map(Lead::closed).orElse(false),
+        lead.filter(it -> !it.closed() && !it.sending()).isPresent(),
         lead.map(Lead::progressedThrough).orElse(null),
         lead.map(Lead::openInstances).orElse(null),
         lead.map(this::behindEpochs).orElse(null),

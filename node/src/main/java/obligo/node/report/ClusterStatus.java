@@ -26,6 +26,8 @@ public record ClusterStatus(
    * A ledger node.
    *
    * @param servedBy the process that leads its journal
+   * @param silent whether it is open, but its ledger has ended no epoch in the last seconds. When
+   *     all ledgers stop, none falls behind the others, and only this shows it
    * @param openInstances those that it owns
    * @param behindEpochs how far its monitor is behind its own ledger or the present, which is the
    *     median epoch of the ledgers that are sending
@@ -37,6 +39,7 @@ public record ClusterStatus(
       @Nullable String servedBy,
       @Nullable Position position,
       boolean closed,
+      boolean silent,
       @Nullable Long progressedThrough,
       @Nullable Long openInstances,
       @Nullable Long behindEpochs,

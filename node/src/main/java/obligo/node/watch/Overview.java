@@ -37,6 +37,7 @@ public record Overview(
       String site,
       @Nullable String servedBy,
       boolean closed,
+      boolean silent,
       @Nullable Long savedThrough,
       @Nullable Long behindEpochs,
       long aheadEpochs,

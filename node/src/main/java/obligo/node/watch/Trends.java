@@ -85,6 +85,7 @@ public final class Trends {
         site,
         node.servedBy(),
         node.closed(),
+        node.silent(),
         next == null ? null : Long.valueOf(next.epoch() - 1),
         node.behindEpochs(),
         node.aheadEpochs(),

@@ -10,6 +10,7 @@ const LATE_EPOCHS = 20;
 
 export const CONDITIONS = {
   well: "keeping up",
+  silent: "ledger silent",
   behind: "behind",
   absent: "not served",
   closed: "closed",
@@ -18,6 +19,8 @@ export const CONDITIONS = {
 export function condition(node) {
   if (node.served_by === null) return "absent";
   if (node.behind_epochs === null || node.behind_epochs > LATE_EPOCHS) return "behind";
+  // When every ledger stops, none falls behind the others.
+  if (node.silent) return "silent";
   return node.closed ? "closed" : "well";
 }
 
@@ -26,15 +29,22 @@ export function summary(overview) {
   const named = (state) => overview.nodes.filter((n) => condition(n) === state).map((n) => n.name);
   const leaderless = overview.partitions.filter((p) => p.led_by === null).map((p) => p.partition);
   const absent = named("absent");
+  const ahead = overview.nodes.filter((n) => n.ahead_epochs > 0).map((n) => n.name);
+  const open = overview.nodes.filter((n) => !n.closed);
+  const stopped = open.length > 0 && open.every((n) => n.silent);
   const troubles = [
     ["absent", "No leader for log partition", leaderless],
     ["absent", "Not served:", absent],
     ["behind", "Behind:", named("behind")],
+    ["behind", "Ledger silent:", stopped ? [] : named("silent")],
+    ["behind", "Ledger ahead:", ahead],
     ["behind", "Not answering:", overview.down.filter((name) => !absent.includes(name))],
   ].filter(([, , names]) => names.length > 0);
-  if (troubles.length === 0) {
-    return { level: "well", text: `${counted(overview.nodes.length, "node")}, all keeping up` };
+  const sentences = troubles.map(([, what, names]) => `${what} ${listed(names)}`);
+  if (stopped) sentences.unshift("No ledger is sending");
+  if (sentences.length > 0) {
+    return { level: troubles[0]?.[0] ?? "behind", text: sentences.join(". ") };
   }
-  const text = troubles.map(([, what, names]) => `${what} ${listed(names)}`).join(". ");
-  return { level: troubles[0][0], text };
+  const level = open.length > 0 ? "well" : "closed";
+  return { level, text: `${counted(overview.nodes.length, "node")}, all ${CONDITIONS[level]}` };
 }

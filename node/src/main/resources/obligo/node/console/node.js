@@ -46,11 +46,12 @@ export function nodePage(signal, name) {
     onAnswer(overview) {
       const node = overview.nodes.find((each) => each.name === name);
       if (!node) return complain("There is no such node.");
+      const source = node.closed ? "closed" : node.silent ? "its ledger is silent" : "from its ledger";
       const facts = `site ${node.site} · served by ${node.served_by ?? "nobody"}`;
       show(banner, html(`span.dot.${condition(node)}`), html("h1", name), html("span.where", facts));
       show(
         tiles,
-        figure("Events a second", compact(node.events_per_s), node.closed ? "closed" : "from its ledger"),
+        figure("Events a second", compact(node.events_per_s), source),
         figure("Saved through epoch", whole(node.saved_through), lag(node, overview.epoch_ms)),
         figure("Open instances", compact(node.open_instances), "that it owns"),
         figure("Waiting on it", compact(node.waiting), "instances, of any owner"),
