@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -39,6 +41,41 @@ class BatchJsonTest {
     Event expected = new Event(0, new long[] {1, 10, -5, 2, 1}, new String[] {"EUR"});
 
     assertThat(events(json, HOLD + "," + shuffled)).containsExactly(expected, expected);
+  }
+
+  @Test
+  void findsTheNodeWithoutDecodingWhatComesBeforeIt() {
+    byte[] body = "{\"events\": [7, {\"node\": \"r0\"}], \"node\": \"r1\", \"epo".getBytes(UTF_8);
+
+    assertThat(json.nodeInPrefix(body)).hasValue(1);
+    assertThat(json.nodeInPrefix(Arrays.copyOf(body, body.length - 8))).isEmpty();
+  }
+
+  @Test
+  void stopsDecodingWhenItIsRefusedMemory() {
+    // Had it read on to the end, it would have complained of the 7.
+    String batch = "{\"node\": \"r1\", \"events\": [" + (HOLD + ",").repeat(100) + "7]}";
+    var eventsLeft = new AtomicInteger(50);
+
+    assertThatThrownBy(
+            () ->
+                json.read(
+                    batch.getBytes(UTF_8),
+                    _ -> {
+                      if (eventsLeft.decrementAndGet() < 0) {
+                        throw new IllegalStateException("no room");
+                      }
+                    }))
+        .hasMessage("no room");
+  }
+
+  @Test
+  void refusesANameTooLongForTheParserToRemember() {
+    String event = HOLD.replace("{", "{\"" + "n".repeat(2000) + "\": 1, ");
+
+    assertThatThrownBy(() -> events(json, event))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("1024");
   }
 
   @Test

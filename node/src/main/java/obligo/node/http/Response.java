@@ -19,12 +19,20 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one request, as the request's thread writes it. */
 final class Response {
-  private static final int CHUNK_BYTES = 32 << 10;
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  /** With only one, the writer and the event loop would take turns, at half the speed. */
+  private static final int CHUNKS_IN_FLIGHT = 3;
+
+  /** The most that a stream holds, for a client that does not read. */
+  static final int STREAM_BYTES = (CHUNKS_IN_FLIGHT + 2) * CHUNK_BYTES;
 
   private final Channel channel;
   private final HttpHeaders headers = new DefaultHttpHeaders();
@@ -62,7 +70,7 @@ final class Response {
   }
 
   /**
-   * Begins an answer of unknown length. Only one chunk of it is on its way at a time, so writing
+   * Begins an answer of unknown length. Only a few chunks are on their way at a time, so writing
    * blocks while the client does not read.
    */
   OutputStream stream(String contentType) {
@@ -82,8 +90,14 @@ final class Response {
 
   /** Waits until the socket has taken all that was written, or the connection has closed. */
   void awaitSent() throws IOException {
-    if (lastWrite != null && !lastWrite.awaitUninterruptibly().isSuccess()) {
-      throw new IOException("the client has gone", lastWrite.cause());
+    if (lastWrite != null) {
+      await(lastWrite);
+    }
+  }
+
+  private static void await(ChannelFuture write) throws IOException {
+    if (!write.awaitUninterruptibly().isSuccess()) {
+      throw new IOException("the client has gone", write.cause());
     }
   }
 
@@ -92,12 +106,16 @@ final class Response {
   }
 
   private final class Chunks extends OutputStream {
+    private final Queue<ChannelFuture> inFlight = new ArrayDeque<>();
+
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       for (int from = offset, end = offset + length; from < end; from += CHUNK_BYTES) {
         byte[] chunk = Arrays.copyOfRange(bytes, from, Math.min(end, from + CHUNK_BYTES));
-        awaitSent();
-        Response.this.write(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)));
+        if (inFlight.size() == CHUNKS_IN_FLIGHT) {
+          await(inFlight.remove());
+        }
+        inFlight.add(channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk))));
       }
     }
 

@@ -9,7 +9,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import obligo.formats.Cursor;
 import obligo.formats.VerdictFrame;
@@ -31,12 +30,13 @@ final class Verdicts {
   private static final Duration HEAD_START = Duration.ofMillis(VerdictFrame.KEEP_ALIVE_MILLIS);
 
   private static final Duration PROBE_AFTER = Duration.ofMinutes(1);
-  private static final int MAX_READS = Math.clamp(Runtime.getRuntime().maxMemory() >> 21, 32, 1024);
 
   private final Host host;
   private final Cluster cluster;
   private final Peers peers;
-  private final Semaphore reads = new Semaphore(MAX_READS);
+
+  /** Apart from the memory of other requests, so that subscribers never keep a ledger out. */
+  private final TokenQuota memory = new TokenQuota(Runtime.getRuntime().maxMemory() / 4);
 
   /** For each partition, the seat that last served it. */
   private final AtomicIntegerArray leaders;
@@ -52,9 +52,11 @@ final class Verdicts {
     VerdictQuery query = VerdictQuery.parse(request.parameters());
     Cursor start = query.start(cluster.layout().partitions());
     var _ = query.filter(cluster.vocabulary().topology(), new Versions());
-    if (!reads.tryAcquire()) {
+    int partitionsRead = query.partition().isPresent() ? 1 : cluster.layout().partitions();
+    long bytes = Subscription.heapBytes(partitionsRead) + Response.STREAM_BYTES;
+    if (!memory.tryAcquire(request.token(), bytes)) {
       throw Problem.busy(
-          "this process has " + MAX_READS + " subscribers; any other will do as well");
+          "this process has no memory for more subscribers with this token; any other will do as well");
     }
     try (Subscription subscription = new Subscription(start.partitions())) {
       open(subscription, request, query);
@@ -64,7 +66,7 @@ final class Verdicts {
         sendLines(subscription, start, request.stream(VerdictJson.CONTENT_TYPE));
       }
     } finally {
-      reads.release();
+      memory.release(request.token(), bytes);
     }
   }
 

@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * are never interrupted, since that would close the files that they are reading.
  */
 public final class Subscription implements AutoCloseable {
-  private static final int QUEUED_FRAMES = 8;
+  private static final int QUEUED_FRAMES = 4;
+
+  /** A frame of a subscriber that is behind: one read of the log, and the block that ends it. */
+  private static final long FULL_FRAME_BYTES = 192 << 10;
 
   private final int partitions;
   private final BlockingQueue<VerdictFrame> queue = new ArrayBlockingQueue<>(QUEUED_FRAMES);
@@ -37,6 +40,14 @@ public final class Subscription implements AutoCloseable {
   /** Of a log with that many partitions. */
   public Subscription(int partitions) {
     this.partitions = partitions;
+  }
+
+  /**
+   * The heap that a read of this many partitions holds when its subscriber does not keep up: a full
+   * queue, a frame that waits for each partition, and the one that is being sent.
+   */
+  public static long heapBytes(int partitionsRead) {
+    return (QUEUED_FRAMES + partitionsRead + 1) * FULL_FRAME_BYTES;
   }
 
   /**
