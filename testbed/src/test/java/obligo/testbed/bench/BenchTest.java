@@ -32,6 +32,22 @@ class BenchTest {
   }
 
   @Test
+  void aFolderOnRealProcessesHasTheOraclesChecksumAndASampleOfDelays() throws IOException {
+    Path load = folder.resolve("load");
+    Path file = folder.resolve("report.json");
+    assertThat(run("generate --nodes 4 --rate 1000 --rules 100 --seconds 5 " + load)).isZero();
+    assertThat(run("bench --journal local --folder " + load + " --report " + file)).isZero();
+    Json report = Json.parse(Files.readString(file));
+    Json verdicts = report.get("verdicts");
+    assertThat(report.get("wrong").integer()).isZero();
+    assertThat(report.get("events").integer()).isBetween(800L, 1200L);
+    assertThat(report.get("delay_ms").get("broken").get("count").integer())
+        .isEqualTo(verdicts.get("broken").integer());
+    assertThat(report.get("delay_ms").get("met").get("count").integer())
+        .isGreaterThan(verdicts.get("met").integer() / 200);
+  }
+
+  @Test
   void aPlanGivesSettlementNodesAndTheLogTheirOwnMachines() throws IOException {
     String machines = " --machines m1 m2 m3 --settlement-machines s1 s2 --log-machines l1 l2 l3";
     assertThat(run("bench plan " + folder + " --nodes 12" + machines)).isZero();

@@ -98,7 +98,7 @@ public final class VerdictRecord {
                     cell(TIME, row)));
   }
 
-  /** About four bytes for each sampled verdict, and ten for each rule. */
+  /** A few bytes for each sampled verdict, and ten for each rule. */
   public synchronized byte[] encode() {
     var out = new ByteWriter();
     digest.write(out);

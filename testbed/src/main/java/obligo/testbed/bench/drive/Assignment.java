@@ -5,13 +5,17 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.cli.cluster.Connection;
 import obligo.client.Ledger;
+import obligo.client.Operator;
 import obligo.client.Subscriber;
+import obligo.client.Unavailable;
 import obligo.formats.VerdictQuery;
 import obligo.language.Trigger;
 import obligo.model.BadInput;
@@ -20,11 +24,15 @@ import obligo.model.Position;
 import obligo.model.VerdictSink;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.report.ProcessReport;
+import obligo.node.report.ReportJson;
 
 /** One driver's share of a cluster: some machines, with a ledger open to each of their nodes. */
 public final class Assignment implements AutoCloseable {
   /** Processes may still be starting when a driver does. */
   private static final Duration OPENING_PATIENCE = Duration.ofMinutes(3);
+
+  private static final Duration REPORT_PATIENCE = Duration.ofSeconds(2);
 
   private final Workload workload;
   private final Connection connection;
@@ -129,6 +137,39 @@ public final class Assignment implements AutoCloseable {
       }
     }
     return subscribers;
+  }
+
+  /**
+   * Whether the log holds every verdict of its owners, whose ledgers must have closed. It asks only
+   * their processes: the cluster's status would have every driver call on every process.
+   */
+  boolean ownersAreSettled() {
+    Layout layout = deployment.layout();
+    long lastEnded =
+        ledgers.values().stream().mapToLong(it -> it.position().epoch() - 1).max().orElse(-1);
+    IntStream hubs = IntStream.range(layout.nodes(), layout.participants());
+    return Stream.concat(ledgers.keySet().stream(), hubs.boxed().filter(_ -> takesGlobalRules()))
+        .allMatch(
+            participant ->
+                deployment.seats(participant).stream()
+                    .flatMap(process -> leadOf(participant, process).stream())
+                    .anyMatch(
+                        it ->
+                            it.settledThrough(it.judgesEpochs() ? lastEnded : it.savedThrough())));
+  }
+
+  private Optional<ProcessReport.Lead> leadOf(int participant, String process) {
+    var endpoints = connection.only(deployment.process(process)).withPatience(REPORT_PATIENCE);
+    try {
+      return ReportJson.read(new Operator(endpoints).get("/v1/process"), ProcessReport.class)
+          .replicas()
+          .stream()
+          .filter(replica -> replica.participant() == participant)
+          .flatMap(replica -> Stream.ofNullable(replica.lead()))
+          .findAny();
+    } catch (Unavailable _) {
+      return Optional.empty(); // It is asked again, until the driver gives up and reports that.
+    }
   }
 
   @Override

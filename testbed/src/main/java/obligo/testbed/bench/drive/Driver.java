@@ -60,6 +60,8 @@ public final class Driver implements AutoCloseable {
    */
   public Part drive(Duration patience, Consumer<Progress> progress) throws InterruptedException {
     start();
+    schedule.awaitEnd(-1);
+    Duration cpuAtStart = ownCpu();
     int quietSeconds = 0;
     long verdicts = 0;
     boolean complete = false;
@@ -88,7 +90,7 @@ public final class Driver implements AutoCloseable {
                 + " s with no verdict");
       }
     }
-    return part();
+    return part(ownCpu().minus(cpuAtStart));
   }
 
   @Override
@@ -121,11 +123,14 @@ public final class Driver implements AutoCloseable {
     return feeders.stream().map(period).reduce(Baseline.ZERO, Baseline::plus);
   }
 
-  private Part part() {
+  private static Duration ownCpu() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  private Part part(Duration cpu) {
     Assessment checked = playback.assessment();
     Histograms histograms = checked.histograms();
     batchDelays.addTo(histograms);
-    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     return new Part(
         run,
         assignment.machines(),

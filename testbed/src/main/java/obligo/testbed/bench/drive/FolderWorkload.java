@@ -1,7 +1,6 @@
 package obligo.testbed.bench.drive;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,17 +12,12 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import obligo.cli.cluster.Connection;
 import obligo.client.Ledger;
-import obligo.client.Operator;
-import obligo.client.Unavailable;
 import obligo.language.RuleSet;
 import obligo.language.TraceFiles;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.VerdictSink;
-import obligo.node.report.ClusterStatus;
-import obligo.node.report.ReportJson;
 import obligo.testbed.bench.check.Assessment;
 import obligo.testbed.bench.check.Findings;
 import obligo.testbed.bench.check.Histograms;
@@ -38,8 +32,6 @@ import obligo.testbed.workload.FolderTrace;
  * events too, so they are recorded, and checked afterwards where the whole trace is.
  */
 public final class FolderWorkload implements Workload {
-  private static final Duration STATUS_PATIENCE = Duration.ofSeconds(5);
-
   private final FolderTrace trace;
   private final Phases phases;
   private final Map<Integer, Feeder.Source> sources = new ConcurrentHashMap<>();
@@ -88,7 +80,7 @@ public final class FolderWorkload implements Workload {
     if (!named.isEmpty()) {
       throw new BadInput("--split works only on a synthetic workload");
     }
-    return new Recording(assignment.connection(), schedule);
+    return new Recording(assignment, schedule);
   }
 
   private final class EncodedEpochs implements Feeder.Source {
@@ -125,11 +117,11 @@ public final class FolderWorkload implements Workload {
   private final class Recording implements Playback {
     private final VerdictRecord verdicts = new VerdictRecord(rules());
     private final VerdictSink sink;
-    private final Operator cluster;
+    private final Assignment assignment;
 
-    Recording(Connection connection, Schedule schedule) {
+    Recording(Assignment assignment, Schedule schedule) {
       sink = verdicts.sink(rules(), phases.warmupEpochs(), () -> schedule.millisSinceEnd(-1));
-      cluster = new Operator(connection.any().withPatience(STATUS_PATIENCE));
+      this.assignment = assignment;
     }
 
     @Override
@@ -152,15 +144,10 @@ public final class FolderWorkload implements Workload {
       return OptionalLong.empty();
     }
 
-    /** Only the cluster knows. Were it to say so too soon, the checksum would show it. */
+    /** Only the owners know. Were one to say so too soon, the checksum would show it. */
     @Override
     public boolean isComplete() {
-      try {
-        ClusterStatus status = ReportJson.read(cluster.get("/v1/status"), ClusterStatus.class);
-        return status.settled();
-      } catch (Unavailable _) {
-        return false; // It is asked again, until the driver gives up and reports that.
-      }
+      return assignment.ownersAreSettled();
     }
 
     @Override
