@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $labels.replica }} got a malformed letter, and reads no more from its sender, whom its log names. Restart either"
 
+      - alert: ObligoRuleCostly
+        expr: obligo_costly_rules > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A rule of {{ $labels.owner }} is late because of what it costs, and ./obligo status names it. Narrow its key or its window, or remove it"
+
       # No node is behind another when all ledgers stop together.
       - alert: ObligoNoEpochs
         expr: sum(changes(obligo_saved_epoch[1m])) == 0

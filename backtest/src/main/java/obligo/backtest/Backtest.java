@@ -10,6 +10,7 @@ import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 
 /** Runs a trace through a {@link VirtualCluster} in which nothing goes wrong. */
@@ -21,6 +22,19 @@ public final class Backtest {
 
   /** Virtual time with no progress at all after which the monitors are taken to be stuck. */
   private static final long PATIENCE_MS = 600_000;
+
+  /**
+   * Nobody waits for a backtest's verdicts, so a costly rule gets little work while epochs are fed.
+   * Its instances are then progressed seldom, each time over many epochs, which costs far less. The
+   * trace is in this one heap anyway, so nothing is gained by leaving epochs in a journal.
+   */
+  private static final Conditions UNHURRIED =
+      new Conditions() {
+        @Override
+        public Budget budget() {
+          return new Budget(Long.MAX_VALUE / 4, Budget.DEFAULT.workAStep(), 2_000);
+        }
+      };
 
   private record Head(int node, Batch batch) {}
 
@@ -43,7 +57,7 @@ public final class Backtest {
     var plan =
         new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, nodes >= PARALLEL_FROM_NODES);
     this.ledgers = ledgers;
-    this.cluster = new VirtualCluster(plan, offset, new VirtualTime(), Conditions.IDEAL, sink);
+    this.cluster = new VirtualCluster(plan, offset, new VirtualTime(), UNHURRIED, sink);
   }
 
   /**

@@ -3,6 +3,7 @@ package obligo.backtest;
 import java.util.function.LongConsumer;
 import obligo.model.Hands;
 import obligo.monitor.Address;
+import obligo.monitor.Budget;
 import obligo.monitor.Wire;
 
 /** How the network, the processors, the disks and the clocks of a {@link VirtualCluster} behave. */
@@ -38,6 +39,11 @@ public interface Conditions {
   /** How long a node's journal takes to save a checkpoint. */
   default long checkpointMs(int node, byte[] checkpoint) {
     return 0;
+  }
+
+  /** What each monitor may spend. */
+  default Budget budget() {
+    return Budget.DEFAULT;
   }
 
   /** What a monitor may borrow. It has no bearing on what the monitor says. */

@@ -276,6 +276,7 @@ public final class VirtualCluster {
             known,
             sharedPlannings == null ? new Plannings() : sharedPlannings,
             plan.tuning(),
+            conditions.budget(),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
             conditions.handsOf(self),
             Throttle.NONE);

@@ -63,6 +63,7 @@ public final class HubMonitor implements Monitor {
   private @Nullable GlobalOwner owner;
   private @Nullable Saving saving;
   private long progressAtMs = Long.MAX_VALUE;
+  private long catchUpAtMs = Long.MAX_VALUE;
   private int versionReady = 1;
 
   public HubMonitor(Seating seating, Partition partition, Wire wire) {
@@ -84,7 +85,12 @@ public final class HubMonitor implements Monitor {
     conversations = new Conversations(seating, plans, null, post, pace, desk);
     gatherer = new Gatherer(seating.layout().nodesOf(self), this::channelTo, pace);
     loopback = new Loopback(pace, gatherer::serve);
-    survey = new Survey(seating.layout(), this::channelTo, this::progressSoon);
+    survey =
+        new Survey(
+            seating.layout(),
+            this::channelTo,
+            this::progressSoon,
+            seating.budget().heapBytes() / 3);
     roster =
         new Roster(
             seating.layout(), self, conversations, this::ownsNothing, gatherer::forgetBefore);
@@ -130,12 +136,13 @@ public final class HubMonitor implements Monitor {
     long sleepMs = seating.tuning().epochMs() * (versionReady < plans.latestVersion() ? 1L : 10L);
     return Math.min(
         Math.min(nextMs, Math.min(poolsAtMs, loopback.dueMs())),
-        Math.min(progressAtMs, nowMs + sleepMs));
+        Math.min(Math.min(progressAtMs, catchUpAtMs), nowMs + sleepMs));
   }
 
   @Override
   public long workDone() {
-    return conversations.obligationsHandled();
+    return conversations.obligationsHandled()
+        + (owner == null ? 0 : owner.progressionWork() / Budget.WORK_A_UNIT_DONE);
   }
 
   @Override
@@ -145,7 +152,9 @@ public final class HubMonitor implements Monitor {
 
   @Override
   public MonitorStatus status() {
-    return owner == null ? Reports.recovering() : Reports.status(reporter, owner.waits());
+    return owner == null
+        ? Reports.recovering()
+        : Reports.status(reporter, owner.waits(), owner.costly());
   }
 
   private GlobalOwner recover() {
@@ -154,11 +163,17 @@ public final class HubMonitor implements Monitor {
     for (int hub : roster.otherHubs()) {
       post.hurry(hub, pace.soonMs());
     }
+    Budget budget = seating.budget();
     return new GlobalOwner(
         plans,
         reporter.docket(),
         rule -> seating.layout().ownerOfGlobalRule(rule.name()) == self,
         survey,
+        new GlobalOwner.Limits(
+            budget.heapBytes(),
+            budget.workAStep(),
+            budget.workAnEpoch(),
+            seating.tuning().epochMs()),
         seating.throttle()::allow,
         reporter.checkpoint().map(Format.CHECKPOINT::open).orElse(null));
   }
@@ -202,6 +217,10 @@ public final class HubMonitor implements Monitor {
         progressSoon();
       }
       follow(reporter.docket().next() - 1);
+    }
+    catchUpAtMs = reporter.congested() ? Long.MAX_VALUE : owner.catchUp(pace.nowMs());
+    if (owner.hasRoomAgain()) {
+      progressAtMs = Math.min(progressAtMs, pace.soonMs());
     }
     if (ready) {
       checkpoints.step(

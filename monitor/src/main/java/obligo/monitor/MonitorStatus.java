@@ -11,13 +11,17 @@ import java.util.Map;
  * @param openInstances instances without a verdict
  * @param logged whether the log holds every instance and verdict that it has
  * @param waits the nodes that are behind, with what waits on each
+ * @param costly the rules that are late because of what they cost, here or at a settler, each with
+ *     the instances that are held up. If one is changed or removed, its open instances are
+ *     undecided
  */
 public record MonitorStatus(
     boolean recovered,
     long progressedThrough,
     long openInstances,
     boolean logged,
-    List<Wait> waits) {
+    List<Wait> waits,
+    Map<String, Long> costly) {
 
   /** Instances that wait for a node's answers, counted by the name of their rule. */
   public record Wait(int node, long answeredThrough, Map<String, Long> instances) {}

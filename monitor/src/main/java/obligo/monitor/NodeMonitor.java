@@ -7,6 +7,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.Rulebook;
+import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.letters.Conversation;
 import obligo.monitor.letters.Conversations;
@@ -30,11 +31,11 @@ import org.jspecify.annotations.Nullable;
  * prove.
  */
 public final class NodeMonitor implements Monitor {
-  /** Events and cases, roughly. It keeps a step to some tens of milliseconds. */
-  private static final int WORK_A_STEP = 20_000;
 
-  /** Even on the shelf an entry takes a few bytes, so in the end ingest must stop. */
-  private static final long MOST_SHELVED_FOR_A_LIVE_CASE = 150;
+  /** However many nodes share a partition of the log, each may fill this part of its room. */
+  private static final int LEAST_SHARE_OF_THE_LOG = 32;
+
+  private static final int BYTES_A_SMALL_CASE = 600;
 
   private final Seating seating;
   private final SavedEpochs journal;
@@ -54,6 +55,7 @@ public final class NodeMonitor implements Monitor {
   private long reviewAtMs = Long.MIN_VALUE;
   private long ownFloor = Notices.NO_FLOOR;
   private long sharedFloor;
+  private long catchUpAtMs = Long.MAX_VALUE;
   private long workDone;
   private volatile Pressure pressure;
 
@@ -62,7 +64,7 @@ public final class NodeMonitor implements Monitor {
     Desk desk = new Desk();
     this.seating = seating;
     this.journal = journal;
-    pressure = new Pressure(false, 0, seating.rulebook());
+    pressure = new Pressure(false, 0, seating.budget().ingestLimitBytes(), 0, seating.rulebook());
     hub = seating.layout().hubOf(seating.self().participant());
     pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
     plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
@@ -84,11 +86,20 @@ public final class NodeMonitor implements Monitor {
   /**
    * What ingest must know of its monitor.
    *
-   * @param overloaded whether so many instances are open that batches should be refused
+   * @param full whether open instances have used up their room. It is never so while some wait for
+   *     a node that is late: then new epochs wait in the journal, until its disk is full
+   * @param openBytes an estimate of what open instances take of the heap
+   * @param roomBytes what they may take
    * @param lagEpochs how many saved epochs it has yet to start on
    * @param rulebook the versions that it has heard of, which may declare more events
    */
-  public record Pressure(boolean overloaded, long lagEpochs, Rulebook rulebook) {}
+  public record Pressure(
+      boolean full, long openBytes, long roomBytes, long lagEpochs, Rulebook rulebook) {
+    /** Empty epochs can always be sealed, so that deadlines pass and make room. */
+    public boolean admits(Batch batch) {
+      return !full || batch.events().isEmpty();
+    }
+  }
 
   /** Any thread may ask. */
   public Pressure pressure() {
@@ -103,6 +114,10 @@ public final class NodeMonitor implements Monitor {
   @Override
   public long step(long nowMs) {
     pace.tick(nowMs);
+    if (settler.isOutOfCredit()) {
+      pace.losePatience();
+    }
+    settler.beginStep(seating.budget().workAStep(), seating.budget().heapBytes() / 3);
     post.deliver();
     settler.runTasks();
     Reports.requireStanding(reporter);
@@ -120,12 +135,14 @@ public final class NodeMonitor implements Monitor {
       return nowMs;
     }
     return Math.min(
-        Math.min(postAtMs, reporter.retryAtMs()), owner == null ? Long.MAX_VALUE : reviewAtMs);
+        Math.min(postAtMs, reporter.retryAtMs()),
+        owner == null ? Long.MAX_VALUE : Math.min(reviewAtMs, catchUpAtMs));
   }
 
   @Override
   public long workDone() {
-    return workDone + conversations.obligationsHandled();
+    long budgeted = settler.hotKeyWork() + (owner == null ? 0 : owner.progressionWork());
+    return workDone + conversations.obligationsHandled() + budgeted / Budget.WORK_A_UNIT_DONE;
   }
 
   @Override
@@ -135,11 +152,26 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public MonitorStatus status() {
-    return owner == null ? Reports.recovering() : Reports.status(reporter, owner.waits());
+    return owner == null
+        ? Reports.recovering()
+        : Reports.status(reporter, owner.waits(), owner.costly());
+  }
+
+  private EventOwner.Limits limits() {
+    Tuning tuning = seating.tuning();
+    Budget budget = seating.budget();
+    int sharing = Math.clamp(seating.layout().nodesOf(hub).length, 2, LEAST_SHARE_OF_THE_LOG);
+    return new EventOwner.Limits(
+        tuning.liveCases(),
+        2 * tuning.segmentEpochs(),
+        budget.heapBytes(),
+        budget.heapBytes() / sharing,
+        budget.workAStep(),
+        budget.workAnEpoch(),
+        tuning.epochMs());
   }
 
   private EventOwner recover() {
-    Tuning tuning = seating.tuning();
     plans.follow(reporter.rulebook());
     post.open(reporter.incarnation());
     EventOwner recovered =
@@ -150,7 +182,7 @@ public final class NodeMonitor implements Monitor {
             journal,
             plans,
             reporter.docket(),
-            new EventOwner.Limits(tuning.liveCases(), 2 * tuning.segmentEpochs()));
+            limits());
     if (loggedCases != null) {
       loggedCases.load(recovered);
     } else if (checkpoint != null) {
@@ -162,6 +194,7 @@ public final class NodeMonitor implements Monitor {
   /** New epochs come before old ones: a node that is catching up must not make others late. */
   private boolean work(EventOwner owner) {
     plans.follow(reporter.rulebook());
+    owner.beginStep(pace.nowMs());
     long settledBefore = settler.through();
     long declaredBefore = reporter.docket().next();
     long work = owner.progress();
@@ -170,14 +203,28 @@ public final class NodeMonitor implements Monitor {
     // Old cases may be beyond the pools' reach, and so cost many times what new ones do.
     boolean oldMustWait = isLeft && pools.areInUse();
     isLeft |= repeat(conversations::admitOldestHeld, 0);
-    isLeft |= repeat(() -> !oldMustWait && mayOpenMore() ? owner.reopenSome() : 0, 0);
+    // A case that asks a whole group counts for as many.
+    long mostBytes = owner.openBytes() + BYTES_A_SMALL_CASE * seating.budget().eventsAStep();
+    isLeft |=
+        repeat(
+            () ->
+                !oldMustWait && mayOpenMore() && owner.openBytes() < mostBytes
+                    ? owner.reopenSome()
+                    : 0,
+            0);
+    isLeft |= owner.openBytes() >= mostBytes;
+    // Costly rules come last, and wait for the log as new epochs do.
+    catchUpAtMs = reporter.congested() ? Long.MAX_VALUE : owner.catchUp(pace.nowMs());
     if (settler.through() != settledBefore || pace.nowMs() >= reviewAtMs) {
       reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
+      if (owner.isBehind()) {
+        pace.losePatience();
+      }
       conversations.review();
       pools.review();
       workDone += owner.progress();
     }
-    respondent.step();
+    isLeft |= respondent.step();
     checkpoints.noteRate(seating.alone() ? 0 : settler.eventsAnEpoch());
     isLeft |=
         plans.areReady()
@@ -191,18 +238,22 @@ public final class NodeMonitor implements Monitor {
       post.hurryEnclosure(
           hub, pace.deadlineMs(Pace.Leg.RECORD, Math.min(news, declaredBefore)), false);
     }
+    long roomBytes = seating.budget().ingestLimitBytes();
     pressure =
         new Pressure(
-            owner.shelved() > MOST_SHELVED_FOR_A_LIVE_CASE * seating.tuning().liveCases(),
+            owner.openBytes() > roomBytes && !owner.awaitsALateNode(),
+            owner.openBytes(),
+            roomBytes,
             journal.next() - reporter.docket().next(),
             plans.rulebook());
-    return isLeft;
+    return isLeft || owner.hasNewsLeft();
   }
 
   private long takeEpoch(EventOwner owner) {
     long end = seating.throttle().allow(reporter.docket().next(), journal.next());
     boolean mayDeclare =
         reporter.docket().next() < end
+            && owner.hasRoom()
             && (keepsPace(owner) ? !reporter.congested() : mayOpenMore());
     if (reporter.docket().next() < settler.next() && mayDeclare) {
       return owner.declareNext(end);
@@ -244,8 +295,9 @@ public final class NodeMonitor implements Monitor {
    * latter.
    */
   private boolean repeat(LongSupplier task, long workSoFar) {
-    long work = Math.min(workSoFar, WORK_A_STEP - 1);
-    while (work < WORK_A_STEP) {
+    long most = seating.budget().eventsAStep();
+    long work = Math.min(workSoFar, most - 1);
+    while (work < most) {
       long done = task.getAsLong();
       if (done == 0) {
         return false;

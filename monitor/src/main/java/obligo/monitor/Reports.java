@@ -1,6 +1,7 @@
 package obligo.monitor;
 
 import java.util.List;
+import java.util.Map;
 import obligo.model.BadInput;
 import obligo.monitor.owner.Waits;
 import obligo.verdicts.Reporter;
@@ -28,7 +29,7 @@ final class Reports {
     }
   }
 
-  static MonitorStatus status(Reporter reporter, Waits waits) {
+  static MonitorStatus status(Reporter reporter, Waits waits, Map<String, Long> costly) {
     List<MonitorStatus.Wait> behind =
         waits.bySource().entrySet().stream()
             .map(
@@ -41,10 +42,11 @@ final class Reports {
         reporter.docket().next() - 1,
         reporter.docket().openInstances(),
         reporter.logged(reporter.newsStamp()),
-        behind);
+        behind,
+        costly);
   }
 
   static MonitorStatus recovering() {
-    return new MonitorStatus(false, -1, 0, false, List.of());
+    return new MonitorStatus(false, -1, 0, false, List.of(), Map.of());
   }
 }

@@ -25,6 +25,7 @@ public record Seating(
     Rulebook rulebook,
     Plannings plannings,
     Tuning tuning,
+    Budget budget,
     Consumer<Runnable> spare,
     Hands hands,
     Throttle throttle) {}

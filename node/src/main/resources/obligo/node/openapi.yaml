@@ -652,9 +652,10 @@ components:
     Status:
       description: What could not be found out is null.
       type: object
-      required: [settled, processes, nodes, partitions]
+      required: [settled, processes, nodes, partitions, costly]
       properties:
         settled: {type: boolean, description: Every instance of every saved epoch has its verdict in the log.}
+        costly: {$ref: "#/components/schemas/CostlyRules"}
         processes:
           type: array
           items:
@@ -693,10 +694,18 @@ components:
         progressed_through: {type: [integer, "null"], format: int64}
         open_instances: {type: [integer, "null"], format: int64}
 
+    CostlyRules:
+      description: Rules that are late because of what they cost. If one is changed or removed, the open instances of that owner become undecided.
+      type: array
+      items:
+        type: object
+        required: [rule, owner, instances]
+        properties: {rule: {type: string}, owner: {type: string}, instances: {type: integer, format: int64}}
+
     Overview:
       description: What could not be found out is null.
       type: object
-      required: [journal, epoch_ms, newest_epoch, processes, down, nodes, partitions, waits, history]
+      required: [journal, epoch_ms, newest_epoch, processes, down, nodes, partitions, waits, costly, history]
       properties:
         journal: {type: string, enum: [replicated, local]}
         epoch_ms: {type: integer}
@@ -728,6 +737,7 @@ components:
             type: object
             required: [owner, node, instances]
             properties: {owner: {type: string}, node: {type: string}, instances: {type: integer, format: int64}}
+        costly: {$ref: "#/components/schemas/CostlyRules"}
         recent_cursor: {type: [string, "null"], description: A little before the end of the log.}
         history: {type: array, items: {$ref: "#/components/schemas/Sample"}}
 
@@ -791,7 +801,7 @@ components:
     Lead:
       description: What a replica's monitor knows, if the replica leads and the monitor answered in time.
       type: [object, "null"]
-      required: [saved_through, closed, sending, throttled, judges_epochs, recovered, progressed_through, open_instances, logged, waits]
+      required: [saved_through, closed, sending, throttled, judges_epochs, recovered, progressed_through, open_instances, logged, waits, costly]
       properties:
         position: {oneOf: [{$ref: "#/components/schemas/Position"}, {type: "null"}]}
         saved_through: {type: integer, format: int64}
@@ -803,6 +813,7 @@ components:
         progressed_through: {type: integer, format: int64}
         open_instances: {type: integer, format: int64}
         logged: {type: boolean}
+        costly: {$ref: "#/components/schemas/ByRule", description: Instances that are late because of what their rule costs.}
         waits:
           type: array
           items:

@@ -92,6 +92,7 @@ final class FullSizeFake implements AutoCloseable {
         list(NODES, FullSizeFake::node),
         list(8, n -> new ClusterStatus.Partition(n, "log-" + n, 9000L, 500L)),
         list(NODES - 1, n -> new Overview.Wait("n" + (n < 7 ? n : n + 1), "n7", 1000)),
+        List.of(),
         "c0_",
         list(300, FullSizeFake::sample));
   }

@@ -49,10 +49,17 @@ class RefusalsTest {
   }
 
   @Test
-  void ingestStopsWhenTooMuchWaitsForAnotherNodeAndGoesOnWhenThatCatchesUp() {
+  void ingestGoesOnHoweverMuchWaitsForASilentLedger() {
     cluster.startAll();
 
-    Await.until("a refuses", () -> isBusy(sendNext(1, 10), "too many of its instances are open"));
+    // That is thousands of times as many as it keeps in memory.
+    Await.until("a takes a batch", () -> sendNext(1, 10).statusCode() == 200);
+    while (nextEpoch < 400) {
+      assertThat(sendNext(20, 10).statusCode()).isEqualTo(200);
+    }
+    Await.until(
+        "they wait for b",
+        () -> cluster.status("c").nodes().get(1).waiting().getOrDefault("answered", 0L) >= 3_900);
     assertThat(cluster.status("c").nodes().get(1).waiting().get("answered"))
         .isBetween(150L, 10L * nextEpoch);
     save("b", "{'node':'b','epoch':0,'through':10000}");

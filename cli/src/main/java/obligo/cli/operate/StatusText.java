@@ -23,6 +23,7 @@ record StatusText(ClusterStatus status, boolean all) {
     nodes(out);
     silentLedgers(out);
     clocks(out);
+    costly(out);
     if (status.settled()) {
       out.append("\nEvery instance so far has its verdict in the log.\n");
     }
@@ -110,6 +111,24 @@ record StatusText(ClusterStatus status, boolean all) {
                 .formatted(node.name(), node.aheadEpochs()));
       }
     }
+  }
+
+  private void costly(StringBuilder out) {
+    if (status.costly().isEmpty()) {
+      return;
+    }
+    out.append("\nLate because of what they cost:\n");
+    int shown = all ? status.costly().size() : Math.min(NODES_TO_SHOW, status.costly().size());
+    for (ClusterStatus.CostlyRule each : status.costly().subList(0, shown)) {
+      out.append(
+          "  rule %s holds up %d instances of %s%n"
+              .formatted(each.rule(), each.instances(), each.owner()));
+    }
+    if (shown < status.costly().size()) {
+      out.append("  and " + (status.costly().size() - shown) + " more; see --all\n");
+    }
+    out.append(
+        "Change or remove such a rule to free its nodes. Its open instances become undecided.\n");
   }
 
   private String waitingByRule(Node node) {

@@ -56,6 +56,16 @@ class StallsTest {
         new Overview.Node(
             "a", "east", "a", false, false, 0L, epochs, aheadEpochs, 0L, 0, 0, Map.of());
     return new Overview(
-        "local", 100, epochs, 1, List.of(), List.of(node), List.of(), List.of(), null, List.of());
+        "local",
+        100,
+        epochs,
+        1,
+        List.of(),
+        List.of(node),
+        List.of(),
+        List.of(),
+        List.of(),
+        null,
+        List.of());
   }
 }

@@ -24,7 +24,8 @@ class StatusTextTest {
             List.of(
                 new Node("r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of()),
                 new Node("s0", null, null, false, false, null, null, null, 0, waiting)),
-            List.of(new Partition(0, null, null, null)));
+            List.of(new Partition(0, null, null, null)),
+            List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)));
     assertThat(new StatusText(status, false).text())
         .isEqualTo(
             """
@@ -37,6 +38,10 @@ class StatusTextTest {
             NODE       SERVED BY  NEXT EPOCH    BEHIND        OPEN  WAITING ON IT
             s0         nobody              ?         ?           ?  50 (b 40, c 7, d 2, and 1 more)
             r0         r0                 18         0          50  0
+
+            Late because of what they cost:
+              rule hot holds up 30 instances of r0
+            Change or remove such a rule to free its nodes. Its open instances become undecided.
             """);
   }
 
@@ -53,7 +58,8 @@ class StatusTextTest {
   }
 
   private static String textOf(Node... nodes) {
-    return new StatusText(new ClusterStatus(true, List.of(), List.of(nodes), List.of()), false)
+    return new StatusText(
+            new ClusterStatus(true, List.of(), List.of(nodes), List.of(), List.of()), false)
         .text();
   }
 }

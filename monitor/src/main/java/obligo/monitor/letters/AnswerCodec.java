@@ -11,12 +11,13 @@ import obligo.monitor.bits.BitReader;
 import obligo.monitor.bits.BitWriter;
 import obligo.monitor.bits.Deltas;
 import obligo.monitor.logic.EpochSet;
+import obligo.monitor.settler.Watch.Decline;
 
 /**
  * Packs answers. Each end has one for a stream, and both remember the same of earlier letters.
  *
  * <pre>
- * answers = heard, ended, unusual? [closed? forgotten? rate gaps], runs, run*, [digest? [digest]]
+ * answers = heard, ended, unusual? [closed? forgotten? rate gaps declined*], runs, run*, [digest? [digest]]
  * run     = epoch, slot, amount, sightings, cell bits, ranked?, (gap between ranks or ages, cell)*
  * </pre>
  */
@@ -35,13 +36,15 @@ final class AnswerCodec {
         answers.closed()
             || answers.forgotten()
             || answers.rateBits() != rateBits
-            || !answers.gaps().isEmpty();
+            || !answers.gaps().isEmpty()
+            || !answers.declined().isEmpty();
     out.write(unusual);
     if (unusual) {
       out.write(answers.closed());
       out.write(answers.forgotten());
       out.writeSmall(answers.rateBits() + 1);
       write(answers.gaps(), out);
+      writeDeclined(answers.declined(), out);
     }
     remember(answers);
     sighted.begin(answers.serials());
@@ -70,6 +73,7 @@ final class AnswerCodec {
     boolean forgotten = unusual && in.readBit();
     int nowRateBits = unusual ? in.readAtMost(Integer.SIZE) - 1 : rateBits;
     EpochSet gaps = unusual ? readEpochs(in) : EpochSet.NONE;
+    List<Answers.Declined> declined = unusual ? readDeclined(serials, nowEnded, in) : List.of();
     List<Answers.Run> runs = new ArrayList<>();
     long epoch = nowEnded;
     for (int left = in.readCount(); left > 0; left--) {
@@ -80,7 +84,16 @@ final class AnswerCodec {
     byte[] digest = in.readBytes(!runs.isEmpty() && in.readBit() ? Values.DIGEST_BYTES : 0);
     Answers answers =
         new Answers(
-            nowHeard, serials, nowEnded, closed, forgotten, nowRateBits, gaps, runs, digest);
+            nowHeard,
+            serials,
+            nowEnded,
+            closed,
+            forgotten,
+            nowRateBits,
+            gaps,
+            declined,
+            runs,
+            digest);
     remember(answers);
     return answers;
   }
@@ -125,6 +138,34 @@ final class AnswerCodec {
     long[] ages = ranked ? sighted.agesOf(places) : places;
     sighted.add(ages);
     return new Answers.Run(epoch, slot, (int) amount, ages, cells);
+  }
+
+  private static void writeDeclined(List<Answers.Declined> all, BitWriter out) {
+    out.writeSmall(all.size());
+    long serial = 0;
+    long through = 0;
+    for (Answers.Declined declined : all) {
+      out.writeSigned(declined.serial() - serial);
+      out.writeSigned(declined.through() - through);
+      out.write(declined.why() == Decline.TOO_COSTLY);
+      serial = declined.serial();
+      through = declined.through();
+    }
+  }
+
+  private static List<Answers.Declined> readDeclined(long serials, long ended, BitReader in) {
+    List<Answers.Declined> all = new ArrayList<>();
+    long serial = 0;
+    long through = 0;
+    for (int left = in.readCount(); left > 0; left--) {
+      serial += in.readSigned();
+      through += in.readSigned();
+      in.require(serial >= 0 && serial < serials && through >= -1 && through <= ended);
+      all.add(
+          new Answers.Declined(
+              serial, through, in.readBit() ? Decline.TOO_COSTLY : Decline.NO_ROOM));
+    }
+    return all;
   }
 
   private void remember(Answers answers) {

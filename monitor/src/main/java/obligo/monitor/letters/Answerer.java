@@ -35,6 +35,7 @@ public final class Answerer {
   private final AnswerCodec answerCodec = new AnswerCodec();
   private final Long2ObjectMap<RemoteWatch> withdrawable = new Long2ObjectOpenHashMap<>(0);
   private UnsentSightings unsent = new UnsentSightings(0);
+  private List<Answers.Declined> declined = new ArrayList<>(0);
   private int waiting;
   private long heard;
   private long serials;
@@ -148,6 +149,7 @@ public final class Answerer {
     withdrawable.values().forEach(settler::withdraw);
     withdrawable.clear();
     unsent = new UnsentSightings(0);
+    declined = new ArrayList<>(0);
     forgottenBelow = serials;
     forgotten = true;
   }
@@ -170,11 +172,13 @@ public final class Answerer {
             forgotten,
             rateBits(),
             takeNewGaps(),
+            declined,
             told.runs(),
             told.digest()),
         out);
     marked = settler.through();
     unsent = new UnsentSightings(unsent.size());
+    declined = declined.isEmpty() ? declined : new ArrayList<>(0);
     forgotten = false;
     owedFor = Long.MAX_VALUE;
   }
@@ -238,6 +242,21 @@ public final class Answerer {
       if (serial >= forgottenBelow) {
         latest = unsent.set(latest, serial, epoch, value);
         owe(Math.max(epoch, asked().anchor()));
+      }
+    }
+
+    @Override
+    protected boolean mayBeDeclined() {
+      return true;
+    }
+
+    @Override
+    protected void declined(long through, Decline why) {
+      finished();
+      if (serial >= forgottenBelow) {
+        // An epoch that a close has cut short is told together with the close.
+        declined.add(new Answers.Declined(serial, Math.min(through, settler.ended()), why));
+        owe(why == Decline.TOO_COSTLY ? asked().anchor() : Math.max(0, settler.ended()));
       }
     }
 

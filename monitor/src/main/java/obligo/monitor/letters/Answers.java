@@ -2,6 +2,7 @@ package obligo.monitor.letters;
 
 import java.util.List;
 import obligo.monitor.logic.EpochSet;
+import obligo.monitor.settler.Watch;
 
 /**
  * One letter's answers. With them goes a progress mark: for the obligations of the first {@code
@@ -22,10 +23,16 @@ record Answers(
     boolean forgotten,
     int rateBits,
     EpochSet gaps,
+    List<Declined> declined,
     List<Run> runs,
     byte[] digest) {
 
   static final int UNKNOWN_RATE = -1;
+
+  /**
+   * An obligation that the settler has dropped. The mark speaks for it only up to {@code through}.
+   */
+  record Declined(long serial, long through, Watch.Decline why) {}
 
   /**
    * Sightings that differ only in their obligation.

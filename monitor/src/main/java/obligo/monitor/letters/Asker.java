@@ -95,7 +95,8 @@ public final class Asker extends Source {
   @Override
   public void ask(Obligation obligation) {
     wishes.count(obligation.question(), 1);
-    ask(obligation, false);
+    // A fingerprint that meets another key would waste the little credit that it gets.
+    ask(obligation, obligation.wasDeclined());
   }
 
   @Override
@@ -197,6 +198,7 @@ public final class Asker extends Source {
     session.heard = answers.heard();
 
     takeSightings(answers, sighted);
+    answers.declined().forEach(this::takeDeclined);
     gaps = gaps.union(answers.gaps());
     ended = Math.max(ended, answers.ended());
     session.mark = answers.closed() ? FOREVER : answers.ended();
@@ -213,6 +215,7 @@ public final class Asker extends Source {
     doubted.forEach(this::forget);
     session.sent.dropSpent();
     wakeDue();
+    retryDeclined();
     review();
   }
 
@@ -252,6 +255,23 @@ public final class Asker extends Source {
         } else if (!session.withdrawn.isEmpty()) {
           session.withdrawn.noteUnwantedSighting();
         }
+      }
+    }
+  }
+
+  private void takeDeclined(Answers.Declined declined) {
+    Slip slip = session.sent.get(declined.serial());
+    if (slip == null) {
+      return;
+    }
+    slip.declined = true;
+    Obligation obligation = slip.obligation;
+    if (obligation == null) {
+      session.sent.noteLingeringDeclined();
+    } else {
+      retire(slip);
+      if (decline(obligation, declined.through(), declined.why())) {
+        wishes.count(obligation.question(), -1);
       }
     }
   }

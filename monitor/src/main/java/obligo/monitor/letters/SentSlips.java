@@ -23,6 +23,7 @@ final class SentSlips {
   private final Deque<Slip> lingering = new ArrayDeque<>(0);
   private long serials;
   private long exposed;
+  private int lingeringDeclined;
 
   boolean isEmpty() {
     return pads.isEmpty();
@@ -79,7 +80,20 @@ final class SentSlips {
     }
   }
 
+  /**
+   * The settler has dropped one that lingers. Those before it may linger for as long as a ledger is
+   * silent, so it cannot wait for them.
+   */
+  void noteLingeringDeclined() {
+    lingeringDeclined++;
+  }
+
   void dropSpent() {
+    if (lingeringDeclined > lingering.size() / 2) {
+      lingeringDeclined = 0;
+      lingering.stream().filter(Slip::isSpent).forEach(this::remove);
+      lingering.removeIf(Slip::isSpent);
+    }
     // They are counted first, in a loop that is short enough to fetch many at once.
     int spent = 0;
     for (var oldest = lingering.iterator(); oldest.hasNext() && oldest.next().isSpent(); ) {

@@ -29,6 +29,7 @@ final class Slip implements Obligation.Ticket, Asks.Item {
   boolean abridged;
   long serial;
   boolean exposed;
+  boolean declined;
   long askedIn = NEVER;
   long withdrawnIn = NEVER;
 
@@ -92,7 +93,8 @@ final class Slip implements Obligation.Ticket, Asks.Item {
 
   /** Whether the settler has said all that it ever will of this. */
   boolean isSpent() {
-    return withdrawnIn < asker.heard()
+    return declined
+        || withdrawnIn < asker.heard()
         || (asked != null && admitted() && asked.last() <= asker.mark());
   }
 }

@@ -3,7 +3,10 @@ package obligo.monitor.owner;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import obligo.model.Event;
 import obligo.monitor.logic.Glances;
 import obligo.monitor.logic.Knowledge;
@@ -14,6 +17,7 @@ import obligo.monitor.logic.Witness;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Strand;
+import obligo.monitor.settler.Watch;
 import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,11 @@ final class Case implements Knowledge, Obligation.Reader {
 
   private static final Obligation[] LET_GO = {};
 
+  // About what they take of the heap. An obligation includes its slip or its watch.
+  private static final int BYTES_A_CASE = 260;
+  private static final int BYTES_AN_OBLIGATION = 340;
+  private static final int BYTES_A_TEXT = 48;
+
   /** The cases of one epoch that are in memory, each at the place of its entry in the page. */
   static final class Sheet {
     final Page page;
@@ -31,9 +40,16 @@ final class Case implements Knowledge, Obligation.Reader {
     final Glances glances;
     final @Nullable Case[] cases;
     final List<Case> woken;
+    final Map<Obligation, Long> widelyShared;
     int live;
 
-    Sheet(Page page, Plan plan, Glances glances, List<Case> woken) {
+    Sheet(
+        Page page,
+        Plan plan,
+        Glances glances,
+        List<Case> woken,
+        Map<Obligation, Long> widelyShared) {
+      this.widelyShared = widelyShared;
       this.glances = glances;
       this.page = page;
       this.anchor = page.epoch();
@@ -61,6 +77,14 @@ final class Case implements Knowledge, Obligation.Reader {
 
   /** The earliest epoch that it has been woken for; negative while it sleeps. */
   private long newsEpoch = -1;
+
+  /** The slots that wait in a queue of the {@link WorkScheduler}. Most cases never have any. */
+  private @Nullable BitSet queued;
+
+  private boolean isAllQueued;
+
+  /** What it was estimated to take when it was opened. */
+  private int bytes;
 
   private int strandsKept;
   private boolean closed;
@@ -135,6 +159,51 @@ final class Case implements Knowledge, Obligation.Reader {
     }
   }
 
+  boolean isQueued(int slot) {
+    return queued != null && queued.get(slot);
+  }
+
+  void setQueued(int slot, boolean isQueued) {
+    queued = queued == null ? new BitSet(slots()) : queued;
+    queued.set(slot, isQueued);
+    isAllQueued = false;
+  }
+
+  /** Ends a turn. If all its open instances wait in queues, it need not be woken. */
+  void endTurn() {
+    isAllQueued =
+        queued != null
+            && IntStream.range(0, slots()).allMatch(slot -> isQueued(slot) || !isOpen(slot));
+  }
+
+  /** Estimates what it takes of the heap, once it has its obligations. */
+  int weigh() {
+    long total = BYTES_A_CASE + (long) Long.BYTES * (trigger.words().length + slots());
+    for (String text : trigger.texts()) {
+      total += BYTES_A_TEXT + 2L * text.length();
+    }
+    for (Obligation[] strand : obligations) {
+      total += (long) BYTES_AN_OBLIGATION * strand.length;
+    }
+    bytes = Math.clamp(total, 0, Integer.MAX_VALUE);
+    return bytes;
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  /** Whether the rule of every open instance reads this strand. */
+  boolean allRead(Strand strand) {
+    return IntStream.range(0, slots()).allMatch(slot -> !isOpen(slot) || rule(slot).reads(strand));
+  }
+
+  /** The open slots whose rules read this strand. */
+  IntStream slotsReading(Strand strand) {
+    return IntStream.range(0, closed ? 0 : slots())
+        .filter(slot -> isOpen(slot) && rule(slot).reads(strand));
+  }
+
   /** The instance has its verdict. */
   void forget(int slot) {
     if (rewritten != null) {
@@ -158,6 +227,9 @@ final class Case implements Knowledge, Obligation.Reader {
 
   @Override
   public void wake(long epoch) {
+    if (isAllQueued) {
+      return; // Each will see the news in its turn.
+    }
     long news = Math.max(epoch, anchor());
     if (newsEpoch < 0 && !closed) {
       sheet.woken.add(this);
@@ -212,6 +284,17 @@ final class Case implements Knowledge, Obligation.Reader {
     strandsKept = kept;
   }
 
+  /** Waits for what one more residual needs, and for all that it did before. */
+  void awaitAlso(long[] awaited, long lastChance) {
+    for (int place = 0; place < strandsKept; place++) {
+      for (Obligation obligation : obligations[place]) {
+        if (awaited[place] != NOT_AWAITED && obligation.through() < FOREVER) {
+          await(obligation, Math.min(awaited[place], obligation.due()), lastChance);
+        }
+      }
+    }
+  }
+
   /** Whether more than one node could decide this instance. In a chain, each needs the others. */
   boolean hasRivalWitnesses(int slot) {
     RulePlan rule = rule(slot);
@@ -255,16 +338,33 @@ final class Case implements Knowledge, Obligation.Reader {
     return Math.max(0, first);
   }
 
+  /** An obligation that was declined for its cost, if the rule of every open instance reads it. */
+  @Nullable Obligation tooCostly() {
+    for (int place = 0; place < strandsKept; place++) {
+      for (Obligation obligation : obligations[place]) {
+        if (obligation.declined() == Watch.Decline.TOO_COSTLY
+            && !obligation.isReleased()
+            && allRead(obligation.question().strand())) {
+          return obligation;
+        }
+      }
+    }
+    return null;
+  }
+
   /**
    * If all that it waits for was late before this epoch, the obligation of the node furthest on.
+   * One that was too costly is late wherever its node is.
    */
   @Nullable Obligation overdue(long epoch) {
     Obligation found = null;
-    for (Obligation[] strand : obligations) {
-      for (Obligation obligation : strand) {
-        if (obligation.isScheduled()) {
+    for (int place = 0; place < strandsKept; place++) {
+      for (Obligation obligation : obligations[place]) {
+        if (obligation.isScheduled()
+            || (obligation.declined() != null && !obligation.isReleased())) {
+          boolean isTooCostly = obligation.declined() == Watch.Decline.TOO_COSTLY;
           if (obligation.lateAfter() >= epoch
-              || obligation.lateAfter() <= obligation.source().mark()) {
+              || (obligation.lateAfter() <= obligation.source().mark() && !isTooCostly)) {
             return null;
           }
           boolean isNearer = found == null || obligation.source().mark() > found.source().mark();

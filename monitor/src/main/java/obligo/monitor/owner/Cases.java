@@ -7,10 +7,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import obligo.language.Literal;
 import obligo.language.Place;
 import obligo.model.Event;
@@ -37,12 +41,22 @@ final class Cases {
   private final IntFunction<Source> sources;
   private final StandIns standIns;
   private final Examiner examiner;
+  private final WorkScheduler scheduler;
   private final Long2ObjectSortedMap<Case.Sheet> sheets = new Long2ObjectRBTreeMap<>();
   private final BitSet nodesAsked = new BitSet();
   private final List<Case> woken = new ArrayList<>();
   private final Map<Alike, Obligation> justAsked = new HashMap<>();
+
+  /**
+   * Obligations with news for many readers, and the epoch of that news. One event of a hot key can
+   * concern every open case, so only some of their readers are woken in a step.
+   */
+  private final Map<Obligation, Long> widelyShared = new LinkedHashMap<>();
+
+  private long mayWake = Long.MAX_VALUE;
   private Questions questions;
   private int size;
+  private long bytes;
 
   Cases(
       int self,
@@ -50,9 +64,11 @@ final class Cases {
       Docket docket,
       IntFunction<Source> sources,
       StandIns standIns,
-      long stride) {
+      long stride,
+      WorkScheduler scheduler) {
+    this.scheduler = scheduler;
     this.standIns = standIns;
-    this.examiner = new Examiner(plans, docket, stride);
+    this.examiner = new Examiner(plans, docket, stride, scheduler);
     this.self = self;
     this.plans = plans;
     this.sources =
@@ -67,6 +83,70 @@ final class Cases {
     return size;
   }
 
+  /** An estimate of what they take of the heap. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** See {@link Examiner#work}. */
+  long work() {
+    return examiner.work();
+  }
+
+  /** Gives a step's work to the instances that have had to wait for it. */
+  void progressQueued() {
+    scheduler.serve(
+        instance -> {
+          long work = examiner.progress(instance);
+          Case open = instance.open();
+          if (!open.isClosed() && !open.sheet.page.isOpen(open.entry)) {
+            close(open);
+          }
+          return work;
+        });
+  }
+
+  /** Whether any instance has waited, since the last call, because of what its rule costs. */
+  boolean areBehind() {
+    return scheduler.takeAnyQueued() || !areAllWoken() || haveCostlyBacklog();
+  }
+
+  boolean haveCostlyBacklog() {
+    return nodesAsked.stream().anyMatch(node -> sources.apply(node).hasCostlyBacklog());
+  }
+
+  /** The rules that are late because of their cost, each with how many instances are held up. */
+  Map<String, Long> costly() {
+    Map<String, Long> byName = new TreeMap<>();
+    scheduler
+        .costly()
+        .filter(account -> account.waiting() > 0 || !account.isAbandoned())
+        .forEach(account -> byName.merge(nameOf(account), (long) account.waiting(), Long::sum));
+    costlyQuestions()
+        .flatMap(obligations -> obligations.flatMap(this::accountsReading))
+        .forEach(account -> byName.merge(nameOf(account), 1L, Long::sum));
+    return byName;
+  }
+
+  /** Gives up the costly rules that have been changed or removed. True if there were new ones. */
+  boolean abandonCostly() {
+    // One obligation of each question is enough: those of other rules come first in their turn.
+    costlyQuestions()
+        .flatMap(obligations -> obligations.limit(1).flatMap(this::accountsReading))
+        .forEach(scheduler::noteCostly);
+    List<WorkScheduler.Account> gone =
+        scheduler
+            .costly()
+            .filter(
+                account ->
+                    !account.isAbandoned()
+                        && plans.areReady()
+                        && plans.lastEpochOf(account.plan, account.rule) < FOREVER)
+            .toList();
+    gone.forEach(examiner::abandon);
+    return !gone.isEmpty();
+  }
+
   boolean awaitAMarkBefore(long epoch) {
     return nodesAsked.stream().anyMatch(node -> sources.apply(node).firstDue() < epoch);
   }
@@ -79,7 +159,8 @@ final class Cases {
   Case.Sheet sheetOf(Page page) {
     Plan plan = plans.inForceAt(page.epoch());
     return sheets.computeIfAbsent(
-        page.epoch(), _ -> new Case.Sheet(page, plan, examiner.glancesFor(plan), woken));
+        page.epoch(),
+        _ -> new Case.Sheet(page, plan, examiner.glancesFor(plan), woken, widelyShared));
   }
 
   /** Starts on an entry's open instances from the beginning. */
@@ -110,6 +191,8 @@ final class Cases {
     sheet.cases[entry] = opened;
     sheet.live++;
     size++;
+    bytes += opened.weigh();
+    scheduler.grantForNewCase();
     opened.wake(opened.anchor());
     return opened;
   }
@@ -126,8 +209,29 @@ final class Cases {
     }
   }
 
+  /** Says how many readers of widely shared obligations may be woken until the next call. */
+  void beginStep(long readers) {
+    mayWake = readers;
+  }
+
+  boolean areAllWoken() {
+    return widelyShared.isEmpty();
+  }
+
+  /**
+   * Ends the instances of abandoned rules in an entry that is not in memory, with nothing asked.
+   */
+  void endAbandoned(Page page, int entry, Event trigger) {
+    examiner.endAbandoned(page, entry, trigger);
+  }
+
   /** Progresses every case that has been woken. Returns how many there were. */
   int progressWoken() {
+    while (mayWake > 0 && !widelyShared.isEmpty()) {
+      Obligation next = widelyShared.keySet().iterator().next();
+      mayWake -= next.readerCount();
+      next.wakeReaders(Objects.requireNonNull(widelyShared.remove(next)));
+    }
     justAsked.clear();
     int count = woken.size();
     if (count > 0) {
@@ -155,6 +259,7 @@ final class Cases {
     done.close();
     done.sheet.cases[done.entry] = null;
     size--;
+    bytes -= done.bytes();
     if (--done.sheet.live == 0) {
       sheets.remove(done.anchor());
     }
@@ -178,6 +283,24 @@ final class Cases {
         }
       }
     }
+  }
+
+  private Stream<Stream<Obligation>> costlyQuestions() {
+    return nodesAsked.stream().mapToObj(sources).flatMap(Source::costly);
+  }
+
+  private Stream<WorkScheduler.Account> accountsReading(Obligation obligation) {
+    return obligation
+        .readers()
+        .map(Case.class::cast)
+        .flatMap(
+            open ->
+                open.slotsReading(obligation.question().strand())
+                    .mapToObj(slot -> scheduler.account(open.sheet.plan, open.ruleNumber(slot))));
+  }
+
+  private static String nameOf(WorkScheduler.Account account) {
+    return account.plan.written(account.rule).name();
   }
 
   private void prefetch(int from, int to) {
@@ -204,6 +327,7 @@ final class Cases {
       if (orphan.source().isDissolved() && !orphan.isReleased()) {
         if (orphan.source().isGroup()
             && !open.checkpointed
+            && !isFreshAndMixed(open, orphan)
             && standIn(orphan.question(), open, open.firstRead()) == null) {
           shelf.put(open, orphan);
           close(open);
@@ -218,6 +342,12 @@ final class Cases {
         open.wake(open.anchor());
       }
     }
+  }
+
+  /** Such a case stays in memory, since its other instances can still be on time. */
+  private boolean isFreshAndMixed(Case open, Obligation orphan) {
+    return open.anchor() >= sheets.lastLongKey() - Waits.LATE_EPOCHS
+        && !open.allRead(orphan.question().strand());
   }
 
   private Obligation[] ask(Question question, Case asking, long resume) {

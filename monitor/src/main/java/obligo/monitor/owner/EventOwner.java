@@ -4,6 +4,7 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -34,8 +35,31 @@ public final class EventOwner {
    *
    * @param liveCases how many may stay although they are overdue
    * @param overdueEpochs how late a progress mark must be before its node counts as away
+   * @param heapBytes what the cases in memory may take. Beyond it, epochs wait in the journal
+   * @param shelvedBytes the same for the entries that are not in memory. The verdict log keeps as
+   *     much for them, and for those of every other node of its partition
+   * @param workAStep see {@link WorkScheduler}, as for the two that follow
    */
-  public record Limits(int liveCases, int overdueEpochs) {}
+  public record Limits(
+      int liveCases,
+      int overdueEpochs,
+      long heapBytes,
+      long shelvedBytes,
+      long workAStep,
+      long workAnEpoch,
+      int epochMs) {}
+
+  // About what the docket keeps for instances that are not in memory, beside a byte for each.
+  private static final int BYTES_AN_ENTRY = 4;
+  private static final int BYTES_A_PAGE = 400;
+
+  private static final int WORK_A_WAKING = 500;
+  private static final int WORK_A_SAVING = 250;
+
+  /**
+   * More are woken in a step than it can progress, so that the backlog shows in their rule's queue.
+   */
+  private static final int WORK_A_SHARED_WAKING = 50;
 
   private static final int MOST_PASSED_OVER = 60_000;
   private static final long SAVED_FOR_A_LIVE_CASE = 10;
@@ -47,13 +71,22 @@ public final class EventOwner {
   private final Docket docket;
   private final Limits limits;
   private final Cases cases;
+  private final WorkScheduler scheduler;
   private final Shelf shelf = new Shelf();
   private final NavigableMap<Long, Page> unrecovered = new TreeMap<>();
   private final BatchBytes events;
   private @Nullable SavedCases saving;
   private long lastShelving;
+
+  /** The sum of the last declared and the last ended epoch, so that it moves with either. */
+  private long lastShelvingWhenFull;
+
   private long shelvingFrom = Long.MIN_VALUE;
+  private long reviewAtMs = Long.MIN_VALUE;
   private int versionSeen = 1;
+
+  /** The cases from this epoch on have yet to be woken for a rule that was abandoned. */
+  private long wakeFrom = FOREVER;
 
   public EventOwner(
       LocalSource local,
@@ -69,6 +102,7 @@ public final class EventOwner {
     this.plans = plans;
     this.docket = docket;
     this.limits = limits;
+    this.scheduler = new WorkScheduler(limits.workAStep, limits.workAnEpoch, limits.epochMs);
     this.cases =
         new Cases(
             local.node(),
@@ -76,13 +110,75 @@ public final class EventOwner {
             docket,
             node -> node == local.node() ? local : remote.apply(node),
             standIns,
-            limits.overdueEpochs);
+            limits.overdueEpochs,
+            scheduler);
     docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
     this.events = BatchBytes.stored(plans.rulebook().firstSchema());
   }
 
-  public long shelved() {
-    return shelf.size();
+  /** An estimate of what the cases in memory take of the heap. */
+  public long openBytes() {
+    return cases.bytes();
+  }
+
+  /** Whether there is room for the instances of another epoch. */
+  public boolean hasRoom() {
+    long entries = docket.openEntries();
+    long docketBytes =
+        BYTES_AN_ENTRY * entries
+            + docket.openInstances()
+            + (long) BYTES_A_PAGE * docket.pages().size();
+    double shelvedPart = (double) (entries - cases.size()) / Math.max(1, entries);
+    return cases.bytes() < limits.heapBytes && docketBytes * shelvedPart <= limits.shelvedBytes;
+  }
+
+  /** Whether some instance waits for a node that is later than the promise allows. */
+  public boolean awaitsALateNode() {
+    return cases.awaitAMarkBefore(local.ended() + 1 - Waits.LATE_EPOCHS);
+  }
+
+  /** Renews what it may spend on costly rules. */
+  public void beginStep(long nowMs) {
+    scheduler.beginStep(nowMs, local.mark() == FOREVER);
+    cases.beginStep(1 + limits.workAStep / WORK_A_SHARED_WAKING);
+  }
+
+  /**
+   * Does a step's work for the rules that are behind because of their cost.
+   *
+   * @return when there will be more of it to do, or {@code Long.MAX_VALUE}
+   */
+  public long catchUp(long nowMs) {
+    if (nowMs >= reviewAtMs) {
+      reviewAtMs = nowMs + limits.epochMs;
+      wakeFrom = cases.abandonCostly() ? Long.MIN_VALUE : wakeFrom;
+    }
+    wakeSome();
+    local.retryDeclined();
+    progress();
+    cases.progressQueued();
+    progress();
+    return local.firstDeclined() <= local.mark() || wakeFrom < FOREVER ? nowMs : scheduler.dueMs();
+  }
+
+  /** A running count of the work of progression. */
+  public long progressionWork() {
+    return cases.work();
+  }
+
+  /** Whether cases have news that they have not been woken for yet. */
+  public boolean hasNewsLeft() {
+    return !cases.areAllWoken();
+  }
+
+  /** See {@link Cases#areBehind}. */
+  public boolean isBehind() {
+    return cases.areBehind();
+  }
+
+  /** See {@link Cases#costly}. */
+  public Map<String, Long> costly() {
+    return cases.costly();
   }
 
   /** Whether memory holds far more cases than it should. */
@@ -123,14 +219,18 @@ public final class EventOwner {
    * @return its work, or 0
    */
   public long reopenSome() {
+    // They may pass the limit for new epochs a little, or those would always take the room first.
+    if (cases.bytes() > limits.heapBytes + limits.heapBytes / 8) {
+      return 0;
+    }
     Long epoch = unrecovered.floorKey(local.mark());
     if (epoch != null) {
       Page lost = Objects.requireNonNull(unrecovered.remove(epoch));
       return reopen(
           lost, IntStream.range(0, lost.size()).filter(entry -> !cases.holds(lost, entry)));
     }
-    Shelf.Bundle ready = shelf.takeReady();
-    return ready == null ? 0 : reopen(ready.page, ready.entries.intStream());
+    Shelf.Bundle ready = shelf.takeReady(shouldShelve());
+    return ready == null ? 0 : reopen(ready.page, ready.entries.stream());
   }
 
   /** Progresses the cases that have news. Returns its work. */
@@ -144,9 +244,22 @@ public final class EventOwner {
     }
     cases.replaceDissolved(shelf);
     long work = local.settle() + cases.progressWoken();
-    if (cases.size() > limits.liveCases && epoch > lastShelving + limits.overdueEpochs / 8) {
+    if (shouldShelve()
+        && epoch
+            > lastShelving
+                + (cases.bytes() > limits.heapBytes / 2 ? 0 : limits.overdueEpochs / 8)) {
       lastShelving = epoch;
-      shelveOverdue(epoch - limits.overdueEpochs);
+      // Short of room it cannot wait until a node counts as away, or new epochs would wait too.
+      boolean isUrgent = cases.bytes() > limits.heapBytes / 3;
+      shelveOverdue(
+          epoch
+              - (isUrgent
+                  ? Math.min(Waits.LATE_EPOCHS, limits.overdueEpochs)
+                  : limits.overdueEpochs));
+    } else if (cases.bytes() >= limits.heapBytes && epoch + local.ended() > lastShelvingWhenFull) {
+      // With no room it declares no epochs, and only its ledger tells how late the others are.
+      lastShelvingWhenFull = epoch + local.ended();
+      shelveOverdue(local.ended() - limits.overdueEpochs);
     }
     return work;
   }
@@ -167,7 +280,9 @@ public final class EventOwner {
     }
     // Those that wait for an absent node belong on the shelf, and so in the journal.
     List<Case> slice =
-        saving.nextSlice(each -> each.overdue(docket.next() - limits.overdueEpochs) == null);
+        saving.nextSlice(
+            limits.workAStep / WORK_A_SAVING,
+            each -> each.overdue(docket.next() - limits.overdueEpochs) == null);
     // Progress moves their windows on, so that they read as little of the past as they can.
     slice.forEach(each -> each.wake(docket.next() - 1));
     progress();
@@ -224,7 +339,9 @@ public final class EventOwner {
           awaited.clear();
           for (Obligation[] strand : each.obligations) {
             for (Obligation obligation : strand) {
-              if (obligation.due() < late && awaited.add(obligation.source())) {
+              boolean isDeclined = obligation.declined() != null && !obligation.isReleased();
+              if ((isDeclined ? obligation.resume() : obligation.due()) < late
+                  && awaited.add(obligation.source())) {
                 waits.addEntry(
                     obligation.source(), each.sheet.plan, each.sheet.page, each.entry, 1);
               }
@@ -233,6 +350,30 @@ public final class EventOwner {
           return true;
         });
     return waits;
+  }
+
+  private boolean shouldShelve() {
+    return cases.size() > limits.liveCases || cases.bytes() > limits.heapBytes / 4;
+  }
+
+  private void wakeSome() {
+    if (wakeFrom == FOREVER) {
+      return;
+    }
+    long from = wakeFrom;
+    long[] left = {limits.workAStep / WORK_A_WAKING};
+    wakeFrom = FOREVER;
+    cases.visit(
+        from,
+        FOREVER,
+        each -> {
+          if (left[0]-- <= 0 && each.anchor() > from) {
+            wakeFrom = each.anchor();
+            return false;
+          }
+          each.wake(each.anchor());
+          return true;
+        });
   }
 
   private void wakeAll(long newsEpoch) {
@@ -248,20 +389,22 @@ public final class EventOwner {
   private void shelveOverdue(long dueBefore) {
     long from = Math.min(shelvingFrom, dueBefore);
     int[] passedOver = {0};
+    boolean anyTooCostly = cases.haveCostlyBacklog();
     shelvingFrom = Long.MIN_VALUE;
     cases.visit(
         from,
         dueBefore,
         each -> {
-          Obligation awaited = each.checkpointed ? null : each.overdue(dueBefore);
-          if (awaited != null) {
+          Obligation costly = anyTooCostly ? each.tooCostly() : null;
+          Obligation awaited = costly != null ? costly : each.overdue(dueBefore);
+          if (awaited != null && !each.checkpointed) {
             shelf.put(each, awaited);
             cases.close(each);
           } else if (++passedOver[0] > MOST_PASSED_OVER && each.anchor() > from) {
             shelvingFrom = each.anchor();
             return false;
           }
-          return cases.size() > limits.liveCases;
+          return shouldShelve();
         });
   }
 
@@ -271,7 +414,10 @@ public final class EventOwner {
     for (int entry : entries.filter(page::isOpen).toArray()) {
       int index = page.index(entry);
       if (index < epoch.size() && docket.triggers(page, entry, epoch.get(index))) {
-        cases.open(cases.sheetOf(page), entry, epoch.get(index));
+        cases.endAbandoned(page, entry, epoch.get(index));
+        if (page.isOpen(entry)) {
+          cases.open(cases.sheetOf(page), entry, epoch.get(index));
+        }
       } else {
         giveUp(page, entry);
       }

@@ -2,9 +2,12 @@ package obligo.monitor.owner;
 
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -14,6 +17,7 @@ import obligo.formats.ByteWriter;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
+import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Knowledge;
 import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Term;
@@ -32,11 +36,21 @@ public final class GlobalOwner {
   private static final long MOST_OPEN_INSTANCES = 200_000_000;
 
   /**
-   * Nor with epochs: each that has an open instance takes some 200 bytes here, and in each replica.
+   * Nor with epochs: each that has an open instance takes some 200 bytes here, and as many in the
+   * replica.
    */
-  private static final long MOST_OPEN_EPOCHS = 2_000_000;
+  private static final long BYTES_AN_OPEN_EPOCH = 500;
 
   private static final int MOST_EPOCHS_A_STEP = 256;
+
+  /** A rule that takes more than this part of a step's work waits in a queue with its like. */
+  private static final int CHEAP_PART = 16;
+
+  /** A hub relays and logs for other nodes, so those rules get only this part of its time. */
+  private static final int COSTLY_PART = 4;
+
+  /** What it may spend: see {@code Budget}. */
+  public record Limits(long heapBytes, long workAStep, long workAnEpoch, int epochMs) {}
 
   /** So close to its start a version is asked about, even if that means waiting for its plan. */
   private static final int ASK_AHEAD_EPOCHS = 10;
@@ -51,11 +65,16 @@ public final class GlobalOwner {
   private final Predicate<Rule> isMine;
   private final Survey survey;
   private final LongBinaryOperator throttle;
+  private final Limits limits;
+  private final Queue<GlobalRule> queue = new ArrayDeque<>();
   private final Map<Numbered, GlobalRule> rules = new LinkedHashMap<>();
   private final Progression progression = new Progression();
   private long lowestMark = -1;
   private int versionsSeen;
   private boolean throttled;
+  private long queueDueMs = Long.MIN_VALUE;
+  private long work;
+  private boolean lackedRoom;
 
   /** The start of the first version that gives this hub rules, once there is one. */
   private long firstOwnEpoch = FOREVER;
@@ -66,6 +85,7 @@ public final class GlobalOwner {
       Docket docket,
       Predicate<Rule> isMine,
       Survey survey,
+      Limits limits,
       LongBinaryOperator throttle,
       @Nullable ByteReader checkpoint) {
     this.throttle = throttle;
@@ -73,6 +93,7 @@ public final class GlobalOwner {
     this.docket = docket;
     this.isMine = isMine;
     this.survey = survey;
+    this.limits = limits;
     docket.declareStart();
     docket.pages().forEach(this::open);
     if (checkpoint != null) {
@@ -96,6 +117,7 @@ public final class GlobalOwner {
    */
   public boolean progress() {
     surveyNewVersions();
+    survey.makeRoom(this::firstRead);
     lowestMark = survey.lowestMark();
     long ended = throttle.applyAsLong(docket.next(), survey.lastEnded() + 1) - 1;
     throttled = ended < survey.lastEnded();
@@ -107,17 +129,83 @@ public final class GlobalOwner {
         open(page);
       }
     }
+    lackedRoom = docket.next() <= last;
     // Even an instance that is true whatever happens is not judged before its own epoch is over.
     boolean begun = docket.next() > 0 || survey.anyClosed();
     for (GlobalRule each : begun ? rules.values() : List.<GlobalRule>of()) {
-      long lastChance = plans.lastChance(each.plan, each.number);
-      each.progress(lastChance != FOREVER && each.answeredThrough() >= lastChance);
+      if (each.lastWork <= limits.workAStep / CHEAP_PART) {
+        progress(each);
+      } else if (!each.queued) {
+        each.queued = true;
+        queue.add(each);
+      }
     }
     return docket.next() <= ended && hasRoom();
   }
 
   private boolean hasRoom() {
-    return docket.openInstances() < MOST_OPEN_INSTANCES && docket.openEntries() < MOST_OPEN_EPOCHS;
+    return docket.openInstances() < MOST_OPEN_INSTANCES
+        && BYTES_AN_OPEN_EPOCH * docket.openEntries() < limits.heapBytes;
+  }
+
+  /**
+   * Progresses some of the rules that were put off for their cost.
+   *
+   * @return when to call again, or {@code Long.MAX_VALUE}
+   */
+  public long catchUp(long nowMs) {
+    if (!queue.isEmpty() && (nowMs >= queueDueMs || survey.lowestMark() >= FOREVER)) {
+      long spent = 0;
+      while (!queue.isEmpty() && spent < limits.workAStep) {
+        GlobalRule next = queue.remove();
+        next.queued = false;
+        next.abandoned |= isCostly(next) && plans.lastEpochOf(next.plan, next.number) < FOREVER;
+        progress(next);
+        next.workWaited = next.lastWork;
+        spent += next.lastWork;
+      }
+      for (GlobalRule waiting : queue) {
+        waiting.workWaited += spent;
+      }
+      queueDueMs =
+          nowMs + (long) ((double) COSTLY_PART * spent * limits.epochMs / limits.workAnEpoch);
+    }
+    return queue.isEmpty() ? Long.MAX_VALUE : survey.lowestMark() >= FOREVER ? nowMs : queueDueMs;
+  }
+
+  /** Whether epochs that had to wait for room can be started now. */
+  public boolean hasRoomAgain() {
+    return lackedRoom && hasRoom();
+  }
+
+  /** The rules that are late because of their cost, each with its open instances. */
+  public Map<String, Long> costly() {
+    Map<String, Long> byName = new TreeMap<>();
+    for (GlobalRule each : queue) {
+      EpochSet open = each.open();
+      for (int run = 0; isCostly(each) && run < open.runs(); run++) {
+        byName.merge(
+            each.plan.written(each.number).name(), open.end(run) - open.start(run), Long::sum);
+      }
+    }
+    return byName;
+  }
+
+  /** A running count of the work of progression. */
+  public long progressionWork() {
+    return work;
+  }
+
+  private void progress(GlobalRule rule) {
+    long lastChance = plans.lastChance(rule.plan, rule.number);
+    rule.progress(
+        rule.abandoned || (lastChance != FOREVER && rule.answeredThrough() >= lastChance));
+    work += rule.lastWork;
+  }
+
+  /** Whether it waits longer between two turns than a verdict may be late. */
+  private boolean isCostly(GlobalRule rule) {
+    return COSTLY_PART * rule.workWaited > Waits.LATE_EPOCHS * limits.workAnEpoch;
   }
 
   /**
@@ -127,6 +215,7 @@ public final class GlobalOwner {
    */
   public long save(ByteWriter out) {
     rules.values().removeIf(each -> each.open().isEmpty());
+    queue.removeIf(each -> each.open().isEmpty());
     long floor = FOREVER;
     for (int version : survey.versions()) {
       long first = firstRead(version);

@@ -29,6 +29,18 @@ abstract sealed class GlobalRule {
   final Knowledge knowledge;
   final Docket docket;
 
+  /** What its last progression took. */
+  long lastWork;
+
+  /** Whether it has had news since its last progression, which was put off for its cost. */
+  boolean queued;
+
+  /** The work that other costly rules had while it last waited, and its own. */
+  long workWaited;
+
+  /** Whether it was changed or removed while it was costly. */
+  boolean abandoned;
+
   private GlobalRule(Plan plan, int number, Knowledge knowledge, Docket docket) {
     this.plan = plan;
     this.number = number;
@@ -122,10 +134,13 @@ abstract sealed class GlobalRule {
     @Override
     void progress(boolean retired) {
       if (residual == null) {
+        lastWork = 0;
         return;
       }
+      long workBefore = progression.work();
       progression.begin(knowledge, page.epoch());
       residual = progression.progress(residual);
+      lastWork = progression.work() - workBefore;
       if (residual instanceof Term.Truth truth) {
         decide(page, Reasons.verdictOf(truth), false);
         residual = null;
@@ -164,6 +179,7 @@ abstract sealed class GlobalRule {
     @Override
     void progress(boolean retired) {
       if (open.isEmpty()) {
+        lastWork = 0;
         return;
       }
       Timeline timeline = Timeline.forgetful(knowledge);
@@ -173,6 +189,7 @@ abstract sealed class GlobalRule {
         decide(fullyAnswered(), Verdict.UNDECIDED, false);
         decide(retired ? EpochSet.ALL : EpochSet.NONE, Verdict.UNDECIDED, true);
       }
+      lastWork = timeline.work();
     }
 
     /** The instances for which no node has anything left to say. */

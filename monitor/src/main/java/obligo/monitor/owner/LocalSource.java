@@ -80,7 +80,7 @@ public final class LocalSource extends Source {
   protected void awaited(long epoch) {}
 
   /** It counts as admitted at once, as {@link #settle} comes before anything is progressed. */
-  private static final class OwnWatch extends Watch implements Obligation.Ticket {
+  private final class OwnWatch extends Watch implements Obligation.Ticket {
     private final Obligation obligation;
 
     OwnWatch(Asked asked, Obligation obligation) {
@@ -108,5 +108,17 @@ public final class LocalSource extends Source {
 
     @Override
     protected void finished() {}
+
+    @Override
+    protected boolean mayBeDeclined() {
+      return true;
+    }
+
+    @Override
+    protected void declined(long through, Decline why) {
+      if (!obligation.isReleased()) {
+        decline(obligation, through, why);
+      }
+    }
   }
 }

@@ -5,11 +5,13 @@ import static obligo.model.Epochs.plus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import obligo.model.Event;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Sightings;
 import obligo.monitor.logic.Witness;
 import obligo.monitor.plan.Question;
+import obligo.monitor.settler.Watch;
 import obligo.monitor.time.Agenda;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ public final class Obligation extends Agenda.Entry implements Witness {
   }
 
   private static final int SIGHTINGS_WORTH_PRUNING = 32;
+  private static final int MOST_READERS_WOKEN_AT_ONCE = 8;
 
   private final Source source;
   private final Question question;
@@ -50,6 +53,11 @@ public final class Obligation extends Agenda.Entry implements Witness {
 
   /** How far it was answered before its present ticket, if it has one. */
   private long answeredThrough;
+
+  /** Why its settler has handed it back, while it waits to be asked again. */
+  private Watch.@Nullable Decline declined;
+
+  private boolean wasDeclined;
 
   Obligation(
       Source source, Question question, long anchor, long resume, Event trigger, Reader reader) {
@@ -76,6 +84,11 @@ public final class Obligation extends Agenda.Entry implements Witness {
 
   public Event trigger() {
     return trigger;
+  }
+
+  /** Whether it is being asked again, after its settler declined it. */
+  public boolean wasDeclined() {
+    return wasDeclined;
   }
 
   public @Nullable Ticket ticket() {
@@ -124,7 +137,38 @@ public final class Obligation extends Agenda.Entry implements Witness {
    * Keeps the answers so far, and lets no later progress mark speak for it until it is asked again.
    */
   public void suspend() {
-    answeredThrough = through();
+    suspendAt(through());
+  }
+
+  /** Its settler has dropped it, having answered through this epoch if at all. */
+  void decline(long through, Watch.Decline why) {
+    suspendAt(Math.max(answeredThrough, through));
+    declined = through() < FOREVER ? why : null;
+  }
+
+  Watch.@Nullable Decline declined() {
+    return declined;
+  }
+
+  /** It is about to be asked again, so its readers must say anew what they await. */
+  void reinstate() {
+    declined = null;
+    wasDeclined = true;
+    wake(resume());
+  }
+
+  /** Whether it has been asked, and its settler has neither taken it on nor declined it yet. */
+  boolean isOnItsWay() {
+    return ticket != null && !isAdmitted();
+  }
+
+  Stream<Reader> readers() {
+    return Stream.concat(
+        Stream.of(firstReader), moreReaders == null ? Stream.empty() : moreReaders.stream());
+  }
+
+  private void suspendAt(long through) {
+    answeredThrough = through;
     ticket = null;
     admitted = false;
     if (question.ofState() && sightings.size() > 0) {
@@ -151,6 +195,19 @@ public final class Obligation extends Agenda.Entry implements Witness {
   }
 
   void wake(long epoch) {
+    if (readers > MOST_READERS_WOKEN_AT_ONCE && firstReader instanceof Case first) {
+      first.sheet.widelyShared.merge(this, epoch, Math::min);
+    } else {
+      wakeReaders(epoch);
+    }
+  }
+
+  /** How many still need it. */
+  int readerCount() {
+    return readers;
+  }
+
+  void wakeReaders(long epoch) {
     long newsEpoch = epoch - source.hasteEpochs();
     firstReader.wake(newsEpoch);
     if (moreReaders != null) {

@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class SavedCases {
-  /** Some milliseconds' worth. */
-  private static final int CASES_A_SLICE = 4_000;
 
   private final Cases cases;
   private final BatchBytes events;
@@ -55,7 +53,7 @@ final class SavedCases {
   }
 
   /** The cases to write next: those that it had before, and those that are worth taking on. */
-  List<Case> nextSlice(Predicate<Case> isWorthIt) {
+  List<Case> nextSlice(long size, Predicate<Case> isWorthIt) {
     List<Case> slice = new ArrayList<>();
     long from = nextEpoch;
     int[] visited = {0};
@@ -65,7 +63,7 @@ final class SavedCases {
         endEpoch,
         each -> {
           // A slice ends between two epochs, so that no case is written twice.
-          if (visited[0]++ >= CASES_A_SLICE && each.anchor() > lastEpoch) {
+          if (visited[0]++ > size && each.anchor() > lastEpoch) {
             nextEpoch = each.anchor();
             return false;
           }

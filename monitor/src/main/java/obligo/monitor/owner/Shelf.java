@@ -1,6 +1,6 @@
 package obligo.monitor.owner;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,7 +18,7 @@ final class Shelf {
   static final class Bundle {
     final Page page;
     final Plan plan;
-    final IntArrayList entries = new IntArrayList();
+    final BitSet entries = new BitSet(0);
     long due = Long.MAX_VALUE;
 
     Bundle(Page page, Plan plan) {
@@ -29,10 +29,12 @@ final class Shelf {
 
   private final Map<Source, NavigableMap<Long, Bundle>> bySource = new LinkedHashMap<>();
   private final Waits waits = new Waits();
-  private long size;
 
   long size() {
-    return size;
+    return bySource.values().stream()
+        .flatMap(bundles -> bundles.values().stream())
+        .mapToLong(bundle -> bundle.entries.cardinality())
+        .sum();
   }
 
   Map<Source, NavigableMap<Long, Bundle>> bySource() {
@@ -49,24 +51,31 @@ final class Shelf {
     Bundle bundle =
         bundles.computeIfAbsent(
             leaving.anchor(), _ -> new Bundle(leaving.sheet.page, leaving.sheet.plan));
-    bundle.entries.add(leaving.entry);
+    bundle.entries.set(leaving.entry);
     bundle.due = Math.min(bundle.due, awaited.lateAfter());
-    size++;
+
     waits.addEntry(awaited.source(), bundle.plan, bundle.page, leaving.entry, 1);
     awaited.source().awaitForShelf(bundles.firstEntry().getValue().due);
   }
 
-  /** A bundle whose node has caught up with it, oldest first. */
-  @Nullable Bundle takeReady() {
+  /**
+   * A bundle whose node has caught up with it, oldest first.
+   *
+   * @param isShortOfRoom if so, none is ready whose node still has costly obligations to work off
+   */
+  @Nullable Bundle takeReady(boolean isShortOfRoom) {
     for (var sources = bySource.entrySet().iterator(); sources.hasNext(); ) {
       var entry = sources.next();
       Source source = entry.getKey();
       var bundles = entry.getValue();
       if (source.isDissolved()
-          || (!source.congested() && source.mark() >= bundles.firstEntry().getValue().due)) {
+          || (!source.congested()
+              && !(isShortOfRoom && source.hasCostlyBacklog())
+              && source.mark() >= bundles.firstEntry().getValue().due)) {
         Bundle ready = bundles.pollFirstEntry().getValue();
-        size -= ready.entries.size();
-        ready.entries.forEach(each -> waits.addEntry(source, ready.plan, ready.page, each, -1));
+
+        ready.entries.stream()
+            .forEach(each -> waits.addEntry(source, ready.plan, ready.page, each, -1));
         source.awaitForShelf(
             bundles.isEmpty() ? Long.MAX_VALUE : bundles.firstEntry().getValue().due);
         if (bundles.isEmpty()) {

@@ -1,8 +1,11 @@
 package obligo.monitor.owner;
 
 import java.util.List;
+import java.util.stream.Stream;
 import obligo.monitor.logic.EpochSet;
+import obligo.monitor.settler.Watch;
 import obligo.monitor.time.Agenda;
+import org.jspecify.annotations.Nullable;
 
 /** One node as an owner sees it: where obligations go, and how far they have been answered. */
 public abstract class Source implements Waits.Awaited {
@@ -15,6 +18,8 @@ public abstract class Source implements Waits.Awaited {
 
   /** An epoch that is awaited for cases that have left memory. */
   private long shelvedDue = Long.MAX_VALUE;
+
+  private @Nullable DeclinedObligations declined;
 
   protected Source(int node) {
     this.node = node;
@@ -79,7 +84,8 @@ public abstract class Source implements Waits.Awaited {
    * The first epoch for which a progress mark is awaited; later than {@code FOREVER} if none is.
    */
   protected final long firstDue() {
-    return Math.min(shelvedDue, agenda.isEmpty() ? Long.MAX_VALUE : agenda.first());
+    long due = Math.min(shelvedDue, agenda.isEmpty() ? Long.MAX_VALUE : agenda.first());
+    return Math.min(due, firstDeclined());
   }
 
   /** A bit for each of so many epochs from the first that is awaited on, set if it is awaited. */
@@ -100,8 +106,51 @@ public abstract class Source implements Waits.Awaited {
         });
   }
 
+  /**
+   * Its settler has dropped an obligation, having answered through this epoch if at all.
+   *
+   * @return whether it has to be asked again. If so, it is not withdrawn before that
+   */
+  protected final boolean decline(Obligation obligation, long through, Watch.Decline why) {
+    long due = obligation.due();
+    agenda.cancel(obligation);
+    obligation.decline(through, why);
+    if (obligation.through() >= due) {
+      obligation.wake(due);
+    }
+    if (obligation.declined() == null) {
+      return false;
+    }
+    declined = declined == null ? new DeclinedObligations() : declined;
+    declined.add(obligation);
+    return true;
+  }
+
+  /** Asks some of the declined obligations again. */
+  protected final void retryDeclined() {
+    if (declined != null) {
+      declined.retry(mark(), this::ask);
+      awaited(firstDeclined());
+    }
+  }
+
+  /** The first epoch that a declined obligation lacks an answer for, or {@code Long.MAX_VALUE}. */
+  final long firstDeclined() {
+    return declined == null ? Long.MAX_VALUE : declined.firstUnanswered();
+  }
+
+  final boolean hasCostlyBacklog() {
+    return declined != null && declined.tooCostly() > 0;
+  }
+
+  /** See {@link DeclinedObligations#costly}. */
+  final Stream<Stream<Obligation>> costly() {
+    return declined == null ? Stream.empty() : declined.costly();
+  }
+
+  /** No mark speaks for a declined obligation, so it is kept off the agenda. */
   final void await(Obligation obligation, long epoch) {
-    if (obligation.due() != epoch) {
+    if (obligation.due() != epoch && obligation.declined() == null) {
       agenda = agenda.equals(NO_AGENDA) ? new Agenda<>() : agenda;
       agenda.schedule(obligation, epoch);
       awaited(epoch);
@@ -115,6 +164,10 @@ public abstract class Source implements Waits.Awaited {
 
   final void release(Obligation obligation) {
     agenda.cancel(obligation);
-    withdraw(obligation);
+    if (declined != null && obligation.declined() != null) {
+      declined.noteReleased(obligation);
+    } else {
+      withdraw(obligation);
+    }
   }
 }

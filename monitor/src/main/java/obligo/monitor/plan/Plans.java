@@ -127,7 +127,12 @@ public final class Plans {
    * An instance that the epochs up to this one do not decide is undecided.
    */
   public long lastChance(Plan plan, int number) {
-    if (plan.version().number() == latestVersion() || plan.rules().get(number).reach().bounded()) {
+    return plan.rules().get(number).reach().bounded() ? FOREVER : lastEpochOf(plan, number);
+  }
+
+  /** The last epoch before a rule is changed or removed, or else {@code FOREVER}. */
+  public long lastEpochOf(Plan plan, int number) {
+    if (plan.version().number() == latestVersion()) {
       return FOREVER;
     }
     Rule rule = plan.written(number);

@@ -35,6 +35,12 @@ public record Probe(
     this(id, name, strand, target, need, parametersOf(target), Cells.NONE, null);
   }
 
+  /** The same probe, with this as the last epoch that it reads. */
+  public Probe lasting(long last) {
+    Need shorter = new Need(need.first(), last, need.order(), need.enough(), need.everyMark());
+    return new Probe(id, name, strand, target, shorter, parameters, cells, proxy);
+  }
+
   Probe sightingIn(Cells told) {
     return new Probe(id, name, strand, target, need, parameters, told, proxy);
   }

@@ -57,7 +57,7 @@ final class Customer implements Conversation.Topic, Settling {
 
   @Override
   public boolean hasNote() {
-    return answerer.hasLetter();
+    return answerer.hasLetter() && !members.matcher.isOverloaded();
   }
 
   @Override

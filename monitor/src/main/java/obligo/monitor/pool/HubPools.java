@@ -95,7 +95,7 @@ public final class HubPools {
       long dueMs = entry.getValue().step();
       if (entry.getValue().isOver()) {
         entry.getValue().close();
-        rest(entry.getKey());
+        rest(entry.getKey(), entry.getValue().isOverloaded());
         open.remove();
       } else {
         nextMs = Math.min(nextMs, dueMs);
@@ -137,12 +137,13 @@ public final class HubPools {
   }
 
   /** The first is short, as load may come just after an idle start. Then they grow. */
-  private void rest(Subject subject) {
+  private void rest(Subject subject, boolean hadAHotKey) {
     Rest last = rests.get(subject);
     int epochs =
         last == null || tuning.pooling() == Pooling.ALWAYS
             ? WISH_EPOCHS
             : Math.min(LONGEST_REST_EPOCHS, 4 * last.epochs);
+    epochs = hadAHotKey ? LONGEST_REST_EPOCHS : epochs;
     rests.put(subject, new Rest(epochs, inEpochs(epochs)));
   }
 

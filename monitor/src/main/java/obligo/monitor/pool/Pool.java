@@ -70,6 +70,10 @@ final class Pool {
     return over;
   }
 
+  boolean isOverloaded() {
+    return members.matcher.isOverloaded();
+  }
+
   boolean isServing() {
     return serving;
   }
@@ -123,6 +127,9 @@ final class Pool {
 
   /** Returns when it must be looked at again. */
   long step() {
+    // A pool cannot decline single obligations, so it leaves a hot key to the members, who can.
+    over |= members.matcher.isOverloaded();
+    members.matcher.beginStep(setting.seating.budget().workAStep());
     long nowMs = setting.pace.nowMs();
     if (stirred) {
       stirred = false;

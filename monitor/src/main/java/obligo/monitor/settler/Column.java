@@ -170,21 +170,33 @@ final class Column {
       return hopeful;
     }
 
-    /** Leaves in {@code rows}, newest first, those whose hash begins as the watch's does. */
-    void find(Watch watch, IntArrayList rows) {
+    /**
+     * Leaves in {@code rows}, newest first, those whose hash begins as the watch's does.
+     *
+     * @return how many rows of that hash it has passed. It gives up when that is more than {@code
+     *     most}
+     */
+    long find(Watch watch, IntArrayList rows, long most) {
       rows.clear();
+      long passed = 0;
       int spareBits = spareBits(watch);
       int firstBucket = chains.bucket(watch.keyHash) >>> spareBits << spareBits;
       for (int bucket = firstBucket; bucket < firstBucket + (1 << spareBits); bucket++) {
         for (int row = chains.newest[bucket] - 1; row >= start; row = chains.older(row)) {
-          if (row < end && watch.mayHaveKeyStarting(chains.links[row])) {
-            rows.add(row);
+          if (watch.mayHaveKeyStarting(chains.links[row])) {
+            if (++passed > most) {
+              return passed;
+            }
+            if (row < end) {
+              rows.add(row);
+            }
           }
         }
       }
       if (spareBits > 0) {
         rows.unstableSort((left, right) -> Integer.compare(right, left));
       }
+      return passed;
     }
 
     /** By how many bits a fingerprint falls short of naming a bucket. */

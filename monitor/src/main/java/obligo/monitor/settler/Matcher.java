@@ -26,6 +26,8 @@ public final class Matcher {
   private final List<Watch> candidates = new ArrayList<>();
   private final FedEvents.Visitor recalled = this::offerIfCounted;
   private int watches;
+  private int eventsRecalled;
+  private final HotKeyCredit credit = new HotKeyCredit();
 
   /** Only the events of members that {@code counts} accepts are sighted. */
   public Matcher(int lanes, IntPredicate counts) {
@@ -37,6 +39,20 @@ public final class Matcher {
     return watches;
   }
 
+  /** Allows so much work on hot keys, until the next call. */
+  public void beginStep(long work) {
+    if (!isOverloaded()) {
+      credit.renew(work);
+    }
+  }
+
+  /**
+   * Whether hot keys have used up their work. It then matches no more, so its silence is no proof.
+   */
+  public boolean isOverloaded() {
+    return credit.isUsedUp();
+  }
+
   /** How many events it remembers. */
   public long events() {
     return lanes.stream().mapToLong(lane -> lane.fed.size()).sum();
@@ -46,11 +62,12 @@ public final class Matcher {
   public void take(int lane, int member, long epoch, List<Event> events, long[] hashes) {
     Lane into = lanes.get(lane);
     into.fed.add(member, epoch, events, hashes);
-    for (int i = 0; i < hashes.length && counts.test(member); i++) {
+    for (int i = 0; i < hashes.length && counts.test(member) && !isOverloaded(); i++) {
       into.watches.find(hashes[i], candidates);
       for (int j = 0; j < candidates.size(); j++) {
         offer(candidates.get(j), events.get(i), epoch);
       }
+      charge(candidates.size());
       candidates.clear();
     }
   }
@@ -59,7 +76,11 @@ public final class Matcher {
   public void admit(Watch watch, int lane) {
     Lane into = lanes.get(lane);
     watch.lane = (char) lane;
-    into.fed.find(watch, recalled);
+    if (!isOverloaded()) {
+      eventsRecalled = 0;
+      into.fed.find(watch, recalled);
+      charge(eventsRecalled);
+    }
     into.watches.add(watch);
     into.expiries.schedule(watch, watch.asked.last());
     watches++;
@@ -90,7 +111,12 @@ public final class Matcher {
     lanes.forEach(lane -> lane.fed.forgetBefore(epoch));
   }
 
+  private void charge(int compared) {
+    credit.charge(credit.isHot(compared) ? (long) HotKeyCredit.COMPARISON * compared : 0);
+  }
+
   private void offerIfCounted(Watch watch, int member, long epoch, Event event) {
+    eventsRecalled++;
     if (counts.test(member)) {
       offer(watch, event, epoch);
     }

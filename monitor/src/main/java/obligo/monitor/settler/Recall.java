@@ -16,7 +16,13 @@ final class Recall {
   private final History history;
   private final IntArrayList rows = new IntArrayList();
 
-  Recall(History history) {
+  private final HotKeyCredit credit;
+
+  /** How many segments the watches at hand span. */
+  private long segments;
+
+  Recall(History history, HotKeyCredit credit) {
+    this.credit = credit;
     this.history = history;
   }
 
@@ -84,6 +90,7 @@ final class Recall {
       if (column == null) {
         continue;
       }
+      segments = history.segmentOf(last) - history.segmentOf(first) + 1;
       search(group, slot, target, column, column.stretch(target.index(), first, last), latest);
     }
   }
@@ -99,12 +106,29 @@ final class Recall {
     for (int from = 0; from < group.size(); from += Long.SIZE) {
       for (long hopeful = stretch.sift(group, from); hopeful != 0; hopeful &= hopeful - 1) {
         Watch watch = group.get(from + Long.numberOfTrailingZeros(hopeful));
-        if (!watch.hasEnough(slot)) {
-          stretch.find(watch, rows);
+        if (!watch.hasEnough(slot) && !watch.recallGivenUp && find(watch, stretch)) {
           tell(watch, slot, target, column, scratch, latest);
         }
       }
     }
+  }
+
+  /**
+   * False if the key is hot and there is no credit for it. A watch pays for all its segments at the
+   * first that is hot, or each might get through one of them and none through all.
+   */
+  private boolean find(Watch watch, Column.Stretch stretch) {
+    long most =
+        watch.recallPaid || !watch.mayBeDeclined() ? Long.MAX_VALUE : credit.mostAffordable();
+    long passed = stretch.find(watch, rows, most);
+    if (credit.isHot(passed)) {
+      long work = passed * HotKeyCredit.COMPARISON;
+      credit.count(work);
+      credit.reserve(watch.recallPaid ? 0 : work * segments);
+      watch.recallGivenUp = passed > most;
+      watch.recallPaid = true;
+    }
+    return !watch.recallGivenUp;
   }
 
   private void tell(

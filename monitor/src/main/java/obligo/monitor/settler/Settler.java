@@ -27,6 +27,12 @@ import obligo.monitor.plan.Plans;
  * other owners, and one history for them all.
  */
 public final class Settler {
+  /** About what a watch takes, with its share of the tables and the agenda. */
+  private static final int BYTES_A_WATCH = 220;
+
+  /** Watches that are far ahead of the ledger are declined once this part of the room is used. */
+  private static final int PART_FOR_FAR_AHEAD = 8;
+
   private final SavedEpochs journal;
   private final Plans plans;
   private final int segmentEpochs;
@@ -54,6 +60,36 @@ public final class Settler {
     this.own = new Shard(this, states);
     this.others = Stream.generate(() -> new Shard(this, states)).limit(hands.count()).toList();
     this.histories = newHistories(List.of());
+  }
+
+  /**
+   * Says what it may spend from now on. Beyond that it declines watches. Until the first call it
+   * declines none.
+   *
+   * @param work for hot keys, in each shard, until the next call
+   * @param heapBytes for the watches of other owners. This node's own count among its instances
+   */
+  public void beginStep(long work, long heapBytes) {
+    long most = heapBytes / BYTES_A_WATCH;
+    long held = 0;
+    for (Shard shard : others) {
+      held += shard.size();
+    }
+    own.credit.renew(work);
+    for (Shard shard : others) {
+      shard.credit.renew(work);
+      shard.allow(most - held, most / PART_FOR_FAR_AHEAD - held);
+    }
+  }
+
+  /** Whether hot keys have taken all that some shard may spend in this step. */
+  public boolean isOutOfCredit() {
+    return own.credit.isUsedUp() || others.stream().anyMatch(shard -> shard.credit.isUsedUp());
+  }
+
+  /** A running count of the work that hot keys have taken. */
+  public long hotKeyWork() {
+    return own.credit.spent() + others.stream().mapToLong(shard -> shard.credit.spent()).sum();
   }
 
   /** Where the watches of this participant go. */
@@ -146,13 +182,14 @@ public final class Settler {
   }
 
   /**
-   * Tells how these keys have changed, from an epoch up to the progress mark. Keys that have had no
-   * events cost nothing.
+   * Tells how these keys have changed, from an epoch up to another or the progress mark. Keys that
+   * have had no events cost nothing.
    *
    * @param afresh whether to begin with the values in that first epoch
    */
-  public void readStates(Set<KeyOfState> keys, long from, boolean afresh, StateReader reader) {
-    states.read(keys, from, through(), afresh, reader);
+  public void readStates(
+      Set<KeyOfState> keys, long from, long last, boolean afresh, StateReader reader) {
+    states.read(keys, from, Math.min(last, through()), afresh, reader);
   }
 
   /** Saves what cannot be recomputed from the epochs that the journal retains. */
@@ -174,11 +211,11 @@ public final class Settler {
   }
 
   /** Answers new watches for the past. Returns how many events it had to read back. */
-  long recall(List<? extends Watch> watches) {
+  long recall(List<? extends Watch> watches, HotKeyCredit credit) {
     followPlans();
     long readBack = 0;
     for (History history : histories) {
-      new Recall(history).recall(watches, journal.first(), next - 1);
+      new Recall(history, credit).recall(watches, journal.first(), next - 1);
       readBack += history.takeEventsReadBack();
     }
     return readBack;

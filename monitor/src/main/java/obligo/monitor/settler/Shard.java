@@ -22,6 +22,13 @@ import org.jspecify.annotations.Nullable;
  * then only read the settler, and a watch must touch nothing that is not its own owner's.
  */
 final class Shard implements Settling {
+  /** A watch that ends within so many epochs is taken on even when there is no room. */
+  private static final int SHORT_EPOCHS = 128;
+
+  /** An owner that is so far ahead will get no answers soon: our ledger may be silent. */
+  private static final int FAR_AHEAD_EPOCHS = 64;
+
+  final HotKeyCredit credit = new HotKeyCredit();
   private final Settler settler;
   private final StateWatches stateWatches;
   private final WatchTable eventWatches = new WatchTable();
@@ -36,6 +43,12 @@ final class Shard implements Settling {
   private @Nullable List<Runnable> postponed;
 
   private long workWaiting;
+  private long size;
+
+  /** The sizes from which it declines watches that are long, and watches that are far ahead. */
+  private long fullAt = Long.MAX_VALUE;
+
+  private long fullForAheadAt = Long.MAX_VALUE;
 
   Shard(Settler settler, States states) {
     this.settler = settler;
@@ -44,13 +57,17 @@ final class Shard implements Settling {
 
   @Override
   public long admit(List<? extends Watch> watches) {
-    long work = watches.size() + settler.recall(watches);
+    long work = watches.size() + settler.recall(watches, credit);
     Question noted = null;
     for (int i = 0; i < watches.size(); i++) {
       if (i % Prefetch.BUNCH == 0 && !eventWatches.isEmpty()) {
         eventWatches.prefetch(watches, i);
       }
       Watch watch = watches.get(i);
+      if (watch.recallGivenUp) {
+        watch.declined(-1, Watch.Decline.TOO_COSTLY);
+        continue;
+      }
       boolean over = watch.asked.last() <= through() || watch.satisfied();
       if (watch.asked.question().ofState()) {
         stateWatches.add(watch, closed() ? settler.next() : through());
@@ -65,8 +82,11 @@ final class Shard implements Settling {
         eventWatches.add(watch);
       }
       expiries.schedule(watch, watch.asked.last());
+      size++;
       if (over) {
         finish(watch);
+      } else if (lacksRoomFor(watch)) {
+        decline(watch, through(), Watch.Decline.NO_ROOM);
       }
     }
     return work;
@@ -76,6 +96,7 @@ final class Shard implements Settling {
   public void withdraw(Watch watch) {
     if (watch.isScheduled()) {
       expiries.cancel(watch);
+      size--;
       if (watch.asked.question().ofState()) {
         stateWatches.remove(watch);
       } else {
@@ -129,6 +150,16 @@ final class Shard implements Settling {
   @Override
   public double eventsAnEpoch() {
     return settler.eventsAnEpoch();
+  }
+
+  long size() {
+    return size;
+  }
+
+  /** Says how many more watches it may take on, and how many of them may be far ahead. */
+  void allow(long more, long moreFarAhead) {
+    fullAt = size + more;
+    fullForAheadAt = size + moreFarAhead;
   }
 
   long workWaiting() {
@@ -185,14 +216,31 @@ final class Shard implements Settling {
     for (int i = 0; i < count; i++) {
       int row = bunch[i];
       eventWatches.find(lookups.hash(row), candidates);
+      boolean isHot = credit.isHot(candidates.size());
       for (int j = 0; j < candidates.size(); j++) {
-        offer(candidates.get(j), lookups.index(row), lookups.event(row), epoch);
+        if (isHot) {
+          offerHot(candidates.get(j), lookups.index(row), lookups.event(row), epoch);
+        } else {
+          offer(candidates.get(j), lookups.index(row), lookups.event(row), epoch);
+        }
       }
       candidates.clear();
     }
   }
 
-  private void offer(Watch watch, int index, Event event, long epoch) {
+  private void offerHot(Watch watch, int index, Event event, long epoch) {
+    boolean usesIndex = (watch.asked.question().indexes() & KeyIndex.bit(index)) != 0;
+    if (usesIndex && credit.isUsedUp() && watch.mayBeDeclined()) {
+      decline(watch, epoch - 1, Watch.Decline.TOO_COSTLY);
+    } else {
+      int sightings = offer(watch, index, event, epoch);
+      credit.charge(HotKeyCredit.COMPARISON + (long) HotKeyCredit.SIGHTING * sightings);
+    }
+  }
+
+  /** Returns how many of the watch's probes sighted the event. */
+  private int offer(Watch watch, int index, Event event, long epoch) {
+    int sightings = 0;
     List<Probe> probes = watch.asked.question().probes();
     for (int slot = 0; slot < probes.size(); slot++) {
       Probe probe = probes.get(slot);
@@ -203,11 +251,13 @@ final class Shard implements Settling {
           && watch.matches(target, event)
           && watch.take(slot, epoch, false)) {
         watch.sighted(epoch, slot, event);
+        sightings++;
       }
     }
     if (watch.satisfied()) {
       finish(watch);
     }
+    return sightings;
   }
 
   private void noteIndexes(Question question) {
@@ -219,6 +269,18 @@ final class Shard implements Settling {
         newIndexes.add(index);
       }
     }
+  }
+
+  private boolean lacksRoomFor(Watch watch) {
+    return size > fullForAheadAt
+        && watch.mayBeDeclined()
+        && (watch.asked.anchor() > through() + FAR_AHEAD_EPOCHS
+            || (size > fullAt && watch.asked.last() > through() + SHORT_EPOCHS));
+  }
+
+  private void decline(Watch watch, long answeredThrough, Watch.Decline why) {
+    withdraw(watch);
+    watch.declined(answeredThrough, why);
   }
 
   private void finish(Watch watch) {

@@ -33,6 +33,14 @@ public abstract class Watch extends Agenda.Entry {
     }
   }
 
+  /** Why a settler hands a watch back, to be asked again later. */
+  public enum Decline {
+    /** Its key has more watches and events than this step can compare. */
+    TOO_COSTLY,
+    /** The settler holds too many watches already. */
+    NO_ROOM
+  }
+
   private static final int NONE = -1;
 
   final Asked asked;
@@ -51,6 +59,11 @@ public abstract class Watch extends Agenda.Entry {
   private int firstTaken = NONE;
 
   private long takenIn = -1;
+
+  /** Whether the search of the history has been paid for, or was given up for want of credit. */
+  boolean recallPaid;
+
+  boolean recallGivenUp;
 
   /** Where a {@link Matcher} keeps it. */
   char lane;
@@ -73,6 +86,19 @@ public abstract class Watch extends Agenda.Entry {
 
   /** The settler has nothing more to say. */
   protected abstract void finished();
+
+  /** Whether whoever asked would ask again. */
+  protected boolean mayBeDeclined() {
+    return false;
+  }
+
+  /**
+   * The settler has dropped it. What it was told holds up to the epoch {@code through}, and may be
+   * incomplete after that.
+   */
+  protected void declined(long through, Decline why) {
+    throw new IllegalStateException("this watch cannot be declined");
+  }
 
   public final Asked asked() {
     return asked;

@@ -1,5 +1,6 @@
 package obligo.monitor.survey;
 
+import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
 import java.util.ArrayList;
@@ -26,6 +27,10 @@ final class Diarist {
   private static final int MOST_UNTOLD_ENTRIES = 1 << 18;
 
   private static final int TRIM_EPOCHS = 32;
+
+  /** A diary that is far behind is read back this many epochs at a time, to bound its size. */
+  private static final int SLICE_EPOCHS = 1_024;
+
   private static final Comparator<DiaryEntry> IN_EFFECT =
       Comparator.comparingLong(DiaryEntry::epoch).thenComparingInt(DiaryEntry::probe);
 
@@ -50,21 +55,27 @@ final class Diarist {
     order.serve(List.of(diary), _ -> true);
   }
 
-  void catchUp() {
+  /** Returns whether there is more that it could do at once. */
+  boolean catchUp() {
     // An epoch that a close has cut short is told together with the close.
     boolean isClosing = !settler.closed() && settler.through() > settler.ended();
     if (isClosing || (settler.ended() == diary.ended() && settler.closed() == diary.closed())) {
-      return;
+      return false;
     }
     if (diary.sizeFrom(order.next(0)) > MOST_UNTOLD_ENTRIES) {
       stopWatching();
-      return;
+      return false;
     }
     if (order.next(0) - diary.first() > TRIM_EPOCHS) {
       diary.forgetBefore(order.next(0));
     }
     order.tellBy(pace.deadlineMs(Pace.Leg.ASK, diary.ended() + 1));
-    diary.add(since(diary.next()));
+    boolean isFarBehind =
+        watches == null
+            && !probes.ofEvents().isEmpty()
+            && diary.next() + SLICE_EPOCHS < settler.ended();
+    diary.add(isFarBehind ? slice(diary.next()) : since(diary.next()));
+    return isFarBehind;
   }
 
   void stopWatching() {
@@ -82,24 +93,45 @@ final class Diarist {
     }
     boolean afresh = watches == null;
     if (watches == null) {
-      watches =
-          probes.ofEvents().stream()
-              .filter(probe -> StandingProbes.looksAt(probe, self))
-              .map(probe -> new EventWatch(probe, from))
-              .toList();
-      settler.admit(watches);
+      watches = watch(from, FOREVER);
     }
+    return new Instalment(
+        settler.ended(), settler.closed(), gapsIn(from, end), entries(from, end, afresh));
+  }
+
+  /** Its watches are over as soon as they have been told. */
+  private Instalment slice(long from) {
+    long end = from + SLICE_EPOCHS;
+    watch(from, SLICE_EPOCHS - 1);
+    return new Instalment(end - 1, false, gapsIn(from, end), entries(from, end, true));
+  }
+
+  private List<EventWatch> watch(long from, long moreEpochs) {
+    List<EventWatch> all =
+        probes.ofEvents().stream()
+            .filter(probe -> StandingProbes.looksAt(probe, self))
+            .map(probe -> new EventWatch(probe.lasting(moreEpochs), from))
+            .toList();
+    settler.admit(all);
+    return all;
+  }
+
+  private EpochSet gapsIn(long from, long end) {
+    return settler.gaps().intersection(EpochSet.of(from, end));
+  }
+
+  private List<DiaryEntry> entries(long from, long end, boolean afresh) {
     List<DiaryEntry> entries = new ArrayList<>(0);
     sighted.forEach(watch -> watch.moveTo(entries));
     sighted.clear();
     settler.readStates(
         probes.ofStates().keySet(),
         from,
+        end - 1,
         afresh,
         (key, epoch, value) -> addState(key, epoch, value, entries));
     entries.sort(IN_EFFECT);
-    EpochSet gaps = settler.gaps().intersection(EpochSet.of(from, end));
-    return new Instalment(settler.ended(), settler.closed(), gaps, entries);
+    return entries;
   }
 
   private void addState(@Nullable KeyOfState key, long epoch, int value, List<DiaryEntry> entries) {

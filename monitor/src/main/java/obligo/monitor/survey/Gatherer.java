@@ -5,6 +5,7 @@ import static obligo.model.Epochs.FOREVER;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,12 @@ public final class Gatherer {
     private final List<Diary> diaries = new ArrayList<>();
     private final List<Runnable> cancellers;
     private final List<StandingOrder> orders = new ArrayList<>();
+
+    /**
+     * The nodes that are not read for now, because an owner has yet to take what they have told.
+     */
+    private final BitSet paused = new BitSet();
+
     private long firstNews = FOREVER;
 
     Diaries(int version) {
@@ -102,15 +109,21 @@ public final class Gatherer {
 
     void ask(int index) {
       Diary diary = diaries.get(index);
+      paused.clear(index);
       cancellers.get(index).run();
       if (diary.next() < FOREVER) {
         OrderForm form = new OrderForm(version, new long[] {diary.next()}, new int[0]);
         SurveyChannel channel = channelTo.apply(nodes[index]);
-        cancellers.set(index, channel.order(form, told -> add(diary, told.getFirst())));
+        cancellers.set(index, channel.order(form, told -> add(index, diary, told.getFirst())));
       }
     }
 
     void passOn() {
+      for (int index : paused.isEmpty() ? new int[0] : paused.stream().toArray()) {
+        if (cutAndCountUntold(index) <= LONG_DIARY_ENTRIES / 2) {
+          ask(index);
+        }
+      }
       for (StandingOrder order : orders) {
         if (order.takeComplaint()) {
           goBackFor(order);
@@ -160,10 +173,21 @@ public final class Gatherer {
       }
     }
 
-    private void add(Diary diary, Instalment instalment) {
+    private int cutAndCountUntold(int index) {
+      long wanted = firstWanted(index, orders.stream().filter(StandingOrder::isListening).toList());
+      diaries.get(index).forgetBefore(wanted);
+      return diaries.get(index).sizeFrom(wanted);
+    }
+
+    private void add(int index, Diary diary, Instalment instalment) {
       firstNews = Math.min(firstNews, diary.ended() + 1);
       ended = Math.max(ended, instalment.ended());
       diary.add(instalment);
+      // Nodes that read their journals back can together tell far more than one owner takes.
+      if (diary.size() > 2 * LONG_DIARY_ENTRIES && cutAndCountUntold(index) > LONG_DIARY_ENTRIES) {
+        cancellers.get(index).run();
+        paused.set(index);
+      }
     }
   }
 }

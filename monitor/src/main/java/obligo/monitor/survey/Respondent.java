@@ -29,16 +29,21 @@ public final class Respondent {
     }
   }
 
-  /** Brings the diaries up to where the settler is. A version that is not compiled yet waits. */
-  public void step() {
+  /**
+   * Brings the diaries up to where the settler is. A version that is not compiled yet waits.
+   * Returns whether work is left.
+   */
+  public boolean step() {
+    boolean isLeft = false;
     orders.removeIf(this::dropIfCancelled);
     for (StandingOrder order : orders) {
       int version = order.form().version();
       if (version < plans.latestVersion()
           || (version == plans.latestVersion() && (plans.areReady() || isAboutToStart(version)))) {
-        diarists.computeIfAbsent(order, this::begin).catchUp();
+        isLeft |= diarists.computeIfAbsent(order, this::begin).catchUp();
       }
     }
+    return isLeft;
   }
 
   /** Then it is better to compile it here than to wait for the spare thread. */

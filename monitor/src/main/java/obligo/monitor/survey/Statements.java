@@ -75,6 +75,8 @@ public final class Statements implements Knowledge {
   private final Map<Integer, Blemish> blemishes = new TreeMap<>();
   private final Map<Slowest, Stragglers> slowest = new HashMap<>();
   private boolean marksMoved;
+  private long size;
+  private long firstKept;
 
   /**
    * Knows nothing yet of the epochs from {@code first} on, and cannot be asked about earlier ones.
@@ -88,6 +90,15 @@ public final class Statements implements Knowledge {
 
   public int nodes() {
     return marks.length;
+  }
+
+  /** About how many sightings it holds. */
+  long size() {
+    return size;
+  }
+
+  long firstKept() {
+    return firstKept;
   }
 
   /** The node's progress mark. */
@@ -112,6 +123,8 @@ public final class Statements implements Knowledge {
 
   /** Drops what cannot matter from this epoch on. */
   public void forgetBefore(long epoch) {
+    firstKept = epoch;
+    size = 0;
     dismissAll();
     for (Blemish blemish : blemishes.values()) {
       blemish.gaps = blemish.gaps.intersection(EpochSet.of(epoch, FOREVER));
@@ -124,6 +137,7 @@ public final class Statements implements Knowledge {
           .byNode
           .entrySet()
           .removeIf(each -> each.getValue().size() == 0 && !blemishes.containsKey(each.getKey()));
+      size += matter.byNode.values().stream().mapToLong(Sightings::size).sum();
     }
   }
 
@@ -131,22 +145,17 @@ public final class Statements implements Knowledge {
     return byProbe.keySet().intStream().sorted().toArray();
   }
 
-  /** Takes an instalment for each of these nodes. */
-  void add(int[] nodes, List<Instalment> bulletin) {
+  void add(int node, Instalment instalment) {
     marksMoved = true;
-    for (int i = 0; i < nodes.length; i++) {
-      int node = nodes[i];
-      Instalment instalment = bulletin.get(i);
-      if (!instalment.gaps().isEmpty()) {
-        Blemish blemish = blemishes.computeIfAbsent(node, _ -> new Blemish());
-        blemish.gaps = blemish.gaps.union(instalment.gaps());
-        dismissAll();
-      }
-      for (DiaryEntry entry : instalment.entriesAfter(marks[node])) {
-        add(node, entry);
-      }
-      marks[node] = Math.max(marks[node], instalment.mark());
+    if (!instalment.gaps().isEmpty()) {
+      Blemish blemish = blemishes.computeIfAbsent(node, _ -> new Blemish());
+      blemish.gaps = blemish.gaps.union(instalment.gaps());
+      dismissAll();
     }
+    for (DiaryEntry entry : instalment.entriesAfter(marks[node])) {
+      add(node, entry);
+    }
+    marks[node] = Math.max(marks[node], instalment.mark());
   }
 
   private void add(int node, DiaryEntry entry) {
@@ -154,6 +163,7 @@ public final class Statements implements Knowledge {
     if (entry.isReset()) {
       reset(node, entry.epoch(), entry.amount());
     } else if (matter != null && StandingProbes.looksAt(matter.probe, node)) {
+      size++;
       matter.called = null;
       Sightings sightings = matter.byNode.computeIfAbsent(node, _ -> usual(matter, node));
       if (matter.ofState()) {

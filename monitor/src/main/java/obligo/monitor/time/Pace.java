@@ -10,6 +10,7 @@ public final class Pace {
   private static final int LEAST_WAIT_MS = 4;
 
   private static final int DRIFT_PERCENT = 5;
+  private static final int IMPATIENT_EPOCHS = 50;
   private static final int RHYTHM_LOST_EPOCHS = 5;
 
   /** A leg, with its deadline in hundredths of an epoch. */
@@ -32,6 +33,7 @@ public final class Pace {
   private long epochEndMs;
   private boolean onBeat;
   private boolean prefersOdd;
+  private long impatientUntilMs = Long.MIN_VALUE;
 
   public Pace(int epochMs, int patiencePercent) {
     this.epochMs = epochMs;
@@ -106,7 +108,15 @@ public final class Pace {
 
   /** So many hundredths of an epoch, cut down by the patience setting. */
   public long patientMs(int hundredths) {
-    return (long) epochMs * hundredths * patiencePercent / 10_000;
+    return nowMs < impatientUntilMs ? 0 : (long) epochMs * hundredths * patiencePercent / 10_000;
+  }
+
+  /**
+   * For some seconds no news waits for company. A monitor that works flat out on a costly rule
+   * needs the slack in the promise for the other rules.
+   */
+  public void losePatience() {
+    impatientUntilMs = nowMs + (long) IMPATIENT_EPOCHS * epochMs;
   }
 
   /**

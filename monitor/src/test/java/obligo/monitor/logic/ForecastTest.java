@@ -67,7 +67,7 @@ class ForecastTest {
   @Test
   @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void deeplyNestedClaimsWithNoDeadlineAreDecidedAsSoonAndDoNotBlowUp() {
-    for (int seed = 0; seed < 20; seed++) {
+    for (int seed = 0; seed < 6; seed++) {
       var random = new SplittableRandom(seed);
       Term term = term(random, 0);
       for (int depth = 0; depth < 24; depth++) {

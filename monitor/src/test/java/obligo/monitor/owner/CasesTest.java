@@ -40,7 +40,15 @@ class CasesTest {
   private final Map<Integer, Recorder> nodes = new HashMap<>();
   private final Recorder bankPool = new Recorder(BANK, false);
   private final List<Recorder> itemPools = List.of(new Recorder(3, true), new Recorder(4, true));
-  private final Cases cases = new Cases(0, new Plans(RULES), docket, this::node, new Pools(), 0);
+  private final Cases cases =
+      new Cases(
+          0,
+          new Plans(RULES),
+          docket,
+          this::node,
+          new Pools(),
+          0,
+          new WorkScheduler(1_000_000, 1_000_000, 100));
 
   @Test
   void aCaseDoesNotShareAnObligationThatLeftWithAShelvedOne() {

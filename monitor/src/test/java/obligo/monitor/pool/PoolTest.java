@@ -17,6 +17,7 @@ import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.model.Topology;
 import obligo.monitor.Address;
+import obligo.monitor.Budget;
 import obligo.monitor.Seating;
 import obligo.monitor.Throttle;
 import obligo.monitor.Tuning;
@@ -59,6 +60,7 @@ class PoolTest {
           RULES,
           new Plannings(),
           Tuning.DEFAULT,
+          Budget.DEFAULT,
           Runnable::run,
           Hands.ONE,
           Throttle.NONE);

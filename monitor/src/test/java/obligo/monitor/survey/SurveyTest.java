@@ -121,9 +121,8 @@ class SurveyTest {
   }
 
   private void hear() {
-    statements.add(
-        IntStream.range(0, NODES).toArray(),
-        new BulletinCodec().read(new BitReader(bytesOf(bulletin))));
+    List<Instalment> heard = new BulletinCodec().read(new BitReader(bytesOf(bulletin)));
+    IntStream.range(0, NODES).forEach(node -> statements.add(node, heard.get(node)));
   }
 
   private EpochSet where(Mode mode) {

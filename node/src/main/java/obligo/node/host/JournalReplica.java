@@ -73,12 +73,16 @@ public final class JournalReplica extends Replica {
   /** Saves all of the batches or none, unless the monitor has too much to do already. */
   public CompletableFuture<Outcome> append(List<Batch> more) {
     if (monitors.monitor().orElse(null) instanceof NodeMonitor monitor) {
-      if (monitor.pressure().overloaded()) {
-        return busy("too many of its instances are open");
+      NodeMonitor.Pressure pressure = monitor.pressure();
+      if (!more.stream().allMatch(batch -> pressure.admits(batch) || isSaved(batch))) {
+        return busy(
+            ("it has no room for open instances: they take %d MiB, and the limit is %d MiB, a quarter of"
+                    + " the heap. Seal empty epochs so that deadlines pass, shorten or remove the rules that"
+                    + " keep them open, or restart its processes with a larger -Xmx")
+                .formatted(pressure.openBytes() >> 20, pressure.roomBytes() >> 20));
       }
       // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
-      if (monitor.pressure().lagEpochs() > MAX_LAG_EPOCHS
-          && monitors.workingFor().toSeconds() >= 1) {
+      if (pressure.lagEpochs() > MAX_LAG_EPOCHS && monitors.workingFor().toSeconds() >= 1) {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
       }
     }
@@ -120,6 +124,10 @@ public final class JournalReplica extends Replica {
               version.number(),
               _ -> new Triggers(cluster.layout(), address.participant(), known, version));
         });
+  }
+
+  private boolean isSaved(Batch batch) {
+    return !batch.next().isAfter(journal.savedHere().next());
   }
 
   private CompletableFuture<Outcome> busy(String why) {

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import obligo.language.Rulebook;
 import obligo.model.Position;
 import obligo.monitor.Address;
+import obligo.monitor.Budget;
 import obligo.monitor.MonitorStatus;
 import obligo.monitor.Seating;
 import obligo.monitor.Tuning;
@@ -114,6 +115,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         rulebook,
         cluster.plannings(),
         tuning,
+        Budget.forHeap(Runtime.getRuntime().maxMemory()),
         task -> Spare.compileSoon(rulesCompiled(), task),
         new Cores(),
         fresh);
@@ -165,6 +167,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
                         cluster.nameOf(wait.node()),
                         cluster.offset().external(wait.answeredThrough()),
                         wait.instances()))
-            .toList());
+            .toList(),
+        monitor.costly());
   }
 }

@@ -72,6 +72,8 @@ final class Metrics {
     LAG("obligo_lag_epochs", "Saved epochs that the node's monitor has not come to."),
     OPEN("obligo_open_instances", "Instances without a verdict."),
     WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
+    COSTLY("obligo_costly_instances", "Instances that are late because of what their rule costs."),
+    COSTLY_RULES("obligo_costly_rules", "Rules that are late because of what they cost."),
     SPOILED("obligo_spoiled_streams", "Peers that are read no more, after a malformed letter."),
     LEDGER_ORIGIN(
         "obligo_ledger_origin_seconds", "When the last epoch ended, less all epochs' length."),
@@ -205,6 +207,9 @@ final class Metrics {
         add(Gauged.SAVED, lead.savedThrough(), "node", name);
         add(Gauged.LAG, Math.max(0, lead.savedThrough() - lead.progressedThrough()), "node", name);
       }
+      add(Gauged.COSTLY_RULES, lead.costly().size(), "owner", name);
+      lead.costly()
+          .forEach((rule, instances) -> add(Gauged.COSTLY, instances, "owner", name, "rule", rule));
       for (ProcessReport.Wait wait : lead.waits()) {
         long instances = wait.instances().values().stream().mapToLong(Long::longValue).sum();
         add(Gauged.WAITING, instances, "owner", name, "node", wait.node());

@@ -1,5 +1,7 @@
 package obligo.node.report;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,7 @@ import obligo.model.Layout;
 import obligo.model.Position;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
+import obligo.node.report.ClusterStatus.CostlyRule;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.node.report.ProcessReport.Replica;
 
@@ -63,7 +66,22 @@ public final class Census {
         settled(),
         deployment.processes().stream().map(this::member).toList(),
         IntStream.range(0, layout.nodes()).mapToObj(this::node).toList(),
-        IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList());
+        IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList(),
+        costly());
+  }
+
+  private List<CostlyRule> costly() {
+    List<CostlyRule> all = new ArrayList<>();
+    for (Leader leader : leaders.values()) {
+      Lead lead = leader.replica().lead();
+      if (lead != null) {
+        lead.costly()
+            .forEach(
+                (rule, count) -> all.add(new CostlyRule(rule, leader.replica().name(), count)));
+      }
+    }
+    all.sort(Comparator.comparingLong(CostlyRule::instances).reversed());
+    return all;
   }
 
   private boolean settled() {

@@ -9,9 +9,21 @@ import org.jspecify.annotations.Nullable;
  * The answer to {@code GET /v1/status}. What could not be found out is null.
  *
  * @param settled whether every instance of every saved epoch has its verdict in the log
+ * @param costly those with the most instances first
  */
 public record ClusterStatus(
-    boolean settled, List<Member> processes, List<Node> nodes, List<Partition> partitions) {
+    boolean settled,
+    List<Member> processes,
+    List<Node> nodes,
+    List<Partition> partitions,
+    List<CostlyRule> costly) {
+  /**
+   * A rule that is late because of what it costs. If it is changed or removed, the open instances
+   * of this owner become undecided.
+   *
+   * @param owner the node or the partition whose instances are held up
+   */
+  public record CostlyRule(String rule, String owner, long instances) {}
 
   /**
    * A process.

@@ -61,7 +61,8 @@ public record ProcessReport(
       long progressedThrough,
       long openInstances,
       boolean logged,
-      List<Wait> waits) {
+      List<Wait> waits,
+      Map<String, Long> costly) {
 
     /** Whether every instance through that epoch has its verdict in the log, and none is open. */
     public boolean settledThrough(long epoch) {

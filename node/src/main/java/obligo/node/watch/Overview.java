@@ -23,6 +23,7 @@ public record Overview(
     List<Node> nodes,
     List<ClusterStatus.Partition> partitions,
     List<Wait> waits,
+    List<ClusterStatus.CostlyRule> costly,
     @Nullable String recentCursor,
     List<Sample> history) {
 

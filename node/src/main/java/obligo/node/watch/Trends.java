@@ -50,6 +50,7 @@ public final class Trends {
         nodes,
         status.partitions(),
         look.waits(),
+        status.costly(),
         look.recent(status.partitions().size()).map(Cursor::toString).orElse(null),
         List.copyOf(samples));
   }

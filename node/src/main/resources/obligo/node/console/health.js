@@ -38,6 +38,7 @@ export function summary(overview) {
     ["behind", "Behind:", named("behind")],
     ["behind", "Ledger silent:", stopped ? [] : named("silent")],
     ["behind", "Ledger ahead:", ahead],
+    ["behind", "Late for their cost:", [...new Set((overview.costly ?? []).map((each) => each.rule))]],
     ["behind", "Not answering:", overview.down.filter((name) => !absent.includes(name))],
   ].filter(([, , names]) => names.length > 0);
   const sentences = troubles.map(([, what, names]) => `${what} ${listed(names)}`);

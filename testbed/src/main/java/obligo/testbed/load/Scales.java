@@ -19,7 +19,7 @@ import obligo.backtest.VirtualCluster;
  * cluster around it. Sizes are those of a node's JVM: headers of 8 bytes, and references of 4.
  * Libraries that do this cannot be told to stop at given objects, only at given classes.
  */
-final class Scales {
+public final class Scales {
   private static final int HEADER_BYTES = 8;
   private static final int REFERENCE_BYTES = 4;
   private static final Map<Class<?>, Integer> PRIMITIVE_BYTES =
@@ -54,6 +54,11 @@ final class Scales {
   Scales(Object one, Object another) {
     shared = reach(one, _ -> false);
     shared.retainAll(reach(another, _ -> false));
+  }
+
+  /** All that one monitor holds, its rules included. */
+  public static long bytesReachedFrom(Object root) {
+    return reach(root, _ -> false).stream().mapToLong(Scales::bytesOf).sum();
   }
 
   long sharedBytes() {

@@ -28,7 +28,7 @@ public final class Campaign {
               violations.size(),
               seed,
               mode.name().toLowerCase(Locale.ROOT),
-              mode == Mode.LOADED ? "" : " --shrink");
+              mode.hasRandomRules() ? " --shrink" : "");
     }
   }
 

@@ -35,6 +35,12 @@ public enum Invariant {
   /** A change of rules is in every partition or in none, and its operator is told the truth. */
   CHANGES_ARE_ALL_OR_NOTHING,
 
+  /** A rule that is late because of its cost is named in its owner's status, and no other is. */
+  COSTLY_RULES_ARE_NAMED,
+  /** No monitor's heap grows beyond its budget, however long a node or its ledger is away. */
+  HEAPS_ARE_BOUNDED,
+  /** A ledger is refused only when instances that wait for nobody fill its node's room. */
+  REFUSALS_ARE_NEEDED,
   /** After every node has closed, every monitor reports that it is done. */
   MONITORS_COME_TO_REST
 }

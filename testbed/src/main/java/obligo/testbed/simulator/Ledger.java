@@ -6,7 +6,6 @@ import java.util.function.IntToLongFunction;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
 import obligo.model.Batch;
-import obligo.monitor.NodeMonitor;
 import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Knowledge;
 
@@ -126,12 +125,8 @@ final class Ledger {
     }
   }
 
+  /** It goes on when there is no room, as batches that were on their way do. Monitors must cope. */
   private boolean accepting() {
-    return cluster
-        .leader(node)
-        .filter(
-            leader ->
-                leader.monitor() instanceof NodeMonitor monitor && !monitor.pressure().overloaded())
-        .isPresent();
+    return cluster.leader(node).isPresent();
   }
 }

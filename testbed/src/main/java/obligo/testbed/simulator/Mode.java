@@ -25,6 +25,15 @@ public enum Mode {
   /** As changing, and each change declares an event that journals hold before monitors know it. */
   DECLARING,
 
+  /**
+   * As faulty, with so little heap and work that monitors put off and decline nearly everything.
+   */
+  STARVED,
+  /**
+   * Nothing fails, but one rule or one ledger is as harmful as it legally can be: see {@link
+   * Attack}.
+   */
+  HOSTILE,
   /** As faulty, under rules that are all served by pools. */
   POOLED,
 
@@ -43,6 +52,11 @@ public enum Mode {
       case 7 -> SIEGE;
       default -> FAULTY;
     };
+  }
+
+  /** Whether its runs are on random rules, which can be shrunk and written out. */
+  boolean hasRandomRules() {
+    return this != LOADED && this != HOSTILE;
   }
 
   boolean isTimed() {

@@ -3,9 +3,11 @@ package obligo.testbed.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.model.Hands;
 import obligo.monitor.Address;
+import obligo.monitor.Budget;
 import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;
 
@@ -15,10 +17,14 @@ final class Network implements Conditions {
 
   private final Sites sites;
   private final Weather weather;
+  private final Budget budget;
+  private final Capacity capacity;
   private final Dice dice;
   private final List<Fault.Partition> partitions = new ArrayList<>();
 
-  Network(Sites sites, Weather weather, Dice dice) {
+  Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
+    this.budget = budget;
+    this.capacity = capacity;
     this.sites = sites;
     this.weather = weather;
     this.dice = dice;
@@ -30,6 +36,16 @@ final class Network implements Conditions {
 
   void heal(Fault.Partition partition) {
     partitions.remove(partition);
+  }
+
+  @Override
+  public Budget budget() {
+    return budget;
+  }
+
+  @Override
+  public Capacity capacityOf(Address seat) {
+    return capacity;
   }
 
   /** Every run tries monitors with one hand and with several. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import obligo.backtest.Capacity;
 import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
@@ -46,7 +47,13 @@ final class Run {
     this.trouble = trouble;
     this.traceEpochs =
         (int) batches.stream().mapToLong(own -> own.getLast().next().epoch()).max().orElse(0);
-    this.network = new Network(setup.sites(), trouble.weather(), new Dice(trouble.seed() + 2));
+    this.network =
+        new Network(
+            setup.sites(),
+            trouble.weather(),
+            setup.budget(),
+            Capacity.UNLIMITED,
+            new Dice(trouble.seed() + 2));
     this.cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(

@@ -104,8 +104,9 @@ public final class SimulateCommand implements Subcommand {
     if (!shrink && keep == null) {
       return runCampaign(seed, chosen);
     }
-    if (seeds > 1 || mode == Mode.LOADED) {
-      throw new BadInput("--shrink and --keep work on one seed, in any mode but loaded");
+    if (seeds > 1 || (mode != null && !mode.hasRandomRules())) {
+      throw new BadInput(
+          "--shrink and --keep work on one seed, in any mode but loaded and hostile");
     }
     return examine(Scenario.of(seed, chosen.orElse(Mode.of(seed))));
   }

@@ -21,7 +21,11 @@ final class Simulation {
   private Simulation() {}
 
   static Run.Result run(long seed, Mode mode) {
-    return mode == Mode.LOADED ? runLoaded(seed) : run(Scenario.of(seed, mode));
+    return switch (mode) {
+      case LOADED -> runLoaded(seed);
+      case HOSTILE -> new HostileRun(seed).run();
+      default -> run(Scenario.of(seed, mode));
+    };
   }
 
   static Run.Result run(Scenario scenario) {

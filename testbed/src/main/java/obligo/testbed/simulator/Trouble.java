@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.model.Layout;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;
@@ -16,7 +17,7 @@ import obligo.testbed.oracle.Dice;
 /** How a cluster is deployed, and all that goes wrong with it. */
 record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
   /** With {@code replicated}, the journals have three replicas, and otherwise one. */
-  record Setup(Layout layout, Sites sites, boolean replicated, Tuning tuning) {}
+  record Setup(Layout layout, Sites sites, boolean replicated, Tuning tuning, Budget budget) {}
 
   static Trouble of(long seed, Mode mode, int nodes, int epochs) {
     Dice dice = new Dice(~seed);
@@ -24,13 +25,13 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     int traceOverMs = (int) START_MS + epochs * EPOCH_MS;
     List<Fault> faults =
         switch (mode) {
-          case HEALTHY, CHANGING_HEALTHY, POOLED_HEALTHY -> List.of();
+          case HEALTHY, HOSTILE, CHANGING_HEALTHY, POOLED_HEALTHY -> List.of();
           case SILENT, POOLED_SILENT -> {
             long atMs = dice.between(0, traceOverMs);
             var crash = new Fault.Crash(dice.below(nodes));
             yield List.of(new Fault(atMs, traceOverMs + 2 * CLOSE_AFTER_MS - atMs, crash));
           }
-          case FAULTY, LOADED, CHANGING, DECLARING, POOLED ->
+          case FAULTY, LOADED, CHANGING, DECLARING, POOLED, STARVED ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();
@@ -47,7 +48,12 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     var layout = new Layout(sites.stream().map(site -> site % partitions).toList(), partitions);
     IntStream.range(0, partitions).forEach(sites::add);
     Tuning tuning = tuning(dice, mode);
-    return new Setup(layout, new Sites(List.copyOf(sites)), dice.chance(0.6), tuning);
+    return new Setup(
+        layout,
+        new Sites(List.copyOf(sites)),
+        dice.chance(0.6),
+        tuning,
+        mode == Mode.STARVED ? scarce(dice) : Budget.DEFAULT);
   }
 
   private static Tuning tuning(Dice dice, Mode mode) {
@@ -68,6 +74,14 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         mode.isTimed() ? usualCases : dice.oneOf(fewCases, 10 * fewCases, usualCases),
         dice.oneOf(1, 2, 5, Tuning.DEFAULT.segmentEpochs()),
         dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs()));
+  }
+
+  private static Budget scarce(Dice dice) {
+    long plenty = Budget.DEFAULT.heapBytes();
+    return new Budget(
+        dice.oneOf(3_000L, 30_000L, plenty),
+        dice.oneOf(4L, 60L, 2_000L),
+        dice.oneOf(5_000L, 1_000_000L));
   }
 
   private static Weather weather(Dice dice) {
@@ -142,7 +156,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
   }
 
   Trouble with(Tuning other) {
-    var tuned = new Setup(setup.layout(), setup.sites(), setup.replicated(), other);
+    var tuned = new Setup(setup.layout(), setup.sites(), setup.replicated(), other, setup.budget());
     return new Trouble(seed, tuned, weather, faults);
   }
 

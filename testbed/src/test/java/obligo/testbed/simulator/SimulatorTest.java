@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import obligo.model.Layout;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.RandomCase;
@@ -103,7 +104,10 @@ class SimulatorTest {
     var stall = new Fault(3_500, 30_000, new Fault.Pause(layout.ownerOfGlobalRule("r1"), false));
     var trouble =
         new Trouble(
-            1, new Trouble.Setup(layout, sites, true, forgetful), Weather.CALM, List.of(stall));
+            1,
+            new Trouble.Setup(layout, sites, true, forgetful, Budget.DEFAULT),
+            Weather.CALM,
+            List.of(stall));
     var changes = List.of(new Operators.Change(3_000, after, true));
 
     Run.Result result = Simulation.run(new Scenario(Mode.CHANGING, before, trouble, changes));

@@ -1,0 +1,222 @@
+package obligo.testbed;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import obligo.cli.Obligo;
+import obligo.formats.Json;
+import obligo.node.report.ClusterStatus;
+import obligo.node.report.ReportJson;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Legal input that used to fill a heap or stall a node, on real processes with 128 MiB each. */
+@Timeout(180)
+class SmallHeapTest {
+  private static final String KEPT_RULES =
+      """
+      event req(k: int, n: int)
+      event ack(k: int, n: int)
+      event hold(k: int, n: int)
+      event loan(k: int, n: int)
+      event ping(k: int, n: int)
+      rule canary on p: ping at a expect not ping(k == p.k) at b
+      rule answered on h: hold at b expect eventually[0,30] ack(k == h.k) at silent
+      rule lasting on l: loan at a expect always[0,400] not ack(k == l.k) at here
+      """;
+  private static final String HOT_RULE =
+      "rule hot on r: req at a expect always[0,50] not ack(k == r.k, n > r.n) at b";
+
+  @TempDir static Path temp;
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final Map<String, URI> URLS = new HashMap<>();
+  private static final Map<String, Long> NEXT_EPOCHS = new HashMap<>();
+  private static Process up;
+  private static List<ProcessHandle> processes;
+  private static String token;
+
+  @BeforeAll
+  @Timeout(180)
+  static void start() throws Exception {
+    Path rules = Files.createDirectories(temp.resolve("rules"));
+    Files.writeString(rules.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"silent\"]}");
+    Files.writeString(rules.resolve("rules.obl"), KEPT_RULES + HOT_RULE);
+    Path data = temp.resolve("data");
+    var command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Obligo.class.getName(),
+            "up",
+            rules.toString(),
+            "--data=" + data,
+            "--journal=local");
+    command.environment().put("OBLIGO_PROCESS_OPTS", "-Xms32m -Xmx128m");
+    up = command.redirectErrorStream(true).redirectOutput(temp.resolve("up.log").toFile()).start();
+    await(() -> Files.exists(data.resolve("processes.json")) || !up.isAlive());
+    token = Files.readString(data.resolve("token")).strip();
+    for (Json process : Json.parse(Files.readString(data.resolve("processes.json"))).elements()) {
+      URLS.put(process.get("name").text(), URI.create(process.get("url").text()));
+    }
+    processes = up.children().toList();
+  }
+
+  @AfterEach
+  void noProcessHasDied() {
+    assertThat(processes).hasSize(URLS.size()).allMatch(ProcessHandle::isAlive);
+  }
+
+  @AfterAll
+  static void stop() throws InterruptedException {
+    up.destroy();
+    up.waitFor();
+  }
+
+  @Test
+  void aSilentLedgerFillsNoHeapAndCausesNoRefusal() throws Exception {
+    long total = 0;
+    for (; total < 800_000; total += 10_000) {
+      long first = total;
+      assertThat(save("b", 20, events("hold", 500, i -> -first - i - 2, 0)).body())
+          .doesNotContain("room");
+    }
+    long sent = total;
+    await(() -> Long.valueOf(sent).equals(status().nodes().get(1).openInstances()));
+    assertThat(status().nodes().get(2).waiting()).containsKey("answered");
+  }
+
+  @Test
+  void aFullNodeNamesTheLimitAndMakesRoomWhenEmptyEpochsAreSealed() throws Exception {
+    HttpResponse<String> answer;
+    do {
+      long epoch = NEXT_EPOCHS.getOrDefault("a", 0L);
+      answer = save("a", 1, events("loan", 1_000, i -> 2 + 1_000 * epoch + i, 0));
+    } while (answer.statusCode() == 200);
+    assertThat(answer.body())
+        .contains("no room for open instances", "MiB, a quarter of the heap", "-Xmx");
+
+    assertThat(save("a", 401, "").statusCode()).isEqualTo(200);
+    await(() -> save("a", 1, events("ack", 1, _ -> 0, 0)).statusCode() == 200);
+  }
+
+  @Test
+  void aHotKeyIsLateAloneAndIsNamedAndRemovingItsRuleEndsItsInstances() throws Exception {
+    long start = NEXT_EPOCHS.values().stream().mapToLong(Long::longValue).max().orElse(0) + 1;
+    for (String node : List.of("a", "b")) {
+      save(node, start - NEXT_EPOCHS.getOrDefault(node, 0L), "");
+    }
+    // Ten thousand million comparisons, which would take minutes.
+    for (int epoch = 0; epoch < 50; epoch++) {
+      save("b", 1, events("ack", 10_000, _ -> 1, 0));
+    }
+    save("b", 20, "");
+    for (int epoch = 0; epoch < 10; epoch++) {
+      long first = 1 + 2_000L * epoch;
+      save("a", 1, events("req", 2_000, _ -> 1, first));
+    }
+    save("a", 1, events("ping", 1, _ -> 7, 0));
+
+    await(() -> get("/v1/verdicts?rule=canary").contains("\"met\""));
+    await(() -> status().costly().stream().anyMatch(each -> each.rule().equals("hot")));
+    Files.writeString(temp.resolve("rules/rules.obl"), KEPT_RULES);
+    assertThat(
+            Obligo.commandLine()
+                .execute(
+                    "rules",
+                    "apply",
+                    temp.resolve("rules").toString(),
+                    "--data=" + temp.resolve("data")))
+        .isZero();
+    await(() -> get("/v1/verdicts?rule=hot").lines().count() == 20_000);
+    assertThat(get("/v1/verdicts?rule=hot&only=undecided")).contains("too costly");
+    assertThat(status().costly()).isEmpty();
+  }
+
+  private static String events(String type, int count, LongFunction<Object> key, long firstN) {
+    return LongStream.range(0, count)
+        .mapToObj(
+            i ->
+                "{\"type\":\""
+                    + type
+                    + "\",\"k\":"
+                    + key.apply(i)
+                    + ",\"n\":"
+                    + (firstN == 0 ? 0 : firstN + i)
+                    + "}")
+        .collect(joining(","));
+  }
+
+  /** Sends the same events in so many epochs, until they are saved or there is no room for them. */
+  private static HttpResponse<String> save(String node, long epochs, String events)
+      throws Exception {
+    long first = NEXT_EPOCHS.getOrDefault(node, 0L);
+    String body =
+        LongStream.range(first, first + epochs)
+            .mapToObj(
+                epoch ->
+                    "{\"node\":\""
+                        + node
+                        + "\",\"epoch\":"
+                        + epoch
+                        + ",\"events\":["
+                        + events
+                        + "]}")
+            .collect(joining("\n"));
+    while (true) {
+      var answer =
+          send(request(node, "/v1/batches").POST(HttpRequest.BodyPublishers.ofString(body)));
+      if (answer.statusCode() == 200) {
+        NEXT_EPOCHS.put(node, first + epochs);
+        return answer;
+      } else if (answer.body().contains("no room for open instances")) {
+        return answer;
+      }
+      assertThat(answer.statusCode()).as(answer.body()).isIn(429, 503);
+      Thread.sleep(50);
+    }
+  }
+
+  private static ClusterStatus status() throws IOException, InterruptedException {
+    return ReportJson.read(get("/v1/status"), ClusterStatus.class);
+  }
+
+  private static String get(String path) throws IOException, InterruptedException {
+    return send(request("silent", path)).body();
+  }
+
+  private static HttpRequest.Builder request(String node, String path) {
+    return HttpRequest.newBuilder(Objects.requireNonNull(URLS.get(node)).resolve(path))
+        .header("Authorization", "Bearer " + token);
+  }
+
+  private static HttpResponse<String> send(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    return HTTP.send(
+        request.version(HttpClient.Version.HTTP_1_1).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(100);
+    }
+  }
+}
