@@ -29,7 +29,7 @@ public enum Format {
    * What owners send to the verdict log, and the register's state in a snapshot. Records refer to
    * the coder's learnt odds and to compiled triggers, so those are part of this format.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 1),
+  VERDICT_RECORDS(Scope.STORED, 'R', 2),
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 1),
@@ -44,7 +44,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 1),
 
   /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 2),
+  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 3),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

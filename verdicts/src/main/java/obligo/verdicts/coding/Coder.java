@@ -87,6 +87,11 @@ public final class Coder {
     return coded;
   }
 
+  /** The same, for a spread whose symbols are in use only up to {@code max}. */
+  public int symbol(Spread spread, int max, int symbol) {
+    return (int) atMost(max, symbol(spread, symbol));
+  }
+
   /** The contexts that the odds of a {@link #symbol} need. */
   public static int symbolContexts(int symbols) {
     return 1 << width(symbols);

@@ -28,9 +28,19 @@ public final class Spread {
   private int untilReview;
 
   public Spread(int symbols) {
-    counts = new int[symbols];
-    starts = new int[symbols + 1];
+    this(new int[symbols]);
+  }
+
+  /** Starts as if each symbol had come so often, and keeps the array. */
+  public Spread(int[] counts) {
+    this.counts = counts;
+    starts = new int[counts.length + 1];
     review();
+  }
+
+  /** How often a symbol has come. Old occurrences count for less. */
+  public int count(int symbol) {
+    return counts[symbol];
   }
 
   public int symbols() {
@@ -64,7 +74,7 @@ public final class Spread {
     return low;
   }
 
-  void learn(int symbol) {
+  public void learn(int symbol) {
     counts[symbol]++;
     if (--untilReview <= 0) {
       review();

@@ -85,7 +85,7 @@ public final class Docket {
       int type = events.get(places[i]).type();
       int count = triggers.find(type, cells, i * triggers.mostAxes());
       if (count > 0) {
-        nextPage.add(places[i], triggers.found(), count);
+        nextPage.add(places[i], triggers.found(), 0, count);
         floors.add(type);
         for (int axis = 0; axis < triggers.axes(type).length; axis++) {
           floors.add(triggers.floor(axis));
@@ -226,7 +226,7 @@ public final class Docket {
   public Page.Builder global(long key) {
     Triggers triggers = triggersAt(key);
     int[] rules = key == Page.START ? triggers.onStart() : triggers.globalAt(key);
-    return new Page.Builder().add(VerdictSink.NONE, rules, rules.length);
+    return new Page.Builder().add(VerdictSink.NONE, rules, 0, rules.length);
   }
 
   /** Takes over what a saved docket or a report has declared. */

@@ -211,13 +211,13 @@ public final class Page {
     private final IntArrayList firstRule = IntArrayList.of(0);
     private final IntArrayList rules = new IntArrayList();
 
-    /** Takes the first so many of these rules. */
-    public Builder add(int index, int[] triggered, int count) {
-      if (count > MAX_INSTANCES - rules.size()) {
+    /** Adds an entry, whose rules lie between two places of the array. */
+    public Builder add(int index, int[] triggered, int from, int to) {
+      if (to - from > MAX_INSTANCES - rules.size()) {
         throw new BadInput("One epoch of a node starts over " + MAX_INSTANCES + " instances");
       }
       indices.add(index);
-      rules.addElements(rules.size(), triggered, 0, count);
+      rules.addElements(rules.size(), triggered, from, to - from);
       firstRule.add(rules.size());
       return this;
     }

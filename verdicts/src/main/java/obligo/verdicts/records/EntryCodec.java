@@ -1,6 +1,6 @@
 package obligo.verdicts.records;
 
-import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -14,8 +14,9 @@ import obligo.verdicts.triggers.Axis;
 import obligo.verdicts.triggers.Triggers;
 
 /**
- * The entries of a node's new pages, under one version. An entry travels as its event's cells, not
- * as its rules: the reader has the same index, and looks them up.
+ * The entries of a node's new pages, under one version. An entry is its event's index and its list
+ * of rules. A list that has come before is named by its number in a dictionary. Any other travels
+ * as the event's type and cells: the reader has the same triggers, and looks the rules up.
  */
 public final class EntryCodec {
   private static final int SIZE = 0;
@@ -28,7 +29,8 @@ public final class EntryCodec {
   private final Triggers triggers;
   private final Odds numbers = new Odds(3 * Coder.NUMBER_CONTEXTS);
   private final Spread skips = new Spread(USUAL_SKIPS);
-  private final Odds sameType;
+  private final Odds inDictionary = new Odds(1);
+  private final RuleListDictionary dictionary = new RuleListDictionary();
   private final Odds types;
 
   /** For each type and axis. */
@@ -36,11 +38,9 @@ public final class EntryCodec {
 
   private final int[][] cellCounts;
   private final Page.Builder builder = new Page.Builder();
-  private int lastType;
 
   EntryCodec(Triggers triggers) {
     this.triggers = triggers;
-    sameType = new Odds(triggers.types());
     types = new Odds(Coder.symbolContexts(triggers.types()));
     cellCounts = new int[triggers.types()][];
     spreads = new Spread[triggers.types()][];
@@ -59,16 +59,26 @@ public final class EntryCodec {
 
   void write(Coder coder, Report.Declaration declaration) {
     Page page = declaration.page();
-    IntIterator cells = declaration.cells().iterator();
-    prefetch(page.size());
+    int[] rules = page.entries().rules();
+    int[] firstRule = page.entries().firstRule();
+    IntList cells = declaration.cells();
+    dictionary.prefetch(page.size());
     coder.number(numbers, SIZE, Page.MAX_ENTRIES, page.size() - 1);
-    for (int entry = 0; entry < page.size(); entry++) {
+    for (int entry = 0, at = 0; entry < page.size(); entry++) {
       int before = entry == 0 ? -1 : page.index(entry - 1);
       skipped(coder, before, page.index(entry) - before - 1);
-      int type = type(coder, cells.nextInt());
-      for (int axis = 0; axis < spreads[type].length; axis++) {
-        cell(coder, type, axis, cells.nextInt());
+      int type = cells.getInt(at++);
+      int number = dictionary.find(rules, firstRule[entry], firstRule[entry + 1]);
+      if (coder.flag(inDictionary, 0, number != RuleListDictionary.ABSENT)) {
+        dictionary.code(coder, number);
+      } else {
+        coder.symbol(types, 0, spreads.length, type);
+        for (int axis = 0; axis < spreads[type].length; axis++) {
+          cell(coder, type, axis, cells.getInt(at + axis));
+        }
+        dictionary.add(rules, firstRule[entry], firstRule[entry + 1]);
       }
+      at += spreads[type].length;
     }
   }
 
@@ -77,56 +87,49 @@ public final class EntryCodec {
       throw new BadInput("it has an event, but none is declared");
     }
     int size = 1 + (int) coder.number(numbers, SIZE, Page.MAX_ENTRIES, 0);
-    prefetch(size);
-    triggers.prefetch(size);
-    int[] cells = new int[triggers.mostAxes()];
+    dictionary.prefetch(size);
     int index = -1;
     for (int left = size; left > 0; left--) {
       index += 1 + skipped(coder, index, 0);
-      int type = type(coder, 0);
-      for (int axis = 0; axis < spreads[type].length; axis++) {
-        cells[axis] = cell(coder, type, axis, 0);
+      if (coder.flag(inDictionary, 0, false)) {
+        dictionary.addEntry(builder, index, dictionary.code(coder, 0));
+      } else {
+        readCells(coder, index);
       }
-      int count = triggers.find(type, cells, 0);
-      if (count == 0) {
-        throw new BadInput("it has an event that triggers no rule");
-      }
-      builder.add(index, triggers.found(), count);
     }
     return builder;
   }
 
+  private void readCells(Coder coder, int index) {
+    int type = coder.symbol(types, 0, spreads.length, 0);
+    int[] cells = new int[spreads[type].length];
+    for (int axis = 0; axis < cells.length; axis++) {
+      cells[axis] = cell(coder, type, axis, 0);
+    }
+    int count = triggers.find(type, cells, 0);
+    if (count == 0) {
+      throw new BadInput("it has an event that triggers no rule");
+    }
+    builder.add(index, triggers.found(), 0, count);
+    dictionary.add(triggers.found(), 0, count);
+  }
+
   void save(ByteWriter out) {
-    out.writeVarint(lastType);
+    dictionary.save(out);
     numbers.save(out);
     skips.save(out);
-    sameType.save(out);
+    inDictionary.save(out);
     types.save(out);
     Arrays.stream(spreads).flatMap(Arrays::stream).forEach(each -> each.save(out));
   }
 
   void load(ByteReader in) {
-    lastType = (int) in.readAtMost(triggers.types());
+    dictionary.load(in, triggers.version().ruleSet().rules().size());
     numbers.load(in);
     skips.load(in);
-    sameType.load(in);
+    inDictionary.load(in);
     types.load(in);
     Arrays.stream(spreads).flatMap(Arrays::stream).forEach(each -> each.load(in));
-  }
-
-  private void prefetch(int entries) {
-    for (Spread[] ofType : spreads) {
-      for (Spread spread : ofType) {
-        spread.prefetch(entries / 4);
-      }
-    }
-  }
-
-  private int type(Coder coder, int type) {
-    if (!coder.flag(sameType, lastType, type == lastType)) {
-      lastType = coder.symbol(types, 0, spreads.length, type);
-    }
-    return lastType;
   }
 
   private int cell(Coder coder, int type, int axis, int cell) {

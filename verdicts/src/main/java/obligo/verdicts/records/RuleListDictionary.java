@@ -1,0 +1,154 @@
+package obligo.verdicts.records;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.verdicts.coding.Coder;
+import obligo.verdicts.coding.Spread;
+import obligo.verdicts.docket.Page;
+
+/**
+ * The lists of rules that one owner's events have triggered most often, numbered alike at both ends
+ * of its records. A list that is in here travels as one symbol, whose cost follows from how often
+ * the list has come. When the dictionary is full it grows, or else evicts its rarest lists.
+ */
+final class RuleListDictionary {
+  static final int ABSENT = -1;
+
+  private static final int FIRST_CAPACITY = 16;
+  private static final int MAX_LISTS = 1 << 12;
+
+  /** The bound on the length of all lists together, and so on the memory. */
+  private static final int MAX_RULES = 1 << 16;
+
+  /** A longer list is never added. Its cells cost little beside so many instances. */
+  private static final int MAX_LENGTH = MAX_RULES / 256;
+
+  /** The rules of each list in turn. */
+  private IntArrayList rules = new IntArrayList();
+
+  /** Where each list begins, and then where the last ends. */
+  private IntArrayList starts = IntArrayList.of(0);
+
+  /** It has a symbol for each list that there is room for. */
+  private Spread frequencies = new Spread(FIRST_CAPACITY);
+
+  /** An open hash table of the lists' numbers, each plus one. Only a writer ever fills it. */
+  private char[] table = {};
+
+  private int listsInTable;
+
+  /** The number of the list that lies between these places, or {@link #ABSENT}. */
+  int find(int[] list, int from, int to) {
+    updateTable();
+    return table[slotOf(list, from, to)] - 1;
+  }
+
+  /** Writes or reads the number of a list. */
+  int code(Coder coder, int number) {
+    return coder.symbol(frequencies, size() - 1, number);
+  }
+
+  void addEntry(Page.Builder page, int index, int number) {
+    page.add(index, rules.elements(), starts.getInt(number), starts.getInt(number + 1));
+  }
+
+  /** Takes a list that was absent. The others may get new numbers. */
+  void add(int[] list, int from, int to) {
+    if (to - from > MAX_LENGTH) {
+      return;
+    }
+    if (size() == frequencies.symbols() || rules.size() + to - from > MAX_RULES) {
+      makeRoom();
+    }
+    frequencies.learn(size());
+    append(list, from, to);
+  }
+
+  /** For so many entries. */
+  void prefetch(int entries) {
+    frequencies.prefetch(entries / 4);
+  }
+
+  void save(ByteWriter out) {
+    out.writeVarint(frequencies.symbols() - FIRST_CAPACITY);
+    frequencies.save(out);
+    out.writeVarint(size());
+    for (int number = 0; number < size(); number++) {
+      out.writeVarint(starts.getInt(number + 1) - starts.getInt(number) - 1);
+      rules.subList(starts.getInt(number), starts.getInt(number + 1)).forEach(out::writeVarint);
+    }
+  }
+
+  /** Fills a dictionary that is new, for a version with this many rules. */
+  void load(ByteReader in, int ruleCount) {
+    frequencies = new Spread(FIRST_CAPACITY + (int) in.readAtMost(MAX_LISTS - FIRST_CAPACITY));
+    frequencies.load(in);
+    for (long lists = in.readAtMost(frequencies.symbols()); lists > 0; lists--) {
+      for (int left = 1 + in.readBelow(MAX_LENGTH); left > 0; left--) {
+        rules.add(in.readBelow(ruleCount));
+      }
+      starts.add(rules.size());
+    }
+  }
+
+  private int size() {
+    return starts.size() - 1;
+  }
+
+  private void append(int[] list, int from, int to) {
+    rules.addElements(rules.size(), list, from, to - from);
+    starts.add(rules.size());
+  }
+
+  /** Keeps the commonest lists, and among equals the newest, in three quarters of the bounds. */
+  private void makeRoom() {
+    long[] ranking = new long[size()];
+    Arrays.setAll(ranking, number -> (long) frequencies.count(number) << Integer.SIZE | number);
+    Arrays.sort(ranking);
+    IntArrayList oldRules = rules;
+    IntArrayList oldStarts = starts;
+    int[] counts = new int[Math.min(MAX_LISTS, Math.max(FIRST_CAPACITY, 2 * size()))];
+    rules = new IntArrayList(oldRules.size());
+    starts = IntArrayList.of(0);
+    for (int rank = ranking.length - 1;
+        rank >= 0 && size() < MAX_LISTS / 4 * 3 && rules.size() < MAX_RULES / 4 * 3;
+        rank--) {
+      int number = (int) ranking[rank];
+      counts[size()] = frequencies.count(number);
+      append(oldRules.elements(), oldStarts.getInt(number), oldStarts.getInt(number + 1));
+    }
+    frequencies = new Spread(counts);
+    table = new char[0];
+  }
+
+  private void updateTable() {
+    if (table.length == 0) {
+      table = new char[HashCommon.arraySize(frequencies.symbols(), 0.5f)];
+      listsInTable = 0;
+    }
+    for (; listsInTable < size(); listsInTable++) {
+      int from = starts.getInt(listsInTable);
+      int to = starts.getInt(listsInTable + 1);
+      table[slotOf(rules.elements(), from, to)] = (char) (listsInTable + 1);
+    }
+  }
+
+  /** The slot of the table that has this list, or else the free one where it belongs. */
+  private int slotOf(int[] list, int from, int to) {
+    int hash = 0;
+    for (int at = from; at < to; at++) {
+      hash = HashCommon.mix(hash + list[at] + 1);
+    }
+    for (int slot = hash & (table.length - 1); ; slot = (slot + 1) & (table.length - 1)) {
+      int next = table[slot];
+      if (next == 0
+          || Arrays.equals(
+              list, from, to, rules.elements(), starts.getInt(next - 1), starts.getInt(next))) {
+        return slot;
+      }
+    }
+  }
+}
