@@ -18,7 +18,9 @@ from faultcheck.workload import Workload, topology
 SHAPE = topology(4)
 
 
-class ChecksTest(unittest.TestCase):
+class Spoiling(unittest.TestCase):
+    """A right record, for a test to spoil."""
+
     def setUp(self):
         scratch = tempfile.TemporaryDirectory()
         self.addCleanup(scratch.cleanup)
@@ -49,6 +51,8 @@ class ChecksTest(unittest.TestCase):
         deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000)
         self.assertEqual(set(check(deployment, self.record(), self.owed)[0].by_check), set(names))
 
+
+class ChecksTest(Spoiling):
     def test_a_right_record_passes(self):
         self.assert_caught()
 

@@ -1,15 +1,17 @@
-"""The record against the promises. No check here depends on how long anything took, only on what came before what."""
+"""The record against the promises. Only those of attack_checks depend on how long anything took; these, on what came before what."""
 import json
 from bisect import bisect_left
 from collections import defaultdict, namedtuple
 
+from .attack_checks import check_attacks
 from .ledger import TRY_AGAIN
 from .oracle import version_starts
 from .trace import Instance, position_after
 
 Received = namedtuple("Received", "instance verdict version at process")
 ANSWERS = {"send": (200,), "position": (200,), "repeat": (200,), "contradict": (409,), "skip": (409,), "malformed": (400,),
-           "oversized": (413,), "forbidden": (401, 403)}
+           "oversized": (413,), "excess": (413,), "forbidden": (401, 403)}
+LONGEST_VERDICT = 8192  # five texts of 250 characters, each perhaps escaped in six
 
 
 class Violations:
@@ -31,7 +33,7 @@ def position_in(exchange):
 def check_exchanges(record, node, retention, violations):
     exchanges = record.read(f"exchanges-{node}")
     losses = [loss["at"] for loss in record.read("losses") if loss["node"] == node]
-    sent = record.read(f"batches-{node}")
+    sent = record.batches(node)
     sent_at = [entry["at"] for entry in sent]
     told = sorted((x["at"], position_in(x)) for x in exchanges if x["status"] in (200, 409) and position_in(x))
     told_at = [at for at, _ in told]
@@ -73,6 +75,8 @@ def _check_status(node, exchange, may_conflict, violations):
 def received_by(entries):
     for entry in entries:
         for line in map(json.loads, entry.get("lines", ())):
+            if "verdict" not in line:  # a refusal, which check_subscriber reports
+                continue
             yield Received(Instance(line["rule"], line.get("node"), line["epoch"], line.get("index")), line["verdict"],
                            line["version"], entry["at"], entry["process"])
 
@@ -80,10 +84,16 @@ def received_by(entries):
 def check_subscriber(name, entries, owed, starts, complete, first_heard, violations):
     """`first_heard` gathers, over all subscribers, the earliest delivery of each instance's verdict."""
     only = entries[0]["query"].get("only", "met,broken,undecided").split(",")
+    rules = entries[0]["query"]["rule"].split(",") if "rule" in entries[0]["query"] else None
     seen = set()
     for entry in entries:
         if entry.get("status", 200) not in (200, 429, 503):
             violations.add("cursors-work-anywhere", f"{name}: {entry}")
+        for line in entry.get("lines", ()):
+            if len(line) > LONGEST_VERDICT:
+                violations.add("evidence-is-bounded", f"{name}: {len(line)} characters: {line[:200]}")
+            if '"verdict"' not in line:
+                violations.add("cursors-work-anywhere", f"{name}: {line}")
     for received in received_by(entries):
         instance, verdict, version, at, _ = received
         if complete and version != max((v for v, start in starts.items() if start <= instance.epoch), default=1):
@@ -96,14 +106,16 @@ def check_subscriber(name, entries, owed, starts, complete, first_heard, violati
             violations.add("never-reversed", f"{name}: {received}, but also {first}")
         elif at < first.at:
             first_heard[instance] = received
-        if instance not in owed or verdict not in only:
+        if instance not in owed or verdict not in only or (rules and instance.rule not in rules):
             violations.add("no-verdict-unasked", f"{name}: {received}")
         elif verdict not in owed[instance].allowed:
             violations.add("verdicts-are-right", f"{name}: {received}, but should be {owed[instance].allowed}")
         elif verdict != "undecided" and at < owed[instance].provable_at:
             violations.add("never-guessed", f"{name}: {received}, but its proof was sent at {owed[instance].provable_at}")
-    if complete:
+    if complete and not entries[0].get("partial"):
         for instance, (allowed, *_) in owed.items():
+            if rules and instance.rule not in rules:
+                continue
             known = (first_heard[instance].verdict,) if instance in first_heard else allowed
             if instance not in seen and all(verdict in only for verdict in known):
                 violations.add("no-verdict-missing", f"{name}: {instance}, which should be {allowed}")
@@ -149,4 +161,5 @@ def check(deployment, record, owed):
     for death in record.read("deaths"):
         violations.add("no-process-dies", str(death))
     check_secrets(deployment, violations)
+    check_attacks(record, owed, first_heard, violations)
     return violations, first_heard

@@ -7,21 +7,17 @@ from pathlib import Path
 
 from .network import sh
 
-# A modest heap, so that a queue with no bound shows as a process that dies.
-JAVA_OPTIONS = "-Xmx768m -XX:+ExitOnOutOfMemoryError -XX:ActiveProcessorCount=2"
-BUSY_JAVA_OPTIONS = "-Xmx2300m -XX:+ExitOnOutOfMemoryError -XX:ActiveProcessorCount=4"
-
 
 class Cluster:
-    def __init__(self, obligo, deployment, network, recorder, as_machines):
-        self._as_machines = as_machines
+    def __init__(self, obligo, deployment, network, recorder, as_machines, crowded):
+        self._as_machines, self._crowded = as_machines, crowded
         self._obligo, self._deployment, self._network, self._recorder = obligo, deployment, network, recorder
         self._running = {}
         self._logs = deployment.folder / "logs"
         self._logs.mkdir()
 
-    def command(self, *arguments):
-        return subprocess.run([self._obligo, *arguments], capture_output=True, text=True)
+    def command(self, *arguments, timeout_s=0):
+        return subprocess.run(["timeout", str(timeout_s), self._obligo, *arguments], capture_output=True, text=True)
 
     def start(self, *names):
         for name in names:
@@ -34,10 +30,12 @@ class Cluster:
 
     def _launch(self, process):
         """`obligo machine` chooses the JVM's options itself, for a machine of this many cores, and has its process rehearse."""
+        cores = f"-XX:ActiveProcessorCount={4 if process['busy'] else 2}"
         if self._as_machines:
-            cores = f"-XX:ActiveProcessorCount={4 if process['busy'] else 2}"
             return ("machine", process["machine"]), {"OBLIGO_JAVA_OPTS": cores, "OBLIGO_PROCESS_OPTS": cores}
-        return ("node", process["name"]), {"OBLIGO_JAVA_OPTS": BUSY_JAVA_OPTIONS if process["busy"] else JAVA_OPTIONS}
+        heap = f"-Xmx{self._deployment.business.heap_mib(process['busy'])}m -XX:+ExitOnOutOfMemoryError"
+        compiler = "-XX:TieredStopAtLevel=1" if self._crowded and not process["busy"] else ""
+        return ("node", process["name"]), {"OBLIGO_JAVA_OPTS": f"{heap} {cores} {compiler}"}
 
     def _signal(self, names, number):
         for name in names:
@@ -93,8 +91,11 @@ class Cluster:
 
     def back_up(self, name):
         self.pause(name)
-        sh(f"cp -a '{self._deployment.data(name)}' '{self._backup(name)}'")
+        self.copy(name)
         self.resume(name)
+
+    def copy(self, name):
+        sh(f"cp -a '{self._deployment.data(name)}' '{self._backup(name)}'")
 
     def restore(self, name):
         self.wipe(name)

@@ -4,6 +4,7 @@ import ssl
 import subprocess
 from dataclasses import asdict
 
+from .attacks import Target
 from .rules import Business
 
 
@@ -21,7 +22,8 @@ def prepare(obligo, folder, business, journal, machines, retention, pooling):
         return done.stdout.strip()
 
     run("place", workload, "--data", cluster, "--journal", journal, *(f"--machine={m}" for m in machines),
-        *(f"--busy={node}" for node in business.busy))
+        *(f"--busy={node}" for node in business.busy), *(f"--limit={name}={n}" for name, n in business.limits().items()),
+        f"--first-epoch={business.first_epoch}")
     plan = json.loads((cluster / "deployment.json").read_text())
     if pooling:
         plan["settings"]["tuning"]["pooling"] = pooling
@@ -37,7 +39,8 @@ def prepare(obligo, folder, business, journal, machines, retention, pooling):
 class Deployment:
     def __init__(self, folder):
         self.folder, self.file = folder, folder / "cluster" / "deployment.json"
-        self.business = Business(**json.loads((folder / "business.json").read_text()))
+        fields = json.loads((folder / "business.json").read_text())
+        self.business = (Target if "attack" in fields else Business)(**fields)
         self.groups = self.business.groups
         self.tokens = json.loads((folder / "tokens.json").read_text())
         self.tls = ssl.create_default_context(cafile=folder / "cluster" / "secrets" / "ca.crt")

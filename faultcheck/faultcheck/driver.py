@@ -12,7 +12,7 @@ from .prober import Prober
 from .subscriber import CommandSubscriber, Subscriber
 from .web import NO_ANSWER, Caller
 
-# The only limit in time that can fail a run. It is there to tell 'never' from 'late', so it is far above every target.
+# Outside the attacks, the only limit in time that can fail a run. It is there to tell 'never' from 'late', so it is far above every target.
 PATIENCE_S = 120
 
 
@@ -21,12 +21,14 @@ class Stuck(Exception):
 
 
 class Driver:
+    ledger_type = Ledger
+
     def __init__(self, deployment, recorder, seed, rate, change_rules, explain):
         self.deployment, self.recorder, self._seed = deployment, recorder, seed
-        self._workload = deployment.business.workload(seed, rate)
+        self.workload = deployment.business.workload(seed, rate)
         self._caller, self._random = Caller(deployment), random.Random(seed)
         self.ledgers, self._subscribers, self._inquirers, self._explain = {}, [], [], explain
-        self.amenders = [Amender(deployment, self._workload, recorder, seed)] if change_rules else []
+        self.amenders = [Amender(deployment, self.workload, recorder, seed)] if change_rules else []
 
     def say(self, text):
         print(f"{self.recorder.now():7.1f}  {text}", file=sys.stderr, flush=True)
@@ -74,19 +76,24 @@ class Driver:
         self.await_health()
         self.recorder.write("clock", unix=time.time())
         origin = self.recorder.now()
-        self.ledgers = {node: Ledger(node, self.deployment, self._workload, self.recorder, origin) for node in self.deployment.seats}
-        self._subscribers = [
-            *(self._subscriber(f"steady-{n}") for n in range(3)),
-            self._subscriber("restless", stay_s=0.4),
-            self._subscriber("stalling", stay_s=5, stall_s=20),
-            self._subscriber("filtered", stay_s=1, query={"only": "broken,undecided"})]
+        self.ledgers = {node: self.ledger_type(node, self.deployment, self.workload, self.recorder, origin)
+                        for node in self.deployment.seats}
+        self._subscribers = self._audience()
         if obligo:
             self._subscribers.append(CommandSubscriber(obligo, self.deployment, self.recorder, self._seed))
-        probers = [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
         if self._explain:
             self._inquirers = [Inquirer(list(self.ledgers.values()), self.deployment, self.recorder, self._seed)]
-        for client in [*self.ledgers.values(), *probers, *self._subscribers, *self.amenders, *self._inquirers]:
+        for client in [*self.ledgers.values(), *self._probers(), *self._subscribers, *self.amenders, *self._inquirers]:
             client.start()
+
+    def _audience(self):
+        return [*(self._subscriber(f"steady-{n}") for n in range(3)),
+                self._subscriber("restless", stay_s=0.4),
+                self._subscriber("stalling", stay_s=5, stall_s=20),
+                self._subscriber("filtered", stay_s=1, query={"only": "broken,undecided"})]
+
+    def _probers(self):
+        return [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
 
     def _subscriber(self, name, **habits):
         return Subscriber(name, self.deployment, self.recorder, self._seed, **habits)

@@ -1,6 +1,8 @@
 """Figures, which depend on the machine and so never fail a run."""
 from collections import Counter
 
+from .attack_checks import canary_delays
+
 PROMISE_S = 0.5
 WARM_UP_S = 6
 AFTERMATH_S = 5
@@ -71,7 +73,7 @@ def status_figures(record):
 def ingest_figures(deployment, record):
     statuses, waits, sizes = Counter(), {}, Counter()
     for node in deployment.seats:
-        for entry in record.read(f"batches-{node}"):
+        for entry in record.batches(node):
             sizes[node, entry["batch"]["epoch"]] += len(entry["batch"]["events"])
         exchanges = record.read(f"exchanges-{node}")
         statuses.update(exchange["status"] for exchange in exchanges)
@@ -102,7 +104,20 @@ def revocation_figures(record):
         yield f"subscriptions outlived their token by: {spread([entry['lasted'] for entry in revocations])}"
 
 
+def attack_figures(record, owed, first_heard):
+    for attack in record.read("attacks"):
+        for rule in attack["canaries"]:
+            delays = [delay for _, delay in canary_delays(attack, rule, owed, first_heard)]
+            yield (f"{rule} under attack: {spread([min(delay, 999) for delay in delays])}, {sum(d > PROMISE_S for d in delays)} over 5 epochs;"
+                   f" load average {attack['load']:.0f} on {attack['cores']} cores")
+        yield f"memory after the attack, in MiB: {attack['memory_mib']}"
+    for change in record.read("proposals"):
+        yield f"{change['name']}: check exits with {change['exit']}, and apply gets {change['status']} after {change['took']:.1f} s"
+    if cursors := record.read("undone-cursors"):
+        yield f"cursors of the undone history, by answer: {dict(Counter(entry['status'] for entry in cursors))}"
+
+
 def figures(deployment, record, owed, first_heard):
     return [*delay_figures(deployment, record, owed, first_heard), *status_figures(record), *story_figures(record),
             *change_figures(record), *datagram_figures(record), *revocation_figures(record),
-            *ingest_figures(deployment, record)]
+            *ingest_figures(deployment, record), *attack_figures(record, owed, first_heard)]

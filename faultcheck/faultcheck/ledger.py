@@ -2,13 +2,17 @@
 import json
 import threading
 import time
+from collections import namedtuple
 
 from .trace import last_epoch_of, position_after
 from .web import NO_ANSWER, Caller
 from .workload import EPOCH_S
 
 MOST_BATCHES_A_REQUEST = 40
+MOST_WEIGHT_A_REQUEST = 20_000
+GIVE_UP_S = 3
 TRY_AGAIN = (NO_ANSWER, 307, 429, 503)
+Excess = namedtuple("Excess", "limit batches")  # a request that is over the limit of that name
 
 
 def encode(batches):
@@ -29,10 +33,10 @@ class Ledger(threading.Thread):
         self.after_loss = None  # or "resend", or "gap"
 
     def position(self):
-        return position_after(self.sent[self.acknowledged - 1]) if self.acknowledged else (0, 0)
+        return position_after(self.sent[self.acknowledged - 1]) if self.acknowledged else (self._workload.first_epoch, 0)
 
     def lag_s(self):
-        return self._recorder.now() - self._origin - self.position()[0] * EPOCH_S
+        return self._recorder.now() - self._origin - (self.position()[0] - self._workload.first_epoch) * EPOCH_S
 
     def run(self):
         while not self.closed:
@@ -56,7 +60,7 @@ class Ledger(threading.Thread):
         self.sent.append(batch)
 
     def _due(self, batch):
-        return self._origin + (last_epoch_of(batch) + 1) * EPOCH_S
+        return self._origin + (last_epoch_of(batch) + 1 - self._workload.first_epoch) * EPOCH_S
 
     def _send(self, batches):
         reply = self._post(batches)
@@ -69,11 +73,14 @@ class Ledger(threading.Thread):
             return False
         return True
 
-    def _post(self, batches):
+    def _timeout_s(self):
+        """Impatient at first, to find a new leader soon; then patient, so that a merely slow node gets its turn."""
+        return 1 if self._failures < 12 else 5
+
+    def _post(self, batches, kind="send", **notes):
         began = self._recorder.now()
-        # Impatient at first, to find a new leader soon; then patient, so that a merely slow node gets its turn.
-        reply = self._caller.call(self._target, "/v1/batches", self._token, encode(batches), 1 if self._failures < 12 else 5)
-        self._recorder.write(f"exchanges-{self.node}", kind="send", began=began, process=self._target, status=reply.status,
+        reply = self._caller.call(self._target, "/v1/batches", self._token, encode(batches), self._timeout_s())
+        self._recorder.write(f"exchanges-{self.node}", kind=kind, began=began, process=self._target, status=reply.status, **notes,
                              first=(batches[0]["epoch"], batches[0]["offset"]), end=position_after(batches[-1]), reply=reply.text)
         self._failures = 0 if reply.status == 200 else self._failures + 1
         if reply.status in (NO_ANSWER, 307, 503):
@@ -97,3 +104,54 @@ class Ledger(threading.Thread):
         while self._post([gap]).status in TRY_AGAIN:
             pass
         self.acknowledged = len(self.sent)
+
+
+class HostileLedger(Ledger):
+    """Also sends very large batches, and requests that are over a limit. If it `gives_up`, it ends as gaps what there is no room for."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.gives_up, self._drawn, self._refused_since = False, 0, None
+
+    def _draw(self):
+        while not (self.sent and self.sent[-1].get("close")):
+            pending, batch = self.sent[self.acknowledged:], self._workload.batch(self.node, self._drawn)
+            if isinstance(batch, Excess):
+                if pending or self._post(batch.batches, "excess", limit=batch.limit, position=self.position()).status in TRY_AGAIN:
+                    return
+            elif len(pending) >= MOST_BATCHES_A_REQUEST or (pending and sum(map(weight, [*pending, batch])) > MOST_WEIGHT_A_REQUEST):
+                return
+            elif self._due(batch) > self._recorder.now() and batch["epoch"] > self.ahead_through and not self.closing:
+                return
+            else:
+                self._append({**batch, "close": True} if self.closing else batch)
+            self._drawn += 1
+
+    def _timeout_s(self):
+        return 10
+
+    def _post(self, batches, kind="send", **notes):
+        reply, now = super()._post(batches, kind, **notes), self._recorder.now()
+        self._refused_since = (self._refused_since or now) if reply.status == 429 else None
+        if self.gives_up and now - (self._refused_since or now) > GIVE_UP_S and any(batch["events"] for batch in batches):
+            self._give_up()
+        return reply
+
+    def _give_up(self):
+        """It makes sure that none of them is saved. Then one gap stands for them, and for all else that is due."""
+        epoch, offset = self.position()
+        saved = self._caller.call(self._target, f"/v1/nodes/{self.node}/position", self._token)
+        if saved.status != 200 or (saved.json()["epoch"], saved.json()["offset"]) != (epoch, offset):
+            return
+        last = self.sent[-1]
+        while last["end"] == "more" or self._due(last) < self._recorder.now():
+            last, self._drawn = self._workload.batch(self.node, self._drawn), self._drawn + 1
+        self._recorder.write(f"batches-{self.node}", withdrawn_from=self.acknowledged)
+        del self.sent[self.acknowledged:]
+        self._append({"node": self.node, "epoch": epoch, "offset": offset, "end": "gap", "events": [], "through": last_epoch_of(last)})
+        self._refused_since = None
+
+
+def weight(batch):
+    """In small events. A batch that ends with a document fills a request by itself."""
+    return len(batch["events"]) + MOST_WEIGHT_A_REQUEST * any("t0" in event for event in batch["events"][-1:])

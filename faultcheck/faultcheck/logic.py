@@ -7,7 +7,9 @@ NEVER stands for no such moment, so (NEVER, NEVER) is unknown. Kleene's connecti
 """
 import json
 import operator
+from bisect import bisect_right
 from dataclasses import dataclass
+from functools import cache
 from math import inf as NEVER
 
 TRUE, FALSE, UNKNOWN = (-NEVER, NEVER), (NEVER, -NEVER), (NEVER, NEVER)
@@ -157,12 +159,58 @@ class Over:
         if not self.window:
             return range(t, max(t, trace.last_epoch) + 2)  # the epoch past the end stands for all that never came
         a, b = self.window
-        return range(t + a, t + b + 1) if self.word in ("eventually", "always") else range(max(0, t - b), t - a + 1)
+        return range(t + a, t + b + 1) if self.word in ("eventually", "always") else range(max(trace.first_epoch, t - b), t - a + 1)
 
     def bind(self, view, trigger):
         body = self.body.bind(view, trigger)
         join = some if self.word in ("eventually", "once") else every
         return lambda t: join(map(body, self.epochs(t, view.trace)))
+
+
+class Eventually(Over):
+    """`eventually` of an event, which looks only at the matches if its window outlasts the trace."""
+
+    def __init__(self, window, atom):
+        super().__init__("eventually", window, atom)
+
+    def bind(self, view, trigger):
+        (a, b), trace = self.window, view.trace
+        if b <= trace.last_epoch - trace.first_epoch:
+            return super().bind(view, trigger)
+        matches = [event for node in self.body.nodes(trace, trigger) for event in self.body.matches(trace, node, trigger)]
+        return lambda t: (min((view.moment(event) for event in matches if t + a <= event.epoch <= t + b), default=NEVER), NEVER)
+
+
+class Above(Atom):
+    """An event with the trigger's `key` and a greater `n`. It finds them by bisection, since a hot key has very many."""
+
+    def __init__(self, name, place):
+        super().__init__(name, place, ("key", "==", Field("key")), ("n", ">", Field("n")))
+        self._sorted = {}
+
+    def matches(self, trace, node, trigger):
+        key = trigger.fields["key"]
+        if (trace, key) not in self._sorted:
+            events = sorted(trace.events(node, self.name, ("key", key)), key=lambda event: event.fields["n"])
+            self._sorted[trace, key] = events, [event.fields["n"] for event in events]
+        events, numbers = self._sorted[trace, key]
+        return events[bisect_right(numbers, trigger.fields["n"]):]
+
+
+class ByKey:
+    """A formula that reads only its trigger's `key`, and so is evaluated once for each key and epoch."""
+
+    def __init__(self, body):
+        self.body, self._bound = body, {}
+
+    def __str__(self):
+        return str(self.body)
+
+    def bind(self, view, trigger):
+        key = view, trigger.fields["key"]
+        if key not in self._bound:
+            self._bound[key] = cache(self.body.bind(view, trigger))
+        return self._bound[key]
 
 
 class Span:
@@ -182,7 +230,7 @@ class Span:
             held = TRUE
             for distance in range(b + 1):
                 j = t + step * distance
-                if j < 0:
+                if j < view.trace.first_epoch:
                     return
                 if distance >= a:
                     yield every((held, right(j)))
@@ -218,7 +266,7 @@ class Count:
         matches = [event for node in nodes for event in self.atom.matches(view.trace, node, trigger)]
 
         def value(t):
-            epochs = range(max(0, t + self.window[0]), t + self.window[1] + 1)
+            epochs = range(max(view.trace.first_epoch, t + self.window[0]), t + self.window[1] + 1)
             seen = [view.moment(event) for event in matches if event.epoch in epochs]
             exact_at = max((view.sealed[node].get(e, NEVER) for node in nodes for e in epochs), default=-NEVER)
             return compared(lambda n: (nth(seen, n), exact_at if len(seen) < n else NEVER), self.sign, self.n)
@@ -227,10 +275,11 @@ class Count:
 
 @dataclass(frozen=True)
 class Rule:
-    """`trigger` is "start", "epoch", or an atom with literal tests."""
+    """`trigger` is "start", "epoch", or an atom with literal tests. Removing a `costly` rule may leave its instances undecided."""
     name: str
     trigger: object
     formula: object
+    costly: bool = False
 
     def has_deadline(self):
         """The check's rules leave a window out only at the top."""

@@ -13,6 +13,8 @@ from collections import Counter
 from pathlib import Path
 
 from . import network
+from .assault import Assault, HostileDriver
+from .attacks import ATTACKS, Target
 from .checks import check
 from .cluster import Cluster
 from .deployment import Deployment, prepare
@@ -22,6 +24,7 @@ from .figures import figures
 from .oracle import Oracle
 from .record import Record, Recorder
 from .rules import Business
+from .suite import run_suite
 from .workload import topology
 
 LOG_PROCESSES_A_SITE = 3
@@ -31,7 +34,8 @@ def parse_options():
     parser = argparse.ArgumentParser(prog="faultcheck/run", description=__doc__)
     option = parser.add_argument
     option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
-    option("--scenario", choices=[*SCENARIOS, "all"], default="quick")
+    option("--scenario", choices=[*SCENARIOS, *ATTACKS, "all", "suite", "hostile"], default="quick")
+    option("--jobs", type=int, default=4, help="for suite and hostile: how many runs at a time")
     option("--journal", choices=["replicated", "local"], help="default: replicated, unless the scenario needs local")
     option("--seed", type=int, default=random.randrange(10**6))
     option("--seconds", type=int, default=20, help="go on for at least this long")
@@ -40,11 +44,13 @@ def parse_options():
     option("--logins", type=int, default=0, metavar="RATE", help="add this many triggers a second that each ask a whole group")
     option("--orders", type=int, default=0, metavar="RATE", help="add this many orders a second: serial keys, any node, changing groups")
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
+    option("--first-epoch", type=int, default=0)
     option("--sites", type=int, default=1, help="each has a partition of the log")
     option("--retention", type=int, default=0, metavar="EPOCHS", help="shorten the journal's, so that a short run purges too")
     option("--change-rules", action="store_true", help="apply a new version of the rules every few seconds")
     option("--explain", action="store_true", help="keep asking for the stories of recent instances")
     option("--as-machines", action="store_true", help="start each process with `obligo machine`, not `obligo node`")
+    option("--crowded", action="store_true", help="do without the optimising compiler, which takes most of a short run's processor time")
     option("--client", action="store_true", help="add `obligo verdicts --follow` to the subscribers")
     option("--pooling", help="the tuning of that name: whether a hub is asked in place of a group")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
@@ -56,7 +62,12 @@ def parse_options():
     if options.journal and ONLY_WITH.get(options.scenario, options.journal) != options.journal:
         parser.error(f"{options.scenario} needs --journal {ONLY_WITH[options.scenario]}")
     options.change_rules |= options.scenario == "amend"
-    options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts)
+    if options.scenario in ATTACKS:
+        options.nodes, options.rate = Target.NODES, Target.RATE
+        options.first_epoch = options.first_epoch or ATTACKS[options.scenario].first_epoch
+        options.business = Target(topology(options.nodes)["groups"], first_epoch=options.first_epoch, attack=options.scenario)
+    else:
+        options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts, options.first_epoch)
     return options
 
 
@@ -100,21 +111,22 @@ def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
     print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
           f" --nodes {options.nodes} --rate {options.rate} --logins {options.logins} --retention {options.retention}"
-          f" --orders {options.orders} --bursts {options.bursts} --sites {options.sites}"
+          f" --orders {options.orders} --bursts {options.bursts} --sites {options.sites} --first-epoch {options.first_epoch}"
           f"{' --change-rules' * options.change_rules}{' --explain' * options.explain}"
-          f"{' --as-machines' * options.as_machines}{' --client' * options.client}"
+          f"{' --as-machines' * options.as_machines}{' --client' * options.client}{' --crowded' * options.crowded}"
           f"{f' --pooling {options.pooling}' if options.pooling else ''}", flush=True)
     hosts = network.Network()
     sites = ["main", *(f"site{n}" for n in range(1, options.sites))]
     machines = [f"m{n},{sites[n % len(sites)]},{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES_A_SITE * len(sites))]
     prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.pooling)
     deployment, recorder = Deployment(folder), Recorder(folder / "record")
-    cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines)
-    driver = Driver(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain)
+    cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded)
+    driver_type, nemesis_type = (HostileDriver, Assault) if options.scenario in ATTACKS else (Driver, Nemesis)
+    driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain)
     try:
         cluster.start(*deployment.processes)
         driver.start(options.obligo if options.client else None)
-        Nemesis(cluster, driver, options.seed, options.seconds).run(options.scenario)
+        nemesis_type(cluster, driver, options.seed, options.seconds).run(options.scenario)
         driver.finish()
         # The log must outlive a crash, and list every instance with no node's help.
         cluster.stop()
@@ -130,7 +142,7 @@ def run_here(options, folder):
 
 def run_all(options):
     failed = []
-    for scenario in SCENARIOS:
+    for scenario in [*SCENARIOS, *ATTACKS]:
         if options.journal in (None, ONLY_WITH.get(scenario, options.journal)):
             folder = ["--folder", options.folder / scenario] if options.folder else []
             if subprocess.run([sys.executable, *sys.argv, "--scenario", scenario, "--seed", str(options.seed), *folder]).returncode:
@@ -153,6 +165,8 @@ def main():
     if options.scenario == "all":
         return run_all(options)
     subprocess.run([options.obligo, "--help"], check=True, stdout=subprocess.DEVNULL)  # builds, while there is still a network
+    if options.scenario in ("suite", "hostile"):
+        return run_suite(options)
     network.isolate()
     folder = (options.folder or Path(tempfile.mkdtemp(prefix="faultcheck-"))).resolve()
     run_here(options, folder)

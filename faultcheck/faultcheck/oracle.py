@@ -6,8 +6,8 @@ from math import inf
 
 from .trace import EpochView, Trace, View, last_epoch_of
 
-# `allowed` has one verdict, unless a change of rules may have overtaken an instance with no deadline, or a local disk was lost and a
-# gap declared. None among them stands for no verdict at all.
+# `allowed` has one verdict, unless a change of rules may have overtaken an instance with no deadline or of a costly rule, or a local
+# disk was lost and a gap declared. None among them stands for no verdict at all.
 Owed = namedtuple("Owed", "allowed provable_at due_at spared")
 WORKERS = 4
 _oracle = None  # for forked workers
@@ -23,8 +23,8 @@ def version_starts(record):
 
 def reigns(record, business):
     """Each rule, with the epochs from which and up to which it starts instances."""
-    starts = {1: 0, **version_starts(record)}
-    return [*((rule, 0, inf) for rule in business.lasting_rules()),
+    starts = {1: business.first_epoch, **version_starts(record)}
+    return [*((rule, starts[1], inf) for rule in business.lasting_rules()),
             *((rule, start, starts.get(version + 1, inf)) for version, start in starts.items()
               for rule in business.changing_rules(version))]
 
@@ -37,9 +37,9 @@ def without_lost(batches, gap):
 class Oracle:
     def __init__(self, business, record):
         groups = business.groups
-        sent = {stream.partition("-")[2]: record.read(stream) for stream in record.streams("batches-")}
+        sent = {node: record.batches(node) for node in (stream.partition("-")[2] for stream in record.streams("batches-"))}
         batches = {node: [entry["batch"] for entry in entries] for node, entries in sent.items()}
-        self._trace = Trace(groups, batches)
+        self._trace = Trace(groups, batches, business.first_epoch)
         self._as_sent = View(self._trace, {node: [entry["at"] for entry in entries] for node, entries in sent.items()})
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
         self._by_epoch = EpochView(self._trace)
@@ -49,7 +49,8 @@ class Oracle:
             batches = dict(batches)
             for gap in (entry["gap"] for entry in gaps):
                 batches[gap["node"]] = without_lost(batches[gap["node"]], gap)
-            self._after_losses = View(Trace(groups, batches), {node: [0] * len(kept) for node, kept in batches.items()})
+            self._after_losses = View(Trace(groups, batches, business.first_epoch),
+                                      {node: [0] * len(kept) for node, kept in batches.items()})
         self.events = sum(len(entry["batch"]["events"]) for entries in sent.values() for entry in entries)
 
     def _lacking(self, sent, fault):
@@ -73,6 +74,8 @@ class Oracle:
         due_at = self._as_due.judge(rule, instance, trigger)[1]
         allowed = (verdict,)
         if end < inf and not rule.has_deadline() and not self._by_epoch.decided_before(end, rule, instance, trigger):
+            allowed += ("undecided",)
+        if end < inf and rule.costly:
             allowed += ("undecided",)
         if rule.trigger == "start" and instance.epoch > self._trace.last_epoch:  # every node had closed before its version began
             allowed += (None,)

@@ -115,8 +115,8 @@ def changing_rules(nodes, version):
 class OrderWorkload(Workload):
     """Adds orders, jobs and alarms to the payments, and more gaps and restatements."""
 
-    def __init__(self, groups, seed, rate, logins, orders_a_second, bursts):
-        super().__init__(groups, seed, rate, logins, bursts)
+    def __init__(self, groups, seed, rate, logins, orders_a_second, bursts, first_epoch):
+        super().__init__(groups, seed, rate, logins, bursts, first_epoch)
         self._orders, self._nodes = round(orders_a_second * EPOCH_S), list(self._batches)
         self._serials, self._runs_at, self._declared = Counter(), {}, []
 

@@ -29,5 +29,15 @@ class Record:
         path = self._folder / f"{stream}.jsonl"
         return [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
 
+    def batches(self, node):
+        """What a ledger sent, less what its node refused for want of room and it then gave up."""
+        kept = []
+        for entry in self.read(f"batches-{node}"):
+            if "withdrawn_from" in entry:
+                del kept[entry["withdrawn_from"]:]
+            else:
+                kept.append(entry)
+        return kept
+
     def streams(self, prefix):
         return sorted(path.stem for path in self._folder.glob(f"{prefix}*.jsonl"))

@@ -97,6 +97,7 @@ class Business:
     logins: int = 0
     orders: int = 0
     bursts: int = 0
+    first_epoch: int = 0
 
     @property
     def nodes(self):
@@ -105,6 +106,13 @@ class Business:
     @property
     def busy(self):
         return self.groups["regions"][:1] + self.groups["settlement"] if self.bursts else []
+
+    def limits(self):
+        return {}
+
+    def heap_mib(self, busy):
+        """A modest heap, so that a queue with no bound shows as a process that dies."""
+        return 2300 if busy else 768
 
     def lasting_rules(self):
         return [*payment_rules(), *global_rules(), *(login_rules() if self.logins else ()), *(orders.order_rules() if self.orders else ())]
@@ -122,5 +130,5 @@ class Business:
 
     def workload(self, seed, rate):
         if self.orders:
-            return orders.OrderWorkload(self.groups, seed, rate, self.logins, self.orders, self.bursts)
-        return Workload(self.groups, seed, rate, self.logins, self.bursts)
+            return orders.OrderWorkload(self.groups, seed, rate, self.logins, self.orders, self.bursts, self.first_epoch)
+        return Workload(self.groups, seed, rate, self.logins, self.bursts, self.first_epoch)

@@ -11,14 +11,17 @@ from .web import FAILURES, bearer, connect
 
 
 class Subscriber(threading.Thread):
-    """Leaves a process after `stay_s`, or when it fails or is silent. With `stall_s`, it first stops reading for that long."""
+    """Leaves a process after `stay_s`, or when it fails or is silent. With `stall_s`, it first stops reading for that long.
 
-    def __init__(self, name, deployment, recorder, seed, stay_s=inf, stall_s=0, query=None):
+    One that is `partial` does not read to the end, and so is not owed every verdict.
+    """
+
+    def __init__(self, name, deployment, recorder, seed, stay_s=inf, stall_s=0, query=None, partial=False):
         super().__init__(daemon=True)
         self._stream, self._deployment, self._recorder = f"subscriber-{name}", deployment, recorder
         self._random, self._stay_s, self._stall_s, self._query = random.Random(f"{seed}{name}"), stay_s, stall_s, query or {}
         self._cursor, self._stopping = None, threading.Event()
-        recorder.write(self._stream, query=self._query)
+        recorder.write(self._stream, query=self._query, partial=partial)
 
     def run(self):
         while not self._stopping.is_set():

@@ -17,9 +17,9 @@ def position_after(batch):
 
 
 class Trace:
-    def __init__(self, groups, batches):
+    def __init__(self, groups, batches, first_epoch):
         """`batches` has each node's batches, in order."""
-        self.groups, self.batches = groups, batches
+        self.groups, self.batches, self.first_epoch = groups, batches, first_epoch
         self.seals = {node: {} for node in batches}  # epoch -> the number of the batch that sealed it
         self.ends = defaultdict(list)  # epoch -> each (node, number of the batch) that ended it
         self.restated = {node: set() for node in batches}
@@ -27,7 +27,7 @@ class Trace:
         for node, sent in batches.items():
             for number, batch in enumerate(sent):
                 self._add(node, number, batch)
-        self.last_epoch = max((last_epoch_of(sent[-1]) for sent in batches.values() if sent), default=0)
+        self.last_epoch = max((last_epoch_of(sent[-1]) for sent in batches.values() if sent), default=first_epoch)
 
     def _add(self, node, number, batch):
         for index, fields in enumerate(batch["events"], batch["offset"]):
@@ -59,7 +59,7 @@ class Trace:
             switches = sorted([*self.events(node, on, key), *self.events(node, off, key)], key=lambda e: (e.epoch, e.index))
             last_switch = {event.epoch: event.fields["type"] == on for event in switches}
             history, now = {}, False
-            for epoch in range(self.last_epoch + 1):
+            for epoch in range(self.first_epoch, self.last_epoch + 1):
                 if epoch not in self.seals[node]:
                     now = None
                     continue

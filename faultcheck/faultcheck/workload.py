@@ -20,11 +20,11 @@ def topology(nodes):
 
 
 class Workload:
-    def __init__(self, groups, seed, rate, logins=0, bursts=0):
+    def __init__(self, groups, seed, rate, logins=0, bursts=0, first_epoch=0):
         self._random, self._logins, self._bursts = random.Random(seed), round(logins * EPOCH_S), bursts
         self._regions, self._settlement = groups["regions"], groups["settlement"]
         self._payments = max(1, round(rate * EPOCH_S / EVENTS_PER_PAYMENT))
-        self._epoch = 0
+        self._epoch = self.first_epoch = first_epoch
         self._planned = defaultdict(list)  # (node, epoch) -> events
         self._batches = {node: [] for node in self._regions + self._settlement}
         self._primary = {}  # shard -> region
