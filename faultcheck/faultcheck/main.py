@@ -35,6 +35,7 @@ def parse_options():
     option = parser.add_argument
     option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
     option("--scenario", choices=[*SCENARIOS, *ATTACKS, "all", "suite", "hostile"], default="quick")
+    option("--only", type=lambda names: names.split(","), metavar="A,B", help="for suite and hostile: run just these")
     option("--jobs", type=int, default=4, help="for suite and hostile: how many runs at a time")
     option("--journal", choices=["replicated", "local"], help="default: replicated, unless the scenario needs local")
     option("--seed", type=int, default=random.randrange(10**6))

@@ -3,6 +3,7 @@
 usage: strangers.py PROCESS_AS_JSON ANOTHER_NODES_TOKEN SECONDS
 """
 import json
+import re
 import socket
 import ssl
 import sys
@@ -39,11 +40,15 @@ def main(process, token, seconds):
         connection.sendall(HALF_SENT[number % len(HALF_SENT)])
         return connection
 
-    def ask(name, request):
-        with suppress(OSError), tls.wrap_socket(connect("http")) as connection:
+    def ask(name, request, address=(process["host"], process["ports"]["http"]), redirects=3):
+        """A process may send a ledger on to its own node unread, so the answer that counts is the last."""
+        with suppress(OSError), tls.wrap_socket(socket.create_connection(address, timeout=5)) as connection:
             with suppress(OSError):  # a refusal need not wait for the body
                 connection.sendall(request)
-            if head := connection.recv(2000).decode(errors="replace"):
+            head = connection.recv(2000).decode(errors="replace")
+            if redirects and (moved := re.search(r"^location: https://(.+?):(\d+)", head, re.I | re.M)):
+                ask(name, request, (moved[1], int(moved[2])), redirects - 1)
+            elif head:
                 answers.append({"name": name, "status": int(head.split()[1]), "problem": "application/problem+json" in head})
 
     def post(body, credentials=f"Authorization: Bearer {token}\r\n".encode()):

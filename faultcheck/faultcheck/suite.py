@@ -41,6 +41,7 @@ def run_suite(options):
     folder = options.folder or Path(tempfile.mkdtemp(prefix="faultcheck-"))
     folder.mkdir(parents=True, exist_ok=True)
     runs = {**(FAULTS if options.scenario == "suite" else {}), **dict.fromkeys(ATTACKS, "")}
+    runs = {scenario: runs[scenario] for scenario in options.only or runs}
 
     def run(scenario):
         began, output = time.monotonic(), folder / f"{scenario}.txt"
