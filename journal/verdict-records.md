@@ -18,7 +18,8 @@ at `c82db9d`), the nodes' records came to 2.41 bytes a payment. The log's comman
 0.635 bytes an event, or 2.54 a payment. Bytes under deadlines of hours have not been measured: a record then touches many pages, and naming each should cost about a byte.
 
 The varints alone were over the whole budget. The design's idea, a dictionary of sets of rules, was not built: the sets have a long
-tail, each new one costs its full list, and cells name the same sets with no dictionary at all.
+tail, each new one costs its full list, and cells name the same sets with no dictionary at all. That held only for Meridian:
+[a later entry](rule-list-dictionary.md) puts a dictionary in front of the cells.
 
 **Where the bits go**, for a hold, counted inside the coder on 9 nodes:
 

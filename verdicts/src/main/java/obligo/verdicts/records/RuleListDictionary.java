@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.Prefetch;
 import obligo.verdicts.coding.Coder;
 import obligo.verdicts.coding.Spread;
 import obligo.verdicts.docket.Page;
@@ -19,6 +20,8 @@ final class RuleListDictionary {
 
   private static final int FIRST_CAPACITY = 16;
   private static final int MAX_LISTS = 1 << 12;
+
+  private static final int NUMBER_MASK = 2 * MAX_LISTS - 1;
 
   /** The bound on the length of all lists together, and so on the memory. */
   private static final int MAX_RULES = 1 << 16;
@@ -35,15 +38,26 @@ final class RuleListDictionary {
   /** It has a symbol for each list that there is room for. */
   private Spread frequencies = new Spread(FIRST_CAPACITY);
 
-  /** An open hash table of the lists' numbers, each plus one. Only a writer ever fills it. */
-  private char[] table = {};
+  /**
+   * An open hash table, which only a writer ever fills. A slot has a list's number plus one, and
+   * above that the rest of its hash, so that a search seldom reads a list that it does not want.
+   */
+  private int[] table = {};
 
   private int listsInTable;
 
   /** The number of the list that lies between these places, or {@link #ABSENT}. */
   int find(int[] list, int from, int to) {
     updateTable();
-    return table[slotOf(list, from, to)] - 1;
+    int hash = hash(list, from, to);
+    int mask = table.length - 1;
+    for (int slot = hash & mask; table[slot] != 0; slot = (slot + 1) & mask) {
+      int number = (table[slot] & NUMBER_MASK) - 1;
+      if (((table[slot] ^ hash) & ~NUMBER_MASK) == 0 && isList(number, list, from, to)) {
+        return number;
+      }
+    }
+    return ABSENT;
   }
 
   /** Writes or reads the number of a list. */
@@ -70,6 +84,9 @@ final class RuleListDictionary {
   /** For so many entries. */
   void prefetch(int entries) {
     frequencies.prefetch(entries / 4);
+    Prefetch.table(table, entries / 4);
+    Prefetch.table(starts.elements(), entries / 4);
+    Prefetch.table(rules.elements(), entries / 4);
   }
 
   void save(ByteWriter out) {
@@ -121,34 +138,43 @@ final class RuleListDictionary {
       append(oldRules.elements(), oldStarts.getInt(number), oldStarts.getInt(number + 1));
     }
     frequencies = new Spread(counts);
-    table = new char[0];
+    table = new int[0];
   }
 
   private void updateTable() {
     if (table.length == 0) {
-      table = new char[HashCommon.arraySize(frequencies.symbols(), 0.5f)];
+      table = new int[HashCommon.arraySize(frequencies.symbols(), 0.5f)];
       listsInTable = 0;
     }
     for (; listsInTable < size(); listsInTable++) {
-      int from = starts.getInt(listsInTable);
-      int to = starts.getInt(listsInTable + 1);
-      table[slotOf(rules.elements(), from, to)] = (char) (listsInTable + 1);
+      int hash =
+          hash(rules.elements(), starts.getInt(listsInTable), starts.getInt(listsInTable + 1));
+      int slot = hash & (table.length - 1);
+      while (table[slot] != 0) {
+        slot = (slot + 1) & (table.length - 1);
+      }
+      table[slot] = (hash & ~NUMBER_MASK) | (listsInTable + 1);
     }
   }
 
-  /** The slot of the table that has this list, or else the free one where it belongs. */
-  private int slotOf(int[] list, int from, int to) {
+  private boolean isList(int number, int[] list, int from, int to) {
+    int start = starts.getInt(number);
+    if (starts.getInt(number + 1) - start != to - from) {
+      return false;
+    }
+    int[] all = rules.elements();
+    int difference = 0;
+    for (int at = from; at < to; at++) {
+      difference |= list[at] ^ all[start + at - from];
+    }
+    return difference == 0;
+  }
+
+  private static int hash(int[] list, int from, int to) {
     int hash = 0;
     for (int at = from; at < to; at++) {
-      hash = HashCommon.mix(hash + list[at] + 1);
+      hash = Integer.rotateLeft(hash, 13) + list[at] + 1;
     }
-    for (int slot = hash & (table.length - 1); ; slot = (slot + 1) & (table.length - 1)) {
-      int next = table[slot];
-      if (next == 0
-          || Arrays.equals(
-              list, from, to, rules.elements(), starts.getInt(next - 1), starts.getInt(next))) {
-        return slot;
-      }
-    }
+    return HashCommon.murmurHash3(hash);
   }
 }

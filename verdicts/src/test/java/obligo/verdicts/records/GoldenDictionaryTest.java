@@ -2,18 +2,25 @@ package obligo.verdicts.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.formats.Sha256;
+import obligo.golden.Golden;
 import obligo.verdicts.coding.Coder;
 import obligo.verdicts.docket.Page;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RuleListDictionaryTest {
+/**
+ * The stored log of the other golden test never fills a dictionary, so evictions are pinned here.
+ */
+class GoldenDictionaryTest {
   private static final int RULES = 30_000;
 
   /** Short lists fill the dictionary by their number, and long ones by their rules. */
@@ -23,6 +30,7 @@ class RuleListDictionaryTest {
     var random = new Random(longest);
     var writer = new RuleListDictionary();
     var reader = new RuleListDictionary();
+    var digest = Sha256.begin();
     int[] common = {7};
     for (int record = 0; record < 40; record++) {
       List<int[]> lists =
@@ -42,7 +50,9 @@ class RuleListDictionaryTest {
           writer.add(list, 0, list.length);
         }
       }
-      Coder in = Coder.reader(out.finish());
+      byte[] bytes = out.finish();
+      digest.update(bytes);
+      Coder in = Coder.reader(bytes);
       for (int i = 0; i < found.length; i++) {
         if (found[i]) {
           var page = new Page.Builder();
@@ -58,6 +68,8 @@ class RuleListDictionaryTest {
       reader = new RuleListDictionary();
       reader.load(new ByteReader(snapshot.toByteArray()), RULES);
     }
+    Golden.of(Format.VERDICT_RECORDS.id())
+        .pin("dictionary-" + longest + ".txt", HexFormat.of().formatHex(digest.digest()) + "\n");
   }
 
   private static int[] rareList(Random random, int longest) {
