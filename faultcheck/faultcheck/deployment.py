@@ -26,7 +26,7 @@ def prepare(obligo, folder, business, journal, machines, retention, pooling):
         f"--first-epoch={business.first_epoch}")
     plan = json.loads((cluster / "deployment.json").read_text())
     if pooling:
-        plan["settings"]["tuning"]["pooling"] = pooling
+        plan["settings"]["tuning"]["rendezvous"] = pooling
     if retention:
         plan["settings"]["journal_retention_epochs"] = retention
         plan["settings"]["tuning"]["checkpoint_epochs"] = max(1, retention // 2)

@@ -1,7 +1,6 @@
 package obligo.backtest;
 
 import java.util.function.LongConsumer;
-import obligo.model.Hands;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.Wire;
@@ -44,11 +43,6 @@ public interface Conditions {
   /** What each monitor may spend. */
   default Budget budget() {
     return Budget.DEFAULT;
-  }
-
-  /** What a monitor may borrow. It has no bearing on what the monitor says. */
-  default Hands handsOf(Address seat) {
-    return Hands.ONE;
   }
 
   /** Asked once for each monitor. */

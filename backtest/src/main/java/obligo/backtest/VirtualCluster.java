@@ -121,7 +121,7 @@ public final class VirtualCluster {
    * Says, before the start, that the rules are compiled once, and not by each monitor for itself.
    */
   public void sharePlans() {
-    sharedPlannings = new Plannings();
+    sharedPlannings = new Plannings(plan.seed());
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -274,11 +274,10 @@ public final class VirtualCluster {
             replica.term(),
             nonces.nextLong(),
             known,
-            sharedPlannings == null ? new Plannings() : sharedPlannings,
+            sharedPlannings == null ? new Plannings(plan.seed()) : sharedPlannings,
             plan.tuning(),
             conditions.budget(),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
-            conditions.handsOf(self),
             Throttle.NONE);
     if (layout.isHub(participant)) {
       return new HubMonitor(

@@ -4,17 +4,13 @@ package obligo.monitor;
  * How much heap and work one monitor may spend, so that no rule and no ledger can take it all. Work
  * is counted and never timed, in units of some ten nanoseconds: about one comparison of two events.
  *
- * @param heapBytes for the instances that it owns. It may take a third as much again for the
- *     obligations of other nodes
- * @param workAStep what hot keys, and the progression of formulas, may each take of one step. The
- *     rest waits for later steps, so that other rules are served in between
- * @param workAnEpoch what progression may take in an epoch's time, beyond what each new instance is
- *     granted. Instances that wait are progressed less often, with more news each time
+ * @param heapBytes for the instances that it owns
+ * @param workAStep what costly instances may take of one step. The rest waits for later steps, so
+ *     that other rules are served in between
+ * @param workAnEpoch what they may take in an epoch's time. Instances that wait are progressed less
+ *     often, with more news each time
  */
 public record Budget(long heapBytes, long workAStep, long workAnEpoch) {
-  /** So many of these units make one of {@link Monitor#workDone}. */
-  static final int WORK_A_UNIT_DONE = 128;
-
   /** That of a process with the smallest heap that is chosen by default. */
   public static final Budget DEFAULT = forHeap(3L << 30);
 
@@ -23,7 +19,7 @@ public record Budget(long heapBytes, long workAStep, long workAnEpoch) {
     return new Budget(maxHeapBytes / 3, 1_000_000, 8_000_000);
   }
 
-  /** Events and cases, roughly. It keeps a step to some tens of milliseconds. */
+  /** Events and instances, roughly. It keeps a step to some tens of milliseconds. */
   long eventsAStep() {
     return Math.clamp(workAStep / 50, 1, 20_000);
   }

@@ -6,7 +6,7 @@ import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
-import obligo.monitor.time.Pace;
+import obligo.monitor.time.FlushPolicy;
 import obligo.verdicts.Reporter;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ final class Checkpoints {
   private record Taken(byte[] bytes, long floor, long newsStamp) {}
 
   private final Tuning tuning;
-  private final Pace pace;
+  private final FlushPolicy policy;
   private final Reporter reporter;
   private @Nullable Taken taken;
   private long lastEpoch;
@@ -40,9 +40,9 @@ final class Checkpoints {
   private long lastBytes;
   private double eventsAnEpoch;
 
-  Checkpoints(Tuning tuning, Pace pace, Reporter reporter) {
+  Checkpoints(Tuning tuning, FlushPolicy policy, Reporter reporter) {
     this.tuning = tuning;
-    this.pace = pace;
+    this.policy = policy;
     this.reporter = reporter;
   }
 
@@ -61,8 +61,8 @@ final class Checkpoints {
       LongConsumer announceFloor) {
     if (!begun) {
       begun = true;
-      lastEpoch = pace.epoch();
-      lastMs = pace.nowMs();
+      lastEpoch = policy.epoch();
+      lastMs = policy.nowMs();
     }
     if (taken == null && (preparing || isDue())) {
       preparing = !prepare.getAsBoolean();
@@ -72,11 +72,11 @@ final class Checkpoints {
       ByteWriter out = new ByteWriter();
       Format.CHECKPOINT.writeHeader(out);
       long floor = take.applyAsLong(out);
-      if (floor != lastFloor || pace.epoch() != lastEpoch) {
+      if (floor != lastFloor || policy.epoch() != lastEpoch) {
         taken = new Taken(out.toByteArray(), floor, reporter.newsStamp());
       }
-      lastEpoch = pace.epoch();
-      lastMs = pace.nowMs();
+      lastEpoch = policy.epoch();
+      lastMs = policy.nowMs();
       lastFloor = floor;
     }
     if (taken instanceof Taken(byte[] bytes, long floor, long newsStamp)
@@ -100,15 +100,15 @@ final class Checkpoints {
 
   /** At a busy node one comes early, as long as it costs less than a byte an event. */
   private boolean isWorthTakingEarly() {
-    long epochs = pace.epoch() - lastEpoch;
-    return epochs >= tuning.segmentEpochs()
+    long epochs = policy.epoch() - lastEpoch;
+    return epochs >= tuning.lagEpochs() / 2
         && epochs * eventsAnEpoch >= Math.max(MOST_EVENTS_TO_REPLAY, lastBytes);
   }
 
   private boolean isDue() {
     long epochs = stretch * tuning.checkpointEpochs();
     return isWorthTakingEarly()
-        || pace.epoch() - lastEpoch >= epochs
-        || pace.nowMs() - lastMs >= 2 * epochs * tuning.epochMs();
+        || policy.epoch() - lastEpoch >= epochs
+        || policy.nowMs() - lastMs >= 2 * epochs * tuning.epochMs();
   }
 }

@@ -5,21 +5,20 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import obligo.formats.Format;
-import obligo.monitor.letters.Conversation;
-import obligo.monitor.letters.Conversations;
-import obligo.monitor.letters.Notices;
+import obligo.model.Layout;
+import obligo.monitor.obligation.GapTable;
+import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.owner.GlobalOwner;
+import obligo.monitor.owner.InstanceEvaluator;
+import obligo.monitor.owner.Routes;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.plan.Question;
-import obligo.monitor.pool.HubPools;
-import obligo.monitor.post.Correspondent;
-import obligo.monitor.post.Post;
-import obligo.monitor.survey.Gatherer;
-import obligo.monitor.survey.Loopback;
-import obligo.monitor.survey.StandingOrder;
-import obligo.monitor.survey.Survey;
-import obligo.monitor.survey.SurveyChannel;
-import obligo.monitor.time.Pace;
+import obligo.monitor.protocol.Answerer;
+import obligo.monitor.protocol.Notices;
+import obligo.monitor.protocol.Session;
+import obligo.monitor.protocol.Sessions;
+import obligo.monitor.router.Router;
+import obligo.monitor.time.FlushPolicy;
+import obligo.monitor.transport.Transport;
 import obligo.verdicts.Partition;
 import obligo.verdicts.Proposal;
 import obligo.verdicts.Registrar;
@@ -27,34 +26,38 @@ import obligo.verdicts.Reporter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The monitor of a partition's leader: registrar, relay, gatherer, and owner of rules that no event
- * triggers.
+ * The monitor of a partition's leader: the verdict log's server, a router, and the owner of some of
+ * the rules that no event triggers.
  */
 public final class HubMonitor implements Monitor {
-  /**
-   * Bulletins come in from every partition at about the same time, and one pass serves them all.
-   * This is how long it waits for the last, in hundredths of an epoch.
-   */
-  private static final int WAIT_FOR_MARKS = 70;
+  /** Answers come from every partition at about the same time, and one pass serves them all. */
+  private static final int PROGRESS_EVERY_MS = 15;
+
+  /** Its own verdicts are logged at most this often. */
+  private static final int RECORD_EVERY_MS = 45;
 
   /** How long an acknowledgement of a record may wait for a packet to ride on. */
   private static final int ACKNOWLEDGE_MS = 300;
+
+  private static final int GROUPS_A_STEP = 10_000;
+  private static final int GROUPS_OPENED_A_STEP = 200;
+
+  private static final int REVIEW_EVERY_MS = 100;
 
   private record Saving(long newsStamp, Runnable whenSaved) {}
 
   private final Seating seating;
   private final int self;
-  private final Pace pace;
+  private final FlushPolicy policy;
   private final Plans plans;
   private final Reporter reporter;
   private final Registrar registrar;
-  private final Post post;
-  private final Conversations conversations;
-  private final Roster roster;
-  private final HubPools pools;
-  private final Gatherer gatherer;
-  private final Loopback loopback;
-  private final Survey survey;
+  private final Sessions sessions;
+  private final Transport transport;
+  private final Router router;
+  private final Routes routes;
+  private final InstanceEvaluator evaluator;
+  private final Membership membership;
   private final Checkpoints checkpoints;
 
   /** The registrar speaks when the log replies, between steps, when the time is not known. */
@@ -62,175 +65,151 @@ public final class HubMonitor implements Monitor {
 
   private @Nullable GlobalOwner owner;
   private @Nullable Saving saving;
-  private long progressAtMs = Long.MAX_VALUE;
-  private long catchUpAtMs = Long.MAX_VALUE;
-  private int versionReady = 1;
+  private long progressedMs = Long.MIN_VALUE / 2;
+  private long recordedMs = Long.MIN_VALUE / 2;
+  private long reviewAtMs = Long.MIN_VALUE;
 
   public HubMonitor(Seating seating, Partition partition, Wire wire) {
     Tuning tuning = seating.tuning();
-    Desk desk = new Desk();
+    Layout layout = seating.layout();
+    var host = new Host();
+    var gaps = new GapTable();
     this.seating = seating;
     self = seating.self().participant();
-    pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
+    policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), true);
     plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
     reporter = Reports.open(seating);
-    registrar =
-        new Registrar(
-            seating.layout(),
-            seating.layout().partitionOf(self),
-            tuning.epochMs(),
-            partition,
-            desk);
-    post = new Post(seating.layout(), self, tuning.relay(), wire, pace, desk);
-    conversations = new Conversations(seating, plans, null, post, pace, desk);
-    gatherer = new Gatherer(seating.layout().nodesOf(self), this::channelTo, pace);
-    loopback = new Loopback(pace, gatherer::serve);
-    survey =
-        new Survey(
-            seating.layout(),
-            this::channelTo,
-            this::progressSoon,
-            seating.budget().heapBytes() / 3);
-    roster =
-        new Roster(
-            seating.layout(), self, conversations, this::ownsNothing, gatherer::forgetBefore);
-    pools = new HubPools(seating, plans, conversations, pace);
-    checkpoints = new Checkpoints(tuning, pace, reporter);
+    registrar = new Registrar(layout, layout.partitionOf(self), tuning.epochMs(), partition, host);
+    sessions =
+        new Sessions(layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, host);
+    transport = sessions.transport();
+    routes = new Routes(layout, self, tuning.relay(), sessions, null);
+    evaluator =
+        new InstanceEvaluator(
+            layout.nodes(), plans, tuning, seating.budget(), policy, routes, gaps);
+    router = new Router(layout, plans, tuning, policy, gaps, sessions::with, evaluator::admit);
+    membership = new Membership(layout, self, sessions::with, this::ownsNothing);
+    checkpoints = new Checkpoints(tuning, policy, reporter);
   }
 
   /** See {@link Registrar#amend}. Call {@link #step} afterwards. */
   public void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {
-    fromRegistrar.add(() -> registrar.amend(proposal, pace.nowMs(), done));
+    fromRegistrar.add(() -> registrar.amend(proposal, policy.nowMs(), done));
   }
 
   @Override
   public void receive(Address from, byte[] packet) {
-    post.receive(from, packet);
+    transport.receive(from, packet);
   }
 
   @Override
   public long step(long nowMs) {
-    pace.tick(nowMs);
+    policy.tick(nowMs);
     while (!fromRegistrar.isEmpty()) {
       fromRegistrar.remove().run();
     }
     Reports.requireStanding(reporter);
+    plans.follow(reporter.rulebook());
     if (owner == null && reporter.leased()) {
       owner = recover();
     }
-    post.deliver();
-    long poolsAtMs = owner == null ? Long.MAX_VALUE : pools.step();
-    gather();
-    if (owner != null) {
-      work(owner);
-      roster.keepInTouch(nowMs);
+    transport.deliver(nowMs);
+    long nextMs = owner == null ? Long.MAX_VALUE : work(owner);
+    if (reporter.hasNews() && nowMs < recordedMs + RECORD_EVERY_MS) {
+      nextMs = Math.min(nextMs, recordedMs + RECORD_EVERY_MS);
     }
-    if (reporter.hasNews() || reporter.retryAtMs() <= nowMs) {
+    if ((reporter.hasNews() && nowMs >= recordedMs + RECORD_EVERY_MS)
+        || reporter.retryAtMs() <= nowMs) {
+      recordedMs = nowMs;
       reporter.drain(
           nowMs, message -> registrar.receive(self, seating.self().seat(), message, nowMs));
     }
-    long nextMs = Math.min(registrar.step(nowMs), Math.min(post.flush(), reporter.retryAtMs()));
-    if (!fromRegistrar.isEmpty()) {
-      return nowMs;
-    }
-    long sleepMs = seating.tuning().epochMs() * (versionReady < plans.latestVersion() ? 1L : 10L);
-    return Math.min(
-        Math.min(nextMs, Math.min(poolsAtMs, loopback.dueMs())),
-        Math.min(Math.min(progressAtMs, catchUpAtMs), nowMs + sleepMs));
+    nextMs = Math.min(nextMs, Math.min(registrar.step(nowMs), reporter.retryAtMs()));
+    nextMs = Math.min(nextMs, transport.flush(nowMs, nowMs));
+    return fromRegistrar.isEmpty() ? Math.min(nextMs, nowMs + 10L * policy.epochMs()) : nowMs;
   }
 
   @Override
   public long workDone() {
-    return conversations.obligationsHandled()
-        + (owner == null ? 0 : owner.progressionWork() / Budget.WORK_A_UNIT_DONE);
+    return router.work() + evaluator.work() + sessions.work();
   }
 
   @Override
   public Map<Integer, String> spoiled() {
-    return post.spoiled();
+    return transport.spoiled();
   }
 
   @Override
   public MonitorStatus status() {
-    return owner == null
-        ? Reports.recovering()
-        : Reports.status(reporter, owner.waits(), owner.costly());
+    return owner == null ? Reports.recovering() : Reports.status(reporter, evaluator);
   }
 
   private GlobalOwner recover() {
-    plans.follow(reporter.rulebook());
-    post.open(reporter.incarnation());
-    for (int hub : roster.otherHubs()) {
-      post.hurry(hub, pace.soonMs());
-    }
-    Budget budget = seating.budget();
+    transport.open(reporter.incarnation(), policy.nowMs());
     return new GlobalOwner(
         plans,
         reporter.docket(),
         rule -> seating.layout().ownerOfGlobalRule(rule.name()) == self,
-        survey,
-        new GlobalOwner.Limits(
-            budget.heapBytes(),
-            budget.workAStep(),
-            budget.workAnEpoch(),
-            seating.tuning().epochMs()),
-        seating.throttle()::allow,
+        evaluator,
+        seating.tuning().lagEpochs(),
         reporter.checkpoint().map(Format.CHECKPOINT::open).orElse(null));
   }
 
-  private SurveyChannel channelTo(int participant) {
-    return participant == self ? loopback.channel() : conversations.with(participant).channel();
+  /** Returns when to call again. */
+  private long work(GlobalOwner owner) {
+    long nowMs = policy.nowMs();
+    if (nowMs >= reviewAtMs) {
+      reviewAtMs = nowMs + REVIEW_EVERY_MS;
+      routes.avoidUnreachableHubs(nowMs);
+      sessions.tidy();
+      membership.keepInTouch(nowMs);
+    }
+    router.step(transport.dueMs());
+    sessions.loopBack();
+    boolean isLeft = true;
+    if (nowMs >= progressedMs + PROGRESS_EVERY_MS) {
+      progressedMs = nowMs;
+      isLeft = progress(owner);
+      sessions.loopBack();
+    }
+    long routerAtMs = router.step(Long.MAX_VALUE);
+    isLeft |= sessions.loopBack();
+    return Math.min(
+        Math.min(routerAtMs, reviewAtMs),
+        isLeft ? progressedMs + PROGRESS_EVERY_MS : Long.MAX_VALUE);
   }
 
-  private void gather() {
-    follow(gatherer.ended());
-    gatherer.step();
-    loopback.step();
-  }
-
-  private void follow(long ended) {
-    if (!pools.isServing()) {
-      pace.follow(ended);
+  /** Returns whether work is left. */
+  private boolean progress(GlobalOwner owner) {
+    policy.setUrgent();
+    boolean isLeft = reporter.congested();
+    if (!isLeft) {
+      long end = seating.throttle().allow(reporter.docket().next(), membership.ended() + 1);
+      isLeft = owner.declare(end - 1, membership.hasBegun());
+      policy.epochEnded(reporter.docket().next() - 1);
     }
-  }
-
-  private void progressSoon() {
-    progressAtMs = Math.min(progressAtMs, pace.nowMs() + pace.patientMs(WAIT_FOR_MARKS));
-  }
-
-  private void work(GlobalOwner owner) {
-    if (plans.latestVersion() < reporter.rulebook().version()) {
-      plans.follow(reporter.rulebook());
-      progressAtMs =
-          pace.nowMs(); // On an idle cluster it may start before the spare thread is done.
+    if (!transport.lacksCredit(policy.nowMs())) {
+      isLeft |= owner.openSome(GROUPS_OPENED_A_STEP);
+      isLeft |= evaluator.resumeShelved(GROUPS_OPENED_A_STEP, /* hasRoom= */ true) > 0;
     }
-    boolean ready = plans.areReady();
-    if (ready && versionReady != plans.latestVersion()) {
-      versionReady = plans.latestVersion();
-      progressAtMs = pace.nowMs();
-    }
-    if (progressAtMs != Long.MAX_VALUE
-        && (pace.nowMs() >= progressAtMs || owner.hasHeardFromAll())) {
-      boolean workIsLeft = reporter.congested() || owner.progress();
-      progressAtMs = workIsLeft ? pace.soonMs() : Long.MAX_VALUE;
-      if (owner.isThrottled()) {
-        progressSoon();
-      }
-      follow(reporter.docket().next() - 1);
-    }
-    catchUpAtMs = reporter.congested() ? Long.MAX_VALUE : owner.catchUp(pace.nowMs());
-    if (owner.hasRoomAgain()) {
-      progressAtMs = Math.min(progressAtMs, pace.soonMs());
-    }
-    if (ready) {
+    evaluator.followVersions();
+    isLeft |= evaluator.progress(GROUPS_A_STEP);
+    Budget budget = seating.budget();
+    long workAnEpoch =
+        membership.anyClosed()
+            ? Math.max(budget.workAnEpoch(), Budget.DEFAULT.workAnEpoch())
+            : budget.workAnEpoch();
+    isLeft |= evaluator.progressCostly(budget.workAStep(), workAnEpoch) != Long.MAX_VALUE;
+    if (plans.areReady()) {
       checkpoints.step(
-          () -> true, owner::save, this::saveCheckpoint, floor -> roster.setFloor(self, floor));
+          () -> true, owner::save, this::saveCheckpoint, floor -> membership.setFloor(self, floor));
     }
     if (saving instanceof Saving(long newsStamp, Runnable whenSaved)
         && reporter.logged(newsStamp)) {
       saving = null;
       whenSaved.run();
     }
+    return isLeft;
   }
 
   private void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
@@ -247,71 +226,56 @@ public final class HubMonitor implements Monitor {
   }
 
   private void learn(Notices.Lease lease) {
-    roster.add(lease);
-    post.meet(lease.participant(), lease.incarnation(), lease.seat());
+    transport.meet(lease.participant(), lease.incarnation(), lease.seat(), policy.nowMs());
+    membership.add(lease);
   }
 
-  /** Where the post, the conversations and the registrar reach this monitor. */
-  private final class Desk implements Post.Office, Conversations.Listener, Registrar.Listener {
+  /** Where the sessions and the registrar reach this monitor. */
+  private final class Host implements Sessions.Host, Registrar.Listener {
     @Override
-    public Correspondent correspondent(int participant) {
-      return conversations.begin(participant);
+    public ObligationHandler newHandler(Session session) {
+      return router.handlerFor(session);
     }
 
+    /** The router reviews all its askers whenever it has merged its watermarks. */
     @Override
-    public void logMessage(Address from, byte[] message) {
-      int sender = from.participant();
-      if ((roster.isOwn(sender) || seating.layout().isHub(sender)) && sender != self) {
-        registrar.receive(sender, from.seat(), message, pace.nowMs());
-      }
-    }
-
-    @Override
-    public void enclose(int participant, Consumer<byte[]> logMessages) {}
-
-    @Override
-    public void asked(int peer, Question question, int obligations) {}
-
-    @Override
-    public void noted(int peer, byte[] note) {
-      pools.read(peer, note);
-    }
-
-    @Override
-    public void ordered(int peer, StandingOrder order) {
-      if (seating.layout().isHub(peer)) {
-        gatherer.serve(order);
-      }
-    }
+    public void admitted(Answerer answerer) {}
 
     @Override
     public void noticed(int peer, Notices notices) {
       if (seating.layout().isHub(peer)) {
         notices.leases().forEach(HubMonitor.this::learn);
       }
-      if (notices.floor() != Notices.NO_FLOOR) {
-        roster.setFloor(peer, notices.floor());
+      membership.noticed(peer, notices);
+    }
+
+    @Override
+    public void restarted(Session session) {
+      router.restarted(session.peer());
+      membership.brief(session);
+    }
+
+    @Override
+    public void logMessage(Address from, byte[] message) {
+      int sender = from.participant();
+      if (membership.isOwn(sender) || seating.layout().isHub(sender)) {
+        registrar.receive(sender, from.seat(), message, policy.nowMs());
       }
     }
 
     @Override
-    public void restarted(Conversation conversation, int peer) {
-      pools.restarted(peer);
-      gatherer.restarted(peer);
-      survey.restarted(peer);
-      roster.brief(conversation, peer);
-    }
+    public void enclose(int peer, Consumer<byte[]> logMessages) {}
 
     @Override
-    public void send(int owner, int seat, byte[] message, boolean urgent) {
+    public void send(int to, int seat, byte[] message, boolean urgent) {
       fromRegistrar.add(
-          owner == self
-              ? () -> reporter.receive(message, pace.nowMs())
+          to == self
+              ? () -> reporter.receive(message, policy.nowMs())
               : () ->
-                  post.sendLogMessage(
-                      new Address(owner, seat),
+                  transport.sendLogMessage(
+                      new Address(to, seat),
                       message,
-                      pace.nowMs() + (urgent ? 0 : ACKNOWLEDGE_MS)));
+                      policy.nowMs() + (urgent ? 0 : ACKNOWLEDGE_MS)));
     }
 
     @Override
@@ -320,8 +284,8 @@ public final class HubMonitor implements Monitor {
     }
 
     @Override
-    public void leased(int owner, int seat, int incarnation) {
-      fromRegistrar.add(() -> learn(new Notices.Lease(owner, incarnation, seat)));
+    public void leased(int participant, int seat, int incarnation) {
+      fromRegistrar.add(() -> learn(new Notices.Lease(participant, incarnation, seat)));
     }
   }
 }

@@ -32,7 +32,7 @@ public interface Monitor {
   long workDone();
 
   /**
-   * The participants that sent a malformed letter, each with what was wrong. Nothing more is read
+   * The participants that sent a malformed message, each with what was wrong. Nothing more is read
    * from one until its monitor or this one starts again.
    */
   Map<Integer, String> spoiled();

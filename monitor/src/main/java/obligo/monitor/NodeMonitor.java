@@ -8,22 +8,25 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
+import obligo.model.Layout;
 import obligo.model.SavedEpochs;
-import obligo.monitor.letters.Conversation;
-import obligo.monitor.letters.Conversations;
-import obligo.monitor.letters.Notices;
+import obligo.monitor.obligation.GapTable;
+import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.LocalSource;
+import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.owner.EventOwner;
-import obligo.monitor.owner.LocalSource;
+import obligo.monitor.owner.InstanceEvaluator;
+import obligo.monitor.owner.Routes;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.plan.Question;
-import obligo.monitor.pool.NodePools;
-import obligo.monitor.post.Correspondent;
-import obligo.monitor.post.Post;
+import obligo.monitor.protocol.Answerer;
+import obligo.monitor.protocol.Notices;
+import obligo.monitor.protocol.Session;
+import obligo.monitor.protocol.Sessions;
 import obligo.monitor.settler.Settler;
-import obligo.monitor.survey.Respondent;
-import obligo.monitor.survey.StandingOrder;
-import obligo.monitor.time.Pace;
+import obligo.monitor.time.FlushPolicy;
+import obligo.monitor.transport.Transport;
 import obligo.verdicts.Reporter;
+import obligo.verdicts.docket.Docket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,55 +34,75 @@ import org.jspecify.annotations.Nullable;
  * prove.
  */
 public final class NodeMonitor implements Monitor {
-
   /** However many nodes share a partition of the log, each may fill this part of its room. */
   private static final int LEAST_SHARE_OF_THE_LOG = 32;
 
-  private static final int BYTES_A_SMALL_CASE = 600;
+  /** Catching up waits while settlers are reading their journals for this many obligations. */
+  private static final int MOST_DEFERRED = 50_000;
+
+  /**
+   * However fresh its news, a verdict waits no longer than this, in hundredths of an epoch. It may
+   * have been decidable before, through an answer that is still on its way.
+   */
+  private static final int LONGEST_RECORD_WAIT = 190;
+
+  private static final int REVIEW_EVERY_MS = 250;
 
   private final Seating seating;
+  private final Budget budget;
+  private final long shelfBytes;
   private final SavedEpochs journal;
   private final int hub;
-  private final Pace pace;
+  private final FlushPolicy policy;
   private final Plans plans;
   private final Reporter reporter;
   private final Settler settler;
-  private final Post post;
-  private final Conversations conversations;
-  private final NodePools pools;
-  private final Respondent respondent;
+  private final LocalSource local;
+  private final Sessions sessions;
+  private final Transport transport;
+  private final Routes routes;
+  private final InstanceEvaluator evaluator;
   private final Checkpoints checkpoints;
   private final @Nullable ByteReader checkpoint;
-  private final @Nullable LoggedCases loggedCases;
+  private final @Nullable LoggedInstances loggedInstances;
   private @Nullable EventOwner owner;
+  private @Nullable Batch lastRead;
+  private long eventsDeclared;
   private long reviewAtMs = Long.MIN_VALUE;
+  private long costlyAtMs = Long.MAX_VALUE;
+  private boolean hasYielded;
   private long ownFloor = Notices.NO_FLOOR;
   private long sharedFloor;
-  private long catchUpAtMs = Long.MAX_VALUE;
-  private long workDone;
   private volatile Pressure pressure;
 
   public NodeMonitor(Seating seating, SavedEpochs journal, Wire wire) {
     Tuning tuning = seating.tuning();
-    Desk desk = new Desk();
+    Layout layout = seating.layout();
+    int self = seating.self().participant();
+    var gaps = new GapTable();
     this.seating = seating;
     this.journal = journal;
-    pressure = new Pressure(false, 0, seating.budget().ingestLimitBytes(), 0, seating.rulebook());
-    hub = seating.layout().hubOf(seating.self().participant());
-    pace = new Pace(tuning.epochMs(), tuning.patiencePercent());
+    budget = seating.budget();
+    pressure = new Pressure(false, 0, budget.ingestLimitBytes(), 0, seating.rulebook());
+    hub = layout.hubOf(self);
+    shelfBytes =
+        budget.heapBytes() / Math.clamp(layout.nodesOf(hub).length, 2, LEAST_SHARE_OF_THE_LOG);
+    policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
     plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
     reporter = Reports.open(seating);
-    settler = new Settler(journal, plans, tuning.segmentEpochs(), seating.hands());
-    post =
-        new Post(seating.layout(), seating.self().participant(), tuning.relay(), wire, pace, desk);
-    conversations = new Conversations(seating, plans, settler, post, pace, desk);
-    pools = new NodePools(seating, plans, journal, conversations, pace);
-    respondent = new Respondent(seating.self().participant(), plans, settler, pace);
-    checkpoints = new Checkpoints(tuning, pace, reporter);
-    loggedCases = seating.alone() ? new LoggedCases(reporter) : null;
+    settler = new Settler(self, journal, plans, tuning, this::judge);
+    local = new LocalSource(settler, gaps);
+    sessions =
+        new Sessions(
+            layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, new SessionHost());
+    transport = sessions.transport();
+    routes = new Routes(layout, self, tuning.relay(), sessions, local);
+    evaluator = new InstanceEvaluator(layout.nodes(), plans, tuning, budget, policy, routes, gaps);
+    checkpoints = new Checkpoints(tuning, policy, reporter);
+    loggedInstances = seating.alone() ? new LoggedInstances(reporter) : null;
     checkpoint = journal.checkpoint().map(Format.CHECKPOINT::open).orElse(null);
     if (checkpoint != null) {
-      settler.load(checkpoint);
+      settler.load(seating.rulebook().versions().getFirst().ruleSet().states(), checkpoint);
     }
   }
 
@@ -108,123 +131,90 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public void receive(Address from, byte[] packet) {
-    post.receive(from, packet);
+    transport.receive(from, packet);
   }
 
   @Override
   public long step(long nowMs) {
-    pace.tick(nowMs);
-    if (settler.isOutOfCredit()) {
-      pace.losePatience();
-    }
-    settler.beginStep(seating.budget().workAStep(), seating.budget().heapBytes() / 3);
-    post.deliver();
-    settler.runTasks();
+    policy.tick(nowMs);
+    transport.deliver(nowMs);
     Reports.requireStanding(reporter);
     if (owner == null && reporter.leased()) {
       owner = recover();
-      post.deliver();
+      transport.deliver(nowMs);
     }
     boolean workIsLeft = owner != null && work(owner);
-    if (reporter.retryAtMs() <= nowMs) {
-      post.hurryEnclosure(hub, nowMs, reporter.seeksHub(nowMs));
+    if (reporter.retryAtMs() <= nowMs && reporter.seeksHub(nowMs)) {
+      var everySeat = new Address(hub, Address.EVERY_SEAT);
+      reporter.drain(nowMs, message -> transport.sendLogMessage(everySeat, message, nowMs));
+    } else if (reporter.retryAtMs() <= nowMs) {
+      transport.sendBy(hub, nowMs);
     }
-    settler.runTasks();
-    long postAtMs = post.flush();
+    long sendAtMs = transport.flush(nowMs, policy.horizonMs());
     if (workIsLeft) {
       return nowMs;
     }
     return Math.min(
-        Math.min(postAtMs, reporter.retryAtMs()),
-        owner == null ? Long.MAX_VALUE : Math.min(reviewAtMs, catchUpAtMs));
+        Math.min(sendAtMs, reporter.retryAtMs()),
+        owner == null ? Long.MAX_VALUE : Math.min(reviewAtMs, costlyAtMs));
   }
 
   @Override
   public long workDone() {
-    long budgeted = settler.hotKeyWork() + (owner == null ? 0 : owner.progressionWork());
-    return workDone + conversations.obligationsHandled() + budgeted / Budget.WORK_A_UNIT_DONE;
+    return eventsDeclared / 2 + settler.work() + evaluator.work() + sessions.work();
   }
 
   @Override
   public Map<Integer, String> spoiled() {
-    return post.spoiled();
+    return transport.spoiled();
   }
 
   @Override
   public MonitorStatus status() {
-    return owner == null
-        ? Reports.recovering()
-        : Reports.status(reporter, owner.waits(), owner.costly());
+    return owner == null ? Reports.recovering() : Reports.status(reporter, evaluator);
   }
 
-  private EventOwner.Limits limits() {
-    Tuning tuning = seating.tuning();
-    Budget budget = seating.budget();
-    int sharing = Math.clamp(seating.layout().nodesOf(hub).length, 2, LEAST_SHARE_OF_THE_LOG);
-    return new EventOwner.Limits(
-        tuning.liveCases(),
-        2 * tuning.segmentEpochs(),
-        budget.heapBytes(),
-        budget.heapBytes() / sharing,
-        budget.workAStep(),
-        budget.workAnEpoch(),
-        tuning.epochMs());
+  private void judge(IncomingObligation subformula) {
+    evaluator.admit(subformula);
   }
 
   private EventOwner recover() {
     plans.follow(reporter.rulebook());
-    post.open(reporter.incarnation());
-    EventOwner recovered =
+    transport.open(reporter.incarnation(), policy.nowMs());
+    var recovered =
         new EventOwner(
-            new LocalSource(seating.self().participant(), settler),
-            node -> conversations.with(node).asker(),
-            pools,
-            journal,
-            plans,
-            reporter.docket(),
-            limits());
-    if (loggedCases != null) {
-      loggedCases.load(recovered);
+            seating.self().participant(), journal, plans, reporter.docket(), evaluator, policy);
+    if (loggedInstances != null) {
+      loggedInstances.load(recovered);
     } else if (checkpoint != null) {
       recovered.load(checkpoint);
     }
     return recovered;
   }
 
-  /** New epochs come before old ones: a node that is catching up must not make others late. */
+  /**
+   * New epochs come first, then the past that others wait for, then old instances, then costly
+   * ones.
+   */
   private boolean work(EventOwner owner) {
-    plans.follow(reporter.rulebook());
-    owner.beginStep(pace.nowMs());
-    long settledBefore = settler.through();
-    long declaredBefore = reporter.docket().next();
-    long work = owner.progress();
-    workDone += work;
-    boolean isLeft = repeat(() -> takeEpoch(owner), work);
-    // Old cases may be beyond the pools' reach, and so cost many times what new ones do.
-    boolean oldMustWait = isLeft && pools.areInUse();
-    isLeft |= repeat(conversations::admitOldestHeld, 0);
-    // A case that asks a whole group counts for as many.
-    long mostBytes = owner.openBytes() + BYTES_A_SMALL_CASE * seating.budget().eventsAStep();
-    isLeft |=
-        repeat(
-            () ->
-                !oldMustWait && mayOpenMore() && owner.openBytes() < mostBytes
-                    ? owner.reopenSome()
-                    : 0,
-            0);
-    isLeft |= owner.openBytes() >= mostBytes;
-    // Costly rules come last, and wait for the log as new epochs do.
-    catchUpAtMs = reporter.congested() ? Long.MAX_VALUE : owner.catchUp(pace.nowMs());
-    if (settler.through() != settledBefore || pace.nowMs() >= reviewAtMs) {
-      reviewAtMs = pace.nowMs() + 3L * seating.tuning().epochMs() / 2;
-      if (owner.isBehind()) {
-        pace.losePatience();
-      }
-      conversations.review();
-      pools.review();
-      workDone += owner.progress();
+    policy.setOrigin(policy.nowMs());
+    owner.followVersions();
+    evaluator.followVersions();
+    if (evaluator.bytes() > budget.ingestLimitBytes()) {
+      evaluator.makeRoom();
     }
-    isLeft |= respondent.step();
+    boolean isLeft = repeat(() -> takeEpoch(owner));
+    isLeft |= settler.readPast(budget.eventsAStep());
+    isLeft |= repeat(() -> mayAskAboutThePast() ? catchUp(owner) : 0);
+    isLeft |= progress();
+    progressCostly();
+
+    if (policy.nowMs() >= reviewAtMs) {
+      reviewAtMs = policy.nowMs() + REVIEW_EVERY_MS;
+      routes.avoidUnreachableHubs(policy.nowMs());
+      sessions.tidy();
+      isLeft |= progress();
+    }
     checkpoints.noteRate(seating.alone() ? 0 : settler.eventsAnEpoch());
     isLeft |=
         plans.areReady()
@@ -233,40 +223,95 @@ public final class NodeMonitor implements Monitor {
                 out -> takeCheckpoint(owner, out),
                 journal::saveCheckpoint,
                 this::announceFloor);
-    long news = owner.takeEarliestNews();
-    if (reporter.hasNews()) {
-      post.hurryEnclosure(
-          hub, pace.deadlineMs(Pace.Leg.RECORD, Math.min(news, declaredBefore)), false);
-    }
-    long roomBytes = seating.budget().ingestLimitBytes();
+    report(owner);
+    long openBytes = evaluator.bytes();
+    boolean full = openBytes > budget.ingestLimitBytes() && !evaluator.awaitsALateNode();
+    long lagEpochs = journal.next() - reporter.docket().next();
     pressure =
-        new Pressure(
-            owner.openBytes() > roomBytes && !owner.awaitsALateNode(),
-            owner.openBytes(),
-            roomBytes,
-            journal.next() - reporter.docket().next(),
-            plans.rulebook());
-    return isLeft || owner.hasNewsLeft();
+        new Pressure(full, openBytes, budget.ingestLimitBytes(), lagEpochs, plans.rulebook());
+    return isLeft;
   }
 
-  private long takeEpoch(EventOwner owner) {
-    long end = seating.throttle().allow(reporter.docket().next(), journal.next());
-    boolean mayDeclare =
-        reporter.docket().next() < end
-            && owner.hasRoom()
-            && (keepsPace(owner) ? !reporter.congested() : mayOpenMore());
-    if (reporter.docket().next() < settler.next() && mayDeclare) {
-      return owner.declareNext(end);
+  private void progressCostly() {
+    // Once the node has closed, no new epochs need the time.
+    long workAnEpoch = settler.closed() ? Long.MAX_VALUE : budget.workAnEpoch();
+    if (reporter.congested()) {
+      costlyAtMs = Long.MAX_VALUE;
+    } else if (evaluator.hasCostlyWork()
+        && transport.dueMs() <= policy.horizonMs()
+        && !hasYielded) {
+      costlyAtMs = policy.nowMs(); // The packets that are due leave first.
+      hasYielded = true;
+    } else {
+      costlyAtMs = evaluator.progressCostly(budget.workAStep(), workAnEpoch);
+      hasYielded = false;
     }
-    if (closeCanWait()) {
+  }
+
+  /** Lets the evaluator act on all that has been answered. Returns whether it has work left. */
+  private boolean progress() {
+    local.exchange();
+    return evaluator.progress(2L * budget.eventsAStep());
+  }
+
+  /**
+   * Takes one step forward through the journal. Returns its work, or 0 if there is none to take.
+   */
+  private long takeEpoch(EventOwner owner) {
+    Docket docket = reporter.docket();
+    long end = seating.throttle().allow(docket.next(), journal.next());
+    boolean isLive = journal.next() - docket.next() <= seating.tuning().lagEpochs();
+    boolean mayDeclare =
+        docket.next() < end
+            && owner.shelvedBytes() <= shelfBytes
+            && hasRoom()
+            && (isLive || mayAskAboutThePast());
+    long work = 0;
+    if (!(mayDeclare && docket.next() < settler.next())) {
+      work = settleNext();
+    }
+    if (mayDeclare && docket.next() < settler.next()) {
+      Batch epoch = read(docket.next());
+      policy.setOrigin(policy.endOf(epoch.epoch()));
+      owner.declare(epoch, end);
+      routes.measure(epoch.epoch());
+      eventsDeclared += epoch.events().size();
+      work += 1 + epoch.events().size();
+    }
+    if (work > 0) {
+      progress();
+    }
+    return work;
+  }
+
+  private long settleNext() {
+    boolean closing = journal.closed();
+    long work = 1;
+    if (settler.next() < journal.next()) {
+      Batch epoch = read(settler.next());
+      policy.epochEnded(epoch.end() == Batch.End.MORE ? epoch.epoch() - 1 : epoch.through());
+      policy.setOrigin(policy.endOf(epoch.through()));
+      settler.take(epoch);
+      work += epoch.events().size();
+    } else if (closing && !settler.closed() && !closeCanWait()) {
+      policy.setUrgent();
+      settler.close();
+    } else {
       return 0;
     }
-    return settler.advance(
-        () -> {
-          pace.beat(settler.ended());
-          boolean isDue = reporter.docket().next() < settler.next();
-          return isDue && mayDeclare ? owner.declareNext(end) : owner.progress();
-        });
+    for (Session session : sessions.all()) {
+      session.answerer().reviewFeeds();
+      session.answerer().review();
+    }
+    return work;
+  }
+
+  /** The settler and the owner mostly want the same epoch, one after the other. */
+  private Batch read(long epoch) {
+    if (lastRead == null || lastRead.epoch() != epoch) {
+      lastRead = journal.read(epoch);
+    }
+    return lastRead;
   }
 
   /**
@@ -274,49 +319,78 @@ public final class NodeMonitor implements Monitor {
    * proves go first, or they would queue for the log behind all that evidence.
    */
   private boolean closeCanWait() {
-    return journal.closed()
-        && settler.ended() == journal.next() - 1
-        && settler.through() == settler.ended()
-        && pace.hasNewsUnderWay();
+    long untilMs = policy.endOf(policy.epoch()) + policy.allowanceMs(FlushPolicy.Leg.RECORD);
+    boolean waits =
+        policy.epoch() >= 0 && settler.through() == settler.ended() && policy.nowMs() < untilMs;
+    reviewAtMs = waits ? Math.min(reviewAtMs, untilMs) : reviewAtMs;
+    return waits;
   }
 
-  /** One that does must not be held up by a settler with a backlog, which few instances need. */
-  private boolean keepsPace(EventOwner owner) {
-    return journal.next() - reporter.docket().next() <= seating.tuning().segmentEpochs()
-        && !owner.crowded();
+  private long catchUp(EventOwner owner) {
+    policy.setUrgent();
+    long work = hasRoom() ? owner.recoverSome(settler.through()) : 0;
+    work += work > 0 ? 0 : evaluator.resumeShelved(budget.eventsAStep() / 4 + 1, hasRoom());
+    if (work > 0) {
+      progress();
+    }
+    return work;
   }
 
-  private boolean mayOpenMore() {
-    return !reporter.congested() && !conversations.outpaceASettler();
+  private boolean hasRoom() {
+    return !reporter.congested() && evaluator.bytes() < budget.heapBytes();
+  }
+
+  /**
+   * Old epochs are asked about no faster than they are answered, so they cannot crowd out new ones.
+   */
+  private boolean mayAskAboutThePast() {
+    return !transport.lacksCredit(policy.nowMs())
+        && evaluator.deferredObligations() < MOST_DEFERRED;
   }
 
   /**
    * Repeats a task until it has no more to do, or has had its share of the step. True if the
    * latter.
    */
-  private boolean repeat(LongSupplier task, long workSoFar) {
-    long most = seating.budget().eventsAStep();
-    long work = Math.min(workSoFar, most - 1);
-    while (work < most) {
+  private boolean repeat(LongSupplier task) {
+    for (long work = 0; work < budget.eventsAStep(); ) {
       long done = task.getAsLong();
       if (done == 0) {
         return false;
       }
-      workDone += done;
       work += done + 16;
     }
     return true;
   }
 
+  private void report(EventOwner owner) {
+    long originMs = Math.min(policy.nowMs(), owner.takeEarliestOrigin());
+    if (reporter.hasNews()) {
+      long latestMs =
+          Math.max(policy.soonMs(), policy.nowMs() + policy.patientMs(LONGEST_RECORD_WAIT));
+      transport.sendBy(
+          hub, Math.min(latestMs, policy.deadlineMs(FlushPolicy.Leg.RECORD, originMs)));
+    }
+    // A rule of "on epoch" has an instance as soon as any node has ended the epoch.
+    if (!plans.areReady() || !plans.globalRules().isEmpty()) {
+      policy.setOrigin(policy.endOf(settler.ended()));
+      sessions.with(hub).tellEnded(settler.ended(), settler.closed());
+    }
+  }
+
   private boolean prepareCheckpoint(EventOwner owner) {
-    return (loggedCases != null && loggedCases.skips())
-        || owner.prepareToSave(pace.epoch() - seating.tuning().checkpointEpochs());
+    return (loggedInstances != null && loggedInstances.skips())
+        || owner.prepareToSave(
+            policy.epoch() - seating.tuning().checkpointEpochs(), budget.heapBytes() / 512);
   }
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.save(out);
     double events = seating.tuning().checkpointEpochs() * settler.eventsAnEpoch();
-    long floor = loggedCases == null ? owner.save(out) : loggedCases.save(owner, events);
+    long floor =
+        loggedInstances == null
+            ? owner.save(out, settler.closed())
+            : loggedInstances.save(owner, settler.closed(), events);
     checkpoints.weigh(out.size(), events);
     // The states are replayed from here, unless there is nothing more to come.
     return settler.closed() ? floor : Math.min(floor, settler.next());
@@ -324,7 +398,7 @@ public final class NodeMonitor implements Monitor {
 
   private void announceFloor(long floor) {
     ownFloor = floor;
-    conversations.with(hub).tellFloor(floor);
+    sessions.with(hub).tellFloor(floor);
     release();
   }
 
@@ -335,55 +409,24 @@ public final class NodeMonitor implements Monitor {
     }
   }
 
-  /** Where the post and the conversations reach this monitor. */
-  private final class Desk implements Post.Office, Conversations.Listener {
+  /** Where the sessions reach this monitor. */
+  private final class SessionHost implements Sessions.Host {
     @Override
-    public Correspondent correspondent(int participant) {
-      return conversations.begin(participant);
+    public ObligationHandler newHandler(Session session) {
+      return settler;
     }
 
     @Override
-    public void logMessage(Address from, byte[] message) {
-      if (from.participant() == hub) {
-        reporter.receive(message, pace.nowMs());
-      }
-    }
-
-    @Override
-    public void enclose(int participant, Consumer<byte[]> logMessages) {
-      if (participant == hub) {
-        reporter.drain(pace.nowMs(), logMessages);
-      }
-    }
-
-    @Override
-    public void drafted() {
-      settler.runTasks();
-    }
-
-    @Override
-    public void ordered(int peer, StandingOrder order) {
-      if (peer == hub) {
-        respondent.serve(order);
-      }
-    }
-
-    @Override
-    public void asked(int peer, Question question, int obligations) {
-      pools.asked(peer, question, obligations);
-    }
-
-    @Override
-    public void noted(int peer, byte[] note) {
-      pools.read(peer, note);
+    public void admitted(Answerer answerer) {
+      answerer.review();
     }
 
     @Override
     public void noticed(int peer, Notices notices) {
       if (peer == hub) {
-        notices
-            .leases()
-            .forEach(lease -> post.meet(lease.participant(), lease.incarnation(), lease.seat()));
+        for (Notices.Lease lease : notices.leases()) {
+          transport.meet(lease.participant(), lease.incarnation(), lease.seat(), policy.nowMs());
+        }
         if (notices.floor() != Notices.NO_FLOOR) {
           sharedFloor = notices.floor();
           release();
@@ -392,13 +435,27 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
-    public void restarted(Conversation conversation, int peer) {
-      pools.restarted(peer);
-      if (peer == hub) {
+    public void restarted(Session session) {
+      if (session.peer() == hub) {
         reporter.resendNow();
         if (ownFloor != Notices.NO_FLOOR) {
-          conversation.tellFloor(ownFloor);
+          session.tellFloor(ownFloor);
         }
+      }
+    }
+
+    @Override
+    public void logMessage(Address from, byte[] message) {
+      if (from.participant() == hub) {
+        reporter.receive(message, policy.nowMs());
+        plans.follow(reporter.rulebook());
+      }
+    }
+
+    @Override
+    public void enclose(int peer, Consumer<byte[]> logMessages) {
+      if (peer == hub) {
+        reporter.drain(policy.nowMs(), logMessages);
       }
     }
   }

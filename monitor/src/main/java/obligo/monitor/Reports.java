@@ -3,7 +3,7 @@ package obligo.monitor;
 import java.util.List;
 import java.util.Map;
 import obligo.model.BadInput;
-import obligo.monitor.owner.Waits;
+import obligo.monitor.owner.InstanceEvaluator;
 import obligo.verdicts.Reporter;
 
 /** What the two kinds of monitor do alike with their reporter. */
@@ -29,13 +29,10 @@ final class Reports {
     }
   }
 
-  static MonitorStatus status(Reporter reporter, Waits waits, Map<String, Long> costly) {
+  static MonitorStatus status(Reporter reporter, InstanceEvaluator evaluator) {
     List<MonitorStatus.Wait> behind =
-        waits.bySource().entrySet().stream()
-            .map(
-                entry ->
-                    new MonitorStatus.Wait(
-                        entry.getKey().node(), entry.getKey().mark(), entry.getValue()))
+        evaluator.waits().all().stream()
+            .map(each -> new MonitorStatus.Wait(each.node(), each.watermark(), each.instances()))
             .toList();
     return new MonitorStatus(
         true,
@@ -43,7 +40,7 @@ final class Reports {
         reporter.docket().openInstances(),
         reporter.logged(reporter.newsStamp()),
         behind,
-        costly);
+        evaluator.costlyRules());
   }
 
   static MonitorStatus recovering() {

@@ -2,7 +2,6 @@ package obligo.monitor;
 
 import java.util.function.Consumer;
 import obligo.language.Rulebook;
-import obligo.model.Hands;
 import obligo.model.Layout;
 import obligo.monitor.plan.Plannings;
 
@@ -27,5 +26,4 @@ public record Seating(
     Tuning tuning,
     Budget budget,
     Consumer<Runnable> spare,
-    Hands hands,
     Throttle throttle) {}

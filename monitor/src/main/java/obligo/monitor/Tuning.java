@@ -6,12 +6,13 @@ package obligo.monitor;
  * @param epochMs how long an epoch lasts
  * @param patiencePercent how long news may wait for company, from 0 (not at all) to 100 (as long as
  *     the promise of five epochs allows)
- * @param relay whether thin flows go through hubs
+ * @param relay whether thin flows to single nodes go through hubs
  * @param fingerprintBits {@link #ADAPTIVE}, {@link #WHOLE_KEYS}, or a fixed length
- * @param pooling whether keyed atoms at groups meet at hubs
- * @param liveCases how many triggering events an owner works on in memory before it leaves those
- *     that wait for an absent node to the journal
- * @param segmentEpochs the least number of epochs that are indexed, and forgotten, together
+ * @param rendezvous when the members of a group feed their keys to a hub, instead of each being
+ *     asked
+ * @param subformulas when a part of a rule travels whole, instead of its atoms being asked for
+ * @param historyEvents the most events that a settler keeps in memory for one index
+ * @param lagEpochs how far a node may be behind an owner before that stops asking it
  * @param checkpointEpochs how often a monitor usually saves a checkpoint
  */
 public record Tuning(
@@ -19,12 +20,13 @@ public record Tuning(
     int patiencePercent,
     boolean relay,
     int fingerprintBits,
-    Pooling pooling,
-    int liveCases,
-    int segmentEpochs,
+    Choice rendezvous,
+    Choice subformulas,
+    int historyEvents,
+    int lagEpochs,
     int checkpointEpochs) {
-  /** When a keyed atom at a group is settled at a hub, and not by asking every member. */
-  public enum Pooling {
+  /** When one of two ways is taken. */
+  public enum Choice {
     NEVER,
     WHEN_CHEAPER,
     ALWAYS
@@ -32,6 +34,15 @@ public record Tuning(
 
   public static final int ADAPTIVE = -1;
   public static final int WHOLE_KEYS = 0;
+
   public static final Tuning DEFAULT =
-      new Tuning(100, 100, true, ADAPTIVE, Pooling.WHEN_CHEAPER, 200_000, 32, 300);
+      new Tuning(
+          100, 100, true, ADAPTIVE, Choice.WHEN_CHEAPER, Choice.WHEN_CHEAPER, 4_000_000, 64, 300);
+
+  /**
+   * How late an obligation can be, and still find its past in the memory of settlers and routers.
+   */
+  public int historyEpochs() {
+    return 5 * lagEpochs / 2;
+  }
 }

@@ -9,7 +9,7 @@ import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.time.Pace;
+import obligo.monitor.time.FlushPolicy;
 import obligo.verdicts.Reporter;
 import org.junit.jupiter.api.Test;
 
@@ -32,20 +32,20 @@ class CheckpointsTest {
   private static List<Long> epochsOfCheckpoints(int eventsAnEpoch, int bytes) {
     var rules = Rules.compile("event tick()", new Topology(List.of("a"), Map.of()));
     var reporter = new Reporter(new Layout(List.of(0), 1), 0, 0, 0, Rulebook.of(rules));
-    var pace = new Pace(100, 100);
-    var checkpoints = new Checkpoints(Tuning.DEFAULT, pace, reporter);
+    var policy = new FlushPolicy(100, 100, false);
+    var checkpoints = new Checkpoints(Tuning.DEFAULT, policy, reporter);
     checkpoints.noteRate(eventsAnEpoch);
     List<Long> epochs = new ArrayList<>();
     for (long epoch = 0; epoch <= 400; epoch++) {
-      pace.tick(100 * epoch);
-      pace.beat(epoch);
+      policy.tick(100 * epoch);
+      policy.epochEnded(epoch);
       checkpoints.step(
           () -> true,
           _ -> {
             checkpoints.weigh(bytes, 300.0 * eventsAnEpoch);
             return 0;
           },
-          (_, _) -> epochs.add(pace.epoch()),
+          (_, _) -> epochs.add(policy.epoch()),
           _ -> {});
     }
     return epochs;

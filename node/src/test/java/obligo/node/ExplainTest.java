@@ -62,7 +62,16 @@ class ExplainTest {
             true,
             Timetable.DEFAULT,
             IngestLimits.DEFAULT,
-            new Tuning(100, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1000, 4, 5));
+            new Tuning(
+                100,
+                100,
+                true,
+                Tuning.ADAPTIVE,
+                Tuning.Choice.WHEN_CHEAPER,
+                Tuning.Choice.WHEN_CHEAPER,
+                1000,
+                8,
+                5));
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");
     send("a", "'epoch':8,'through':9,'events':[{'type':'ask','id':3,'tag':'\\ud83d'}]");

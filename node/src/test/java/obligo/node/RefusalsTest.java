@@ -29,7 +29,16 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class RefusalsTest {
   private static final Tuning ONE_LIVE_CASE =
-      new Tuning(100, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1, 2, 300);
+      new Tuning(
+          100,
+          100,
+          true,
+          Tuning.ADAPTIVE,
+          Tuning.Choice.WHEN_CHEAPER,
+          Tuning.Choice.WHEN_CHEAPER,
+          1,
+          4,
+          300);
   private static final int BODY_BYTES = 16 << 20;
 
   /** One more than the largest heap has room for. */

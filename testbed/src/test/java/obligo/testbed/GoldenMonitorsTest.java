@@ -78,7 +78,17 @@ class GoldenMonitorsTest {
 
   private void run() {
     var topology = new Topology(List.of("a", "b", "c", "d"), Map.of());
-    var tuning = new Tuning(100, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.ALWAYS, 1000, 8, 20);
+    var tuning =
+        new Tuning(
+            100,
+            100,
+            true,
+            Tuning.ADAPTIVE,
+            Tuning.Choice.ALWAYS,
+            Tuning.Choice.WHEN_CHEAPER,
+            1000,
+            16,
+            20);
     var plan =
         new VirtualCluster.Plan(
             Rules.compile(RULES, topology), new Layout(List.of(0, 1, 0, 1), 2), tuning, 1, false);

@@ -51,7 +51,7 @@ public final class CheckCommand implements Subcommand {
       System.out.print(PlanText.of(chosen(Outline.of(rules, HUBS))));
       return 0;
     }
-    new Plannings().prepare(Rulebook.of(rules).version(1)); // As every process will.
+    new Plannings(0).prepare(Rulebook.of(rules).version(1)); // As every process will.
     System.out.printf(
         "ok: %s, %s and %s, on %s%n",
         counted(rules.rules().size(), "rule"),

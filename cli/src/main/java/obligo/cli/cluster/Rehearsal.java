@@ -31,7 +31,7 @@ import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.monitor.Tuning;
-import obligo.monitor.Tuning.Pooling;
+import obligo.monitor.Tuning.Choice;
 import obligo.node.Main;
 import obligo.node.Server;
 import obligo.node.deployment.Cluster;
@@ -74,7 +74,9 @@ final class Rehearsal {
     /** Enough for the quick compiler. Each replica more would raise the peak of its memory. */
     static final Size QUIET = new Size(2, 1, 500, 50, 200);
 
-    /** Enough for the optimising compiler. Two kinds of node have three each, as a pool needs. */
+    /**
+     * Enough for the optimising compiler. Two kinds of node have three each, as a rendezvous needs.
+     */
     static final Size BUSY = new Size(6, 2, 10_000, 120, 3_000);
   }
 
@@ -190,6 +192,7 @@ final class Rehearsal {
     return new Deployment(
         usual.rules(),
         usual.secrets(),
+        usual.digestSecret(),
         settings,
         usual.processes(),
         usual.nodes().stream()
@@ -198,22 +201,22 @@ final class Rehearsal {
         usual.partitions().subList(0, size.partitions));
   }
 
-  /** Whether a pool pays depends on the real load, so some nodes feed pools and some are asked. */
+  /** Whether a rendezvous pays depends on the real load, so only some hubs open one. */
   private Path fileFor(ProcessSpec process, Deployment deployment, DataFolder folder)
       throws IOException {
     Tuning real = settings.tuning();
-    boolean pools =
-        real.pooling() != Pooling.NEVER
-            && deployment.processes().indexOf(process) >= size.nodes / 2;
+    boolean meets =
+        real.rendezvous() != Choice.NEVER && deployment.processes().indexOf(process) % 3 != 2;
     Tuning tuning =
         new Tuning(
             EPOCH_MS,
             real.patiencePercent(),
             real.relay(),
             real.fingerprintBits(),
-            pools ? Pooling.ALWAYS : Pooling.NEVER,
-            real.liveCases(),
-            real.segmentEpochs(),
+            meets ? Choice.ALWAYS : Choice.NEVER,
+            real.subformulas(),
+            real.historyEvents(),
+            real.lagEpochs(),
             CHECKPOINT_EPOCHS);
     Path file = folder.path().resolve(process.name() + ".json");
     DeploymentFile.write(deployment.withSettings(settings.withTuning(tuning)), file);

@@ -34,7 +34,7 @@ class PlanTextTest {
               judged   at the node of each ask, in all
               reads    20 to 24 epochs ahead
               asks     q.peer about reply, in an obligation that 5 rules share
-              travels  the key q.id (as a fingerprint where that is shorter); back come sightings. A node that very many each ask a little sends its hub the whole keys instead
+              travels  a digest of the key q.id; back come matches
 
             5 rules of 1 kind; all can stay cheap
             """);
@@ -45,10 +45,9 @@ class PlanTextTest {
       delimiter = '|',
       textBlock =
           """
-          q: ask at a | eventually[0,5] reply(id == q.id) at all                       | all 3 nodes.*a hub
+          q: ask at a | eventually[0,5] reply(id == q.id) at all                       | a rendezvous.*all 3 nodes
           q: ask at a | eventually[0,5] reply(size > q.size) at here                   | there is no key
-          q: ask at a | eventually[0,5] reply(id == q.id, tag != q.tag) at b           | q.tag must travel
-          q: ask at a | not ask(id == q.id) at b until[0,9] reply(id == q.id) at c     | mark in every epoch
+          q: ask at a | eventually[0,5] reply(id == q.id, tag != q.tag) at b           | tag must travel
           q: ask at a | once[0,36000] reply(id == q.id) at here                        | looks back
           q: ask at a | always[0,36000] not reply(id == q.id) at b                     | cannot be met within
           q: ask at a | count[0,36000](reply(id == q.id) at b) <= 1                    | cannot be met within
@@ -58,6 +57,14 @@ class PlanTextTest {
     assertThat(plan("rule r on " + on + " expect " + expect))
         .containsPattern("COSTLY .*" + reason + ".*\n  to mend ")
         .endsWith("1 cannot stay cheap\n");
+  }
+
+  @Test
+  void anUntilOverTwoNodesIsCheapSinceOneWatermarkServesAllItsInstances() {
+    assertThat(
+            plan(
+                "rule r on q: ask at a expect not ask(id == q.id) at b until[0,9] reply(id == q.id) at c"))
+        .endsWith("all can stay cheap\n");
   }
 
   @Test

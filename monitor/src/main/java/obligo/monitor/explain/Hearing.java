@@ -6,31 +6,33 @@ import java.util.function.BooleanSupplier;
 import obligo.formats.EventJson;
 import obligo.formats.Format;
 import obligo.formats.Vocabulary;
+import obligo.language.FieldTest;
+import obligo.language.Literal;
 import obligo.language.RuleSet;
+import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Event;
-import obligo.model.Hands;
 import obligo.model.SavedEpochs;
-import obligo.monitor.Tuning;
 import obligo.monitor.explain.Testimony.Rest;
 import obligo.monitor.explain.Testimony.Sighting;
 import obligo.monitor.explain.Testimony.Span;
-import obligo.monitor.plan.Probe;
-import obligo.monitor.plan.Question;
-import obligo.monitor.settler.Settler;
-import obligo.monitor.settler.Watch;
+import obligo.monitor.logic.Sightings;
+import obligo.monitor.plan.AtomProbe;
+import obligo.monitor.plan.Digests;
+import obligo.monitor.settler.SettlerCheckpoint;
+import obligo.monitor.settler.States;
 
 /**
  * Puts one instance's obligations to one node's journal, and changes nothing. Events are found by
- * reading each epoch once, which takes no memory. States need all that went before, so a settler of
- * its own takes them up from the journal's checkpoint.
+ * reading each epoch once, which takes no memory. States need all that went before, so they are
+ * taken up from the journal's checkpoint.
  */
 public final class Hearing {
   private static final int MOST_SIGHTINGS = 2048;
   private static final int EVENTS_QUOTED = 16;
 
   private record Compiled(Lookup lookup, LoneRule rule) {
-    Probe probe() {
+    AtomProbe probe() {
       return rule.probes().getFirst();
     }
   }
@@ -39,6 +41,7 @@ public final class Hearing {
   private final BooleanSupplier mayGoOn;
   private final List<Compiled> lookups;
   private final EventJson json;
+  private final List<State> states;
   private final List<Sighting> sightings = new ArrayList<>();
   private final List<Span> gaps = new ArrayList<>();
 
@@ -49,6 +52,7 @@ public final class Hearing {
       RuleSet declared, List<Lookup> lookups, SavedEpochs journal, BooleanSupplier mayGoOn) {
     this.journal = journal;
     this.mayGoOn = mayGoOn;
+    this.states = declared.states();
     this.json = new EventJson(new Vocabulary(declared.schema(), declared.topology()));
     this.lookups =
         lookups.stream().map(each -> new Compiled(each, each.compile(declared))).toList();
@@ -85,8 +89,8 @@ public final class Hearing {
         gaps.add(new Span(goesOn ? gaps.removeLast().from() : next, epoch.through()));
       }
       for (Compiled each : lookups) {
-        if (each.probe().target() instanceof Probe.Events target && each.lookup.covers(next)) {
-          count(epoch, each.lookup.probe(), target);
+        if (!each.probe().index().ofState() && each.lookup.covers(next)) {
+          count(epoch, each.lookup.probe(), each.probe());
         }
       }
       next = epoch.through() + 1;
@@ -94,14 +98,13 @@ public final class Hearing {
     return last;
   }
 
-  private void count(Batch epoch, int probe, Probe.Events target) {
+  private void count(Batch epoch, int probe, AtomProbe target) {
     int count = 0;
     int first = 0;
     for (int index = 0; index < epoch.events().size(); index++) {
       Event event = epoch.events().get(index);
-      if (event.type() == target.index().eventType()
-          && target.keyMatches(event, Event.UNDECLARED)
-          && target.restMatches(event, Event.UNDECLARED)) {
+      if (event.type() == target.index().type().id()
+          && FieldTests.passes(target.atom().tests(), event, Event.UNDECLARED)) {
         first = count++ == 0 ? index : first;
       }
     }
@@ -114,63 +117,38 @@ public final class Hearing {
 
   /** Returns how far it came. */
   private long readStates(long last, boolean closed) {
-    List<StateWatch> watches =
-        lookups.stream()
-            .filter(each -> each.probe().target() instanceof Probe.StateKey)
-            .map(StateWatch::new)
-            .toList();
-    if (watches.isEmpty()) {
+    List<Compiled> asked = lookups.stream().filter(each -> each.probe().index().ofState()).toList();
+    if (asked.isEmpty()) {
       return last;
     }
-    // The plan of a rule with no event atoms makes the settler keep no events.
-    Settler settler =
-        new Settler(
-            journal,
-            watches.getFirst().watched.rule.plans,
-            Tuning.DEFAULT.segmentEpochs(),
-            Hands.ONE);
-    journal.checkpoint().map(Format.CHECKPOINT::open).ifPresent(settler::load);
-    settler.admit(watches);
-    while (settler.next() <= last) {
-      if (!hasRoom()) {
-        return settler.next() - 1;
-      }
-      settler.advance();
+    SettlerCheckpoint start =
+        journal
+            .checkpoint()
+            .map(bytes -> SettlerCheckpoint.read(states, Format.CHECKPOINT.open(bytes)))
+            .orElseGet(() -> new SettlerCheckpoint(0, -1, new States(states, new Digests(0))));
+    long next = start.next();
+    while (next <= last && hasRoom()) {
+      Batch epoch = journal.read(next);
+      start.states().follow(epoch);
+      next = epoch.through() + 1;
     }
-    if (closed && settler.next() == journal.next()) {
-      settler.advance();
+    if (closed && next == journal.next()) {
+      start.states().close(next);
     }
-    return last;
+    asked.forEach(each -> readState(start.states(), each));
+    return Math.min(last, next - 1);
   }
 
-  private final class StateWatch extends Watch {
-    private final Compiled watched;
-
-    StateWatch(Compiled watched) {
-      super(
-          new Asked(
-              new Question(1, List.of(watched.probe())),
-              watched.lookup.from(),
-              watched.lookup.from(),
-              WHOLE),
-          0,
-          Event.UNDECLARED);
-      this.watched = watched;
+  private void readState(States values, Compiled each) {
+    List<Literal> key =
+        each.probe().atom().tests().stream()
+            .map(test -> ((FieldTest.Constant) test).value())
+            .toList();
+    Sightings changes =
+        values.changesOf(each.probe().index().state(), key, each.lookup.from(), each.lookup.to());
+    for (int i = 0; i < changes.size() && changes.epoch(i) <= each.lookup.to(); i++) {
+      sightings.add(
+          new Sighting(changes.epoch(i), each.lookup.probe(), changes.amount(i), null, null));
     }
-
-    @Override
-    protected void changed(long epoch, int value) {
-      int probe = watched.lookup.probe();
-      if (watched.lookup.covers(epoch)) {
-        sightings.removeIf(each -> each.probe() == probe && each.epoch() >= epoch);
-        sightings.add(new Sighting(epoch, probe, value, null, null));
-      }
-    }
-
-    @Override
-    protected void sighted(long epoch, int slot, Event event) {}
-
-    @Override
-    protected void finished() {}
   }
 }

@@ -9,7 +9,7 @@ import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.Topology;
 import obligo.model.VerdictSink;
-import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.AtomProbe;
 
 /**
  * The instance that is being explained.
@@ -29,20 +29,20 @@ public record Inquest(LoneRule rule, int node, long epoch, Event trigger, EpochO
   }
 
   /** The probes of a global rule stand for all its instances, so their needs say nothing. */
-  long first(Probe probe) {
-    return isGlobal() ? first() : Math.max(0, epoch + probe.need().first());
+  long first(AtomProbe probe) {
+    return isGlobal() ? first() : Math.max(0, epoch + probe.use().first());
   }
 
-  long last(Probe probe) {
-    return isGlobal() ? last() : plus(epoch, probe.need().last());
+  long last(AtomProbe probe) {
+    return isGlobal() ? last() : plus(epoch, probe.use().last());
   }
 
   private boolean isGlobal() {
     return !(rule.rule().trigger() instanceof Trigger.OnEvent);
   }
 
-  List<Integer> nodesOf(Probe probe) {
-    return switch (probe.strand().place()) {
+  List<Integer> nodesOf(AtomProbe probe) {
+    return switch (probe.atom().place()) {
       case Place.Here() -> List.of(node);
       case Place.Addressed(var field) -> List.of((int) trigger.words()[field.slot()]);
       case Place.Named named -> named.members();

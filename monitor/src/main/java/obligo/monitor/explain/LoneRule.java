@@ -1,12 +1,13 @@
 package obligo.monitor.explain;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
+import obligo.monitor.plan.AtomProbe;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.plan.Probe;
 import obligo.monitor.plan.RulePlan;
 
 /**
@@ -14,7 +15,7 @@ import obligo.monitor.plan.RulePlan;
  * process numbers them alike.
  */
 public final class LoneRule {
-  final Plans plans;
+
   final Plan plan;
   final RulePlan compiled;
   final Wording wording;
@@ -22,8 +23,7 @@ public final class LoneRule {
   public LoneRule(RuleSet among, Rule rule) {
     RuleSet alone =
         new RuleSet(among.topology(), among.schema(), among.states(), List.of(rule), List.of());
-    plans = new Plans(Rulebook.of(alone));
-    plan = plans.version(1);
+    plan = new Plans(Rulebook.of(alone)).version(1);
     compiled = plan.rules().getFirst();
     wording = new Wording(plan, rule.trigger());
   }
@@ -41,7 +41,11 @@ public final class LoneRule {
     return wording.of(compiled.term());
   }
 
-  List<Probe> probes() {
-    return plan.probes();
+  List<AtomProbe> probes() {
+    return IntStream.range(0, plan.probes())
+        .mapToObj(plan::probe)
+        .filter(AtomProbe.class::isInstance)
+        .map(AtomProbe.class::cast)
+        .toList();
   }
 }

@@ -17,8 +17,7 @@ import obligo.model.Epochs;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.Topology;
-import obligo.monitor.plan.Keys;
-import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.AtomProbe;
 
 /**
  * An obligation, spelt out. It names no rule and no trigger, so a process can answer it from the
@@ -37,8 +36,8 @@ public record Lookup(int probe, String name, List<Test> tests, long from, long t
     }
   }
 
-  static Lookup of(Inquest subject, Probe probe) {
-    List<Test> tests = Wording.testsOf(probe).stream().map(test -> spelt(test, subject)).toList();
+  static Lookup of(Inquest subject, AtomProbe probe) {
+    List<Test> tests = probe.atom().tests().stream().map(test -> spelt(test, subject)).toList();
     return new Lookup(probe.id(), probe.name(), tests, subject.first(probe), subject.last(probe));
   }
 
@@ -52,7 +51,7 @@ public record Lookup(int probe, String name, List<Test> tests, long from, long t
           spelt(
               field,
               comparison,
-              List.of(Keys.valueOf(subject.trigger(), other)),
+              List.of(FieldTests.valueOf(subject.trigger(), other)),
               subject.topology());
     };
   }

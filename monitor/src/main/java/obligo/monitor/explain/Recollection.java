@@ -10,7 +10,7 @@ import obligo.monitor.explain.Testimony.Sighting;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Sightings;
 import obligo.monitor.logic.Witness;
-import obligo.monitor.plan.Probe;
+import obligo.monitor.plan.AtomProbe;
 import org.jspecify.annotations.Nullable;
 
 /** One node's testimony on one probe, as an owner would have learnt it: epoch by epoch. */
@@ -19,7 +19,7 @@ final class Recollection implements Witness {
   private static final int SIGHTINGS_SHOWN = 100;
 
   private final Inquest subject;
-  private final Probe probe;
+  private final AtomProbe probe;
   private final String node;
   private final boolean silent;
   private final long mark;
@@ -32,7 +32,8 @@ final class Recollection implements Witness {
   private long now = -1;
 
   /** The epochs before {@code from} were not asked about. A null testimony never came. */
-  Recollection(Inquest subject, Probe probe, int node, long from, @Nullable Testimony testimony) {
+  Recollection(
+      Inquest subject, AtomProbe probe, int node, long from, @Nullable Testimony testimony) {
     this.subject = subject;
     this.probe = probe;
     this.node = subject.nameOf(node);
@@ -142,6 +143,6 @@ final class Recollection implements Witness {
   }
 
   private boolean isOfState() {
-    return probe.target() instanceof Probe.StateKey;
+    return probe.index().ofState();
   }
 }

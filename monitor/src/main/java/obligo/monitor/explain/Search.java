@@ -15,8 +15,6 @@ import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.SavedEpochs;
-import obligo.monitor.plan.Keys;
-import obligo.monitor.plan.Probe;
 
 /** Looks through a journal for the events that have some value in any of their fields. */
 public final class Search {
@@ -62,7 +60,7 @@ public final class Search {
   public static boolean triggers(Event event, int node, Rule rule) {
     return rule.trigger() instanceof Trigger.OnEvent on
         && on.type().id() == event.type()
-        && Probe.passes(on.tests(), event, event)
+        && FieldTests.passes(on.tests(), event, event)
         && on.place().members().contains(node);
   }
 
@@ -93,7 +91,7 @@ public final class Search {
         event.type() < 0 || event.type() >= byType.size()
             ? List.<Wanted>of()
             : byType.get(event.type())) {
-      if (Keys.valueOf(event, wanted.field).equals(wanted.value)) {
+      if (FieldTests.valueOf(event, wanted.field).equals(wanted.value)) {
         return true;
       }
     }

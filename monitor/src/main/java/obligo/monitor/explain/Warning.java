@@ -9,9 +9,8 @@ import obligo.language.Trigger;
 import obligo.model.Field;
 import obligo.model.FieldType;
 import obligo.monitor.logic.Reach;
-import obligo.monitor.plan.Question;
-import obligo.monitor.plan.Strand;
-import obligo.monitor.pool.Subjects;
+import obligo.monitor.plan.RulePlan;
+import obligo.monitor.plan.Template;
 
 /**
  * A cost that comes with the way in which a rule is written.
@@ -22,16 +21,12 @@ public record Warning(boolean costly, String reason, String remedy) {
   /** Five minutes of the usual epochs. */
   private static final long LONG_EPOCHS = 3000;
 
-  static List<Warning> about(LoneRule rule, List<Question> questions, Subjects pools) {
+  static List<Warning> about(LoneRule rule, RulePlan plan) {
     List<Warning> warnings = new ArrayList<>();
     if (rule.rule().trigger() instanceof Trigger.OnEvent) {
-      for (Question question : questions) {
-        addForPlace(
-            question.strand().place(),
-            pools.canBePooled(question.version(), question.strand()),
-            warnings);
-        addForValues(question, rule.wording, warnings);
-        addForHotKeys(question, warnings);
+      for (RulePlan.Request request : plan.requests()) {
+        addForPlace(request.join().place(), warnings);
+        addForValues(request, warnings);
       }
       if (Soonest.met(rule.compiled.term()) > LONG_EPOCHS) {
         warnings.add(
@@ -42,85 +37,62 @@ public record Warning(boolean costly, String reason, String remedy) {
                     + " epochs, so every trigger takes about 700 bytes of memory until its deadline",
                 "shorten the window, or end it with 'until' at an event that closes the matter"));
       }
-      if (rule.probes().stream().anyMatch(probe -> probe.need().everyMark())) {
-        warnings.add(
-            new Warning(
-                true,
-                "what one node sees can make silence at another decisive, so while an instance is"
-                    + " open they send a progress mark in every epoch",
-                "keep the parts of a nested formula at one node, or split it into rules that each"
-                    + " have a deadline"));
-      }
     }
     addForReach(rule.rule().trigger(), rule.compiled.reach(), warnings);
     return warnings.stream().distinct().toList();
   }
 
-  private static void addForPlace(Place place, boolean pooled, List<Warning> warnings) {
+  private static void addForPlace(Place place, List<Warning> warnings) {
     if (place instanceof Place.Named(var name, var members) && members.size() > 1) {
       warnings.add(
           new Warning(
               true,
-              "every trigger asks all "
+              "a rendezvous must find the key among all "
                   + members.size()
                   + " nodes of "
                   + name
-                  + (pooled
-                      ? "; where that is cheaper a hub is asked instead, but then they all send it the key of each such event"
-                      : ""),
+                  + ", so either it asks each, or each sends it a fingerprint of every such event",
               "give the triggering event a field that names the one node to ask, and look there"));
     }
   }
 
-  private static void addForValues(Question question, Wording wording, List<Warning> warnings) {
-    Strand strand = question.strand();
-    List<Field> parameters = question.parameters();
-    String names = parameters.stream().map(wording::field).collect(joining(", "));
-    boolean remote = !(strand.place() instanceof Place.Here);
-    if (!question.ofState() && strand.key().isEmpty() && !parameters.isEmpty()) {
+  private static void addForValues(RulePlan.Request request, List<Warning> warnings) {
+    Template template = request.template();
+    List<Field> fields = Outline.fieldsOf(template);
+    String names = fields.stream().map(Field::name).distinct().collect(joining(", "));
+    boolean remote = !(request.join().place() instanceof Place.Here);
+    boolean ofEvents = Outline.selectorsOf(template).anyMatch(each -> !each.index().ofState());
+    List<Field> key = request.join().boundFields();
+    if (ofEvents && key.isEmpty() && !fields.isEmpty()) {
       warnings.add(
           new Warning(
               true,
-              "there is no key, so each event is compared with the "
+              "there is no key, so the "
                   + names
-                  + " of every open instance"
-                  + (remote ? ", which travels whole" : ""),
+                  + " of each event is tested for every open instance",
               "also test a field for equality with one of the trigger's, such as an id"));
-    } else if (remote && !parameters.isEmpty()) {
+    } else if (remote && !fields.isEmpty()) {
       boolean bulky =
-          parameters.stream()
+          fields.stream()
               .anyMatch(each -> each.type() == FieldType.TEXT || each.type() == FieldType.UUID);
       warnings.add(
           new Warning(
               bulky,
               names
-                  + " must travel whole with every obligation"
-                  + (bulky ? ", unless it has lately done so" : ""),
-              question.ofState()
-                  ? "key the state by a small int, or ask about its events instead"
-                  : "only == lets a value go as a fingerprint: use that or a literal, or narrow the"
-                      + " trigger"));
-    } else if (remote && !question.ofState() && strand.key().isEmpty()) {
-      warnings.add(
-          new Warning(
-              false,
-              "there is no key, so the same events are reported anew to each epoch of each"
-                  + " triggering node",
-              "if the trigger does not matter, write it as a rule of 'on epoch'"));
+                  + " must travel with every match"
+                  + (bulky ? ", in 16 bytes unless it has lately done so" : ""),
+              "only == with a field of the trigger makes a value part of the key: use that, or narrow the trigger"));
     }
-  }
-
-  /** Whether keys do repeat is a matter of the events, so this can only be a note. */
-  private static void addForHotKeys(Question question, List<Warning> warnings) {
-    boolean keyed = !question.ofState() && !question.strand().key().isEmpty();
-    if (keyed
-        && question.keysRepeat()
-        && (question.takesManySightings() || !question.parameters().isEmpty())) {
+    // Whether keys do repeat is a matter of the events, so this can only be a note.
+    boolean mayRepeat =
+        !key.isEmpty() && key.stream().noneMatch(field -> field.type() == FieldType.UUID);
+    if (ofEvents
+        && mayRepeat
+        && Outline.selectorsOf(template).anyMatch(each -> each.limit() == 0)) {
       warnings.add(
           new Warning(
               false,
-              "if one key has hundreds of events a second, each is weighed for all the open instances"
-                  + " with that key, and the work grows as the square of its rate",
+              "if one key has hundreds of events a second, each is weighed for all the open instances with that key, and the work grows as the square of its rate",
               "for such keys, use a shorter window or a narrower trigger"));
     }
   }

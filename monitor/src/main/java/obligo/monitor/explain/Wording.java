@@ -6,7 +6,6 @@ import static obligo.model.Epochs.plus;
 
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import obligo.formats.Json;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
@@ -18,9 +17,8 @@ import obligo.model.FieldType;
 import obligo.monitor.logic.Term;
 import obligo.monitor.logic.Term.Truth;
 import obligo.monitor.logic.Terms;
-import obligo.monitor.plan.Keys;
+import obligo.monitor.plan.AtomProbe;
 import obligo.monitor.plan.Plan;
-import obligo.monitor.plan.Probe;
 
 /**
  * Puts the terms of one rule back into the rule language. Windows count from the instance's own
@@ -59,9 +57,10 @@ public final class Wording {
   }
 
   /** A probe's atom as its settler sees it: with the trigger's values, and no place. */
-  public String asked(Probe probe, Event event) {
+  public String asked(AtomProbe probe, Event event) {
     return probe.name()
-        + tests(testsOf(probe), field -> literal(Keys.valueOf(event, field), field.type()));
+        + tests(
+            probe.atom().tests(), field -> literal(FieldTests.valueOf(event, field), field.type()));
   }
 
   public String place(Place place) {
@@ -156,19 +155,11 @@ public final class Wording {
   }
 
   private String atom(int number) {
-    Probe probe = plan.probes().get(number);
+    AtomProbe probe = (AtomProbe) plan.probe(number);
     return probe.name()
-        + tests(testsOf(probe), this::field)
+        + tests(probe.atom().tests(), this::field)
         + " at "
-        + place(probe.strand().place());
-  }
-
-  static List<FieldTest> testsOf(Probe probe) {
-    return switch (probe.target()) {
-      case Probe.Events events ->
-          Stream.concat(events.keyTests().stream(), events.otherTests().stream()).toList();
-      case Probe.StateKey key -> key.tests();
-    };
+        + place(probe.atom().place());
   }
 
   private String tests(List<FieldTest> tests, Function<Field, String> bound) {

@@ -120,11 +120,6 @@ public final class Progression {
     };
   }
 
-  /** Glances that leave a term as it is for just as long as this does. */
-  public Glances glances(Forms forms) {
-    return new Glances(forms, stride, forecasts);
-  }
-
   /**
    * How many things the residuals since {@link #begin} wait for. None of them can be decided before
    * a new sighting, or before a witness of an {@link #awaitedProbe} reaches its {@link

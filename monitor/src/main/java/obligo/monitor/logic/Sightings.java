@@ -3,17 +3,14 @@ package obligo.monitor.logic;
 import java.util.Arrays;
 
 /**
- * What one node has reported for one obligation. For a probe of events, a sighting is how many
- * matched in an epoch; a pool's come in any order, and may be ahead of its mark. For a probe of a
- * state, it is the value from that epoch on; the value before the first sighting is {@link #OFF}.
+ * What one witness has reported. For a probe of events, a sighting is how many matched in an epoch;
+ * they come in any order, and may be ahead of the watermark. For a probe of a state, it is the
+ * value from that epoch on; the value before the first sighting is {@link #OFF}.
  */
 public final class Sightings {
   public static final int OFF = 0;
   public static final int ON = 1;
   public static final int UNKNOWN = 2;
-
-  /** Shared by the many obligations that never get an answer. */
-  public static final Sightings NONE = new Sightings();
 
   private static final long[] NO_WORDS = {};
 
@@ -71,27 +68,8 @@ public final class Sightings {
     }
   }
 
-  /** Drops what cannot matter from this epoch on. */
-  public void forgetBefore(long epoch, boolean ofState) {
-    int kept = 0;
-    for (int i = 0; i < size; i++) {
-      boolean stillInForce = ofState && amount(i) != OFF && (i + 1 == size || epoch(i + 1) > epoch);
-      if (epoch(i) >= epoch || stillInForce) {
-        set(kept++, epoch(i), what(i));
-      }
-    }
-    size = kept;
-  }
-
-  /** Drops the events of this epoch and later ones. */
-  public void forgetFrom(long epoch) {
-    int kept = 0;
-    for (int i = 0; i < size; i++) {
-      if (epoch(i) < epoch) {
-        set(kept++, epoch(i), what(i));
-      }
-    }
-    size = kept;
+  public void clear() {
+    size = 0;
   }
 
   private boolean endsWith(long epoch, int probe) {

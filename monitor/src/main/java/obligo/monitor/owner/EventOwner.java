@@ -1,15 +1,16 @@
 package obligo.monitor.owner;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
-import it.unimi.dsi.fastutil.objects.ObjectArraySet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
@@ -19,410 +20,303 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
+import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.RulePlan;
+import obligo.monitor.time.FlushPolicy;
 import obligo.verdicts.docket.Docket;
 import obligo.verdicts.docket.Page;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the instances that one node's events trigger. Each open entry of its docket is a case in
- * memory, or on the shelf, or still to be recovered: after a restart, or because it was put off in
- * order to catch up.
+ * Owns the instances that one node's events trigger. Each open entry of its docket is in the
+ * evaluator, or on its shelf, or still to be read from the journal after a restart.
  */
 public final class EventOwner {
-  /**
-   * When cases leave memory.
-   *
-   * @param liveCases how many may stay although they are overdue
-   * @param overdueEpochs how late a progress mark must be before its node counts as away
-   * @param heapBytes what the cases in memory may take. Beyond it, epochs wait in the journal
-   * @param shelvedBytes the same for the entries that are not in memory. The verdict log keeps as
-   *     much for them, and for those of every other node of its partition
-   * @param workAStep see {@link WorkScheduler}, as for the two that follow
-   */
-  public record Limits(
-      int liveCases,
-      int overdueEpochs,
-      long heapBytes,
-      long shelvedBytes,
-      long workAStep,
-      long workAnEpoch,
-      int epochMs) {}
+  /** The instances of one epoch that are in memory, each at the place of its entry in the page. */
+  final class Sheet {
+    final Page page;
+    final Plan plan;
+    private final @Nullable TriggerInstances[] entries;
+    private int size;
 
-  // About what the docket keeps for instances that are not in memory, beside a byte for each.
+    private Sheet(Page page) {
+      this.page = page;
+      this.plan = plans.inForceAt(page.epoch());
+      this.entries = new TriggerInstances[page.size()];
+    }
+
+    EventOwner owner() {
+      return EventOwner.this;
+    }
+
+    void remove(TriggerInstances gone) {
+      entries[gone.entry] = null;
+      inMemory--;
+      if (--size == 0) {
+        sheets.remove(page.epoch());
+      }
+    }
+
+    List<TriggerInstances> all() {
+      return Arrays.stream(entries).filter(Objects::nonNull).toList();
+    }
+  }
+
+  /** Entries of one page that have left memory. They are read from the journal again. */
+  private final class ShelvedEntries implements Shelf.Item {
+    final Page page;
+    final IntArrayList entries = new IntArrayList();
+    final Map<String, Long> byRule = new HashMap<>();
+
+    ShelvedEntries(Page page) {
+      this.page = page;
+      shelvedEpochs.merge(page.epoch(), 1, Integer::sum);
+    }
+
+    @Override
+    public long resume(InstanceEvaluator unused) {
+      shelvedEpochs.computeIfPresent(page.epoch(), (_, count) -> count == 1 ? null : count - 1);
+      return reopen(page, entries.intStream());
+    }
+
+    @Override
+    public void countWaits(long watermark, long late, Map<String, Long> all) {
+      byRule.forEach((rule, count) -> all.merge(rule, count, Long::sum));
+    }
+  }
+
   private static final int BYTES_AN_ENTRY = 4;
   private static final int BYTES_A_PAGE = 400;
 
-  private static final int WORK_A_WAKING = 500;
-  private static final int WORK_A_SAVING = 250;
-
-  /**
-   * More are woken in a step than it can progress, so that the backlog shows in their rule's queue.
-   */
-  private static final int WORK_A_SHARED_WAKING = 50;
-
-  private static final int MOST_PASSED_OVER = 60_000;
-  private static final long SAVED_FOR_A_LIVE_CASE = 10;
-
-  private final LocalSource local;
-  private final StandIns standIns;
+  private final int node;
   private final SavedEpochs journal;
   private final Plans plans;
   private final Docket docket;
-  private final Limits limits;
-  private final Cases cases;
-  private final WorkScheduler scheduler;
-  private final Shelf shelf = new Shelf();
+  private final InstanceEvaluator evaluator;
+  private final FlushPolicy policy;
+  private final NavigableMap<Long, Sheet> sheets = new TreeMap<>();
   private final NavigableMap<Long, Page> unrecovered = new TreeMap<>();
+  private final NavigableMap<Long, Integer> shelvedEpochs = new TreeMap<>();
   private final BatchBytes events;
-  private @Nullable SavedCases saving;
-  private long lastShelving;
-
-  /** The sum of the last declared and the last ended epoch, so that it moves with either. */
-  private long lastShelvingWhenFull;
-
-  private long shelvingFrom = Long.MIN_VALUE;
-  private long reviewAtMs = Long.MIN_VALUE;
+  private @Nullable SavedInstances saving;
+  private long inMemory;
   private int versionSeen = 1;
-
-  /** The cases from this epoch on have yet to be woken for a rule that was abandoned. */
-  private long wakeFrom = FOREVER;
+  private long earliestOriginMs = Long.MAX_VALUE;
 
   public EventOwner(
-      LocalSource local,
-      IntFunction<Source> remote,
-      StandIns standIns,
+      int node,
       SavedEpochs journal,
       Plans plans,
       Docket docket,
-      Limits limits) {
-    this.local = local;
-    this.standIns = standIns;
+      InstanceEvaluator evaluator,
+      FlushPolicy policy) {
+    this.node = node;
     this.journal = journal;
     this.plans = plans;
     this.docket = docket;
-    this.limits = limits;
-    this.scheduler = new WorkScheduler(limits.workAStep, limits.workAnEpoch, limits.epochMs);
-    this.cases =
-        new Cases(
-            local.node(),
-            plans,
-            docket,
-            node -> node == local.node() ? local : remote.apply(node),
-            standIns,
-            limits.overdueEpochs,
-            scheduler);
-    docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
+    this.evaluator = evaluator;
+    this.policy = policy;
     this.events = BatchBytes.stored(plans.rulebook().firstSchema());
-  }
-
-  /** An estimate of what the cases in memory take of the heap. */
-  public long openBytes() {
-    return cases.bytes();
-  }
-
-  /** Whether there is room for the instances of another epoch. */
-  public boolean hasRoom() {
-    long entries = docket.openEntries();
-    long docketBytes =
-        BYTES_AN_ENTRY * entries
-            + docket.openInstances()
-            + (long) BYTES_A_PAGE * docket.pages().size();
-    double shelvedPart = (double) (entries - cases.size()) / Math.max(1, entries);
-    return cases.bytes() < limits.heapBytes && docketBytes * shelvedPart <= limits.shelvedBytes;
-  }
-
-  /** Whether some instance waits for a node that is later than the promise allows. */
-  public boolean awaitsALateNode() {
-    return cases.awaitAMarkBefore(local.ended() + 1 - Waits.LATE_EPOCHS);
-  }
-
-  /** Renews what it may spend on costly rules. */
-  public void beginStep(long nowMs) {
-    scheduler.beginStep(nowMs, local.mark() == FOREVER);
-    cases.beginStep(1 + limits.workAStep / WORK_A_SHARED_WAKING);
+    docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
+    evaluator.advanceTo(docket.next() - 1);
   }
 
   /**
-   * Does a step's work for the rules that are behind because of their cost.
-   *
-   * @return when there will be more of it to do, or {@code Long.MAX_VALUE}
+   * About what the entries that are not in memory take of the docket, here and in the log's
+   * replicas.
    */
-  public long catchUp(long nowMs) {
-    if (nowMs >= reviewAtMs) {
-      reviewAtMs = nowMs + limits.epochMs;
-      wakeFrom = cases.abandonCostly() ? Long.MIN_VALUE : wakeFrom;
+  public long shelvedBytes() {
+    long entries = docket.openEntries();
+    long shelved = entries - inMemory;
+    if (shelved <= 0) {
+      return 0;
     }
-    wakeSome();
-    local.retryDeclined();
-    progress();
-    cases.progressQueued();
-    progress();
-    return local.firstDeclined() <= local.mark() || wakeFrom < FOREVER ? nowMs : scheduler.dueMs();
-  }
-
-  /** A running count of the work of progression. */
-  public long progressionWork() {
-    return cases.work();
-  }
-
-  /** Whether cases have news that they have not been woken for yet. */
-  public boolean hasNewsLeft() {
-    return !cases.areAllWoken();
-  }
-
-  /** See {@link Cases#areBehind}. */
-  public boolean isBehind() {
-    return cases.areBehind();
-  }
-
-  /** See {@link Cases#costly}. */
-  public Map<String, Long> costly() {
-    return cases.costly();
-  }
-
-  /** Whether memory holds far more cases than it should. */
-  public boolean crowded() {
-    return cases.size() > 2L * limits.liveCases;
+    long pages = (long) shelvedEpochs.size() + unrecovered.size();
+    return shelved * (BYTES_AN_ENTRY + docket.openInstances() / entries) + pages * BYTES_A_PAGE;
   }
 
   /**
    * Starts the instances of the next epoch that is not yet declared, and passes over the empty ones
-   * after it that are before {@code end}. Returns its work.
+   * after it that are before {@code end}.
    */
-  public long declareNext(long end) {
-    Batch epoch = journal.read(docket.next());
+  public void declare(Batch epoch, long end) {
     Page page = docket.declare(epoch.epoch(), epoch.events());
     long through = Math.min(epoch.through(), end - 1);
     if (through > epoch.epoch()) {
       docket.declare(through, List.of());
     }
-    if (page == null) {
-      return 1;
-    }
-    if (standIns.havePassed(page.epoch()) && !standIns.havePassed(journal.next() - 1)) {
-      // Without stand-ins it takes far longer, and meanwhile they would pass the next epoch too.
-      unrecovered.put(page.epoch(), page);
-      return 1L + page.size();
-    }
-    Case.Sheet sheet = cases.sheetOf(page);
-    for (int entry = 0; entry < page.size(); entry++) {
-      cases.open(sheet, entry, epoch.events().get(page.index(entry)));
-    }
-    return 1 + progress();
-  }
-
-  /**
-   * Brings one page's entries back into memory, if any are ready. After a restart the newest come
-   * first, since old ones are likely to wait for long in any case.
-   *
-   * @return its work, or 0
-   */
-  public long reopenSome() {
-    // They may pass the limit for new epochs a little, or those would always take the room first.
-    if (cases.bytes() > limits.heapBytes + limits.heapBytes / 8) {
-      return 0;
-    }
-    Long epoch = unrecovered.floorKey(local.mark());
-    if (epoch != null) {
-      Page lost = Objects.requireNonNull(unrecovered.remove(epoch));
-      return reopen(
-          lost, IntStream.range(0, lost.size()).filter(entry -> !cases.holds(lost, entry)));
-    }
-    Shelf.Bundle ready = shelf.takeReady(shouldShelve());
-    return ready == null ? 0 : reopen(ready.page, ready.entries.stream());
-  }
-
-  /** Progresses the cases that have news. Returns its work. */
-  public long progress() {
-    long epoch = docket.next() - 1;
-    if (versionSeen != plans.latestVersion()) {
-      versionSeen = plans.latestVersion();
-      if (plans.compiled().stream().anyMatch(plans::mayRetire)) {
-        wakeAll(epoch);
+    earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
+    evaluator.advanceTo(epoch.epoch());
+    if (page != null) {
+      Sheet sheet = sheetOf(page);
+      for (int entry = 0; entry < page.size(); entry++) {
+        evaluator.open(start(sheet, entry, epoch.events().get(page.index(entry)), true));
       }
     }
-    cases.replaceDissolved(shelf);
-    long work = local.settle() + cases.progressWoken();
-    if (shouldShelve()
-        && epoch
-            > lastShelving
-                + (cases.bytes() > limits.heapBytes / 2 ? 0 : limits.overdueEpochs / 8)) {
-      lastShelving = epoch;
-      // Short of room it cannot wait until a node counts as away, or new epochs would wait too.
-      boolean isUrgent = cases.bytes() > limits.heapBytes / 3;
-      shelveOverdue(
-          epoch
-              - (isUrgent
-                  ? Math.min(Waits.LATE_EPOCHS, limits.overdueEpochs)
-                  : limits.overdueEpochs));
-    } else if (cases.bytes() >= limits.heapBytes && epoch + local.ended() > lastShelvingWhenFull) {
-      // With no room it declares no epochs, and only its ledger tells how late the others are.
-      lastShelvingWhenFull = epoch + local.ended();
-      shelveOverdue(local.ended() - limits.overdueEpochs);
-    }
-    return work;
-  }
-
-  /** The earliest epoch that the verdicts since the last call were decidable at. */
-  public long takeEarliestNews() {
-    return cases.takeEarliestNews();
+    evaluator.advanceTo(through);
   }
 
   /**
-   * Does a slice of the work of saving the cases before an epoch. True once {@link #save} may come.
+   * Reads one page's open entries back from the journal after a restart. The newest come first,
+   * since old ones are likely to wait for long in any case.
+   *
+   * @param settled the last epoch that this node's settler has taken
+   * @return its work, or 0 if there is nothing to do yet
    */
-  public boolean prepareToSave(long oldBefore) {
-    if (saving == null) {
-      saving =
-          new SavedCases(
-              cases, events, oldBefore, docket.next(), SAVED_FOR_A_LIVE_CASE * limits.liveCases);
+  public long recoverSome(long settled) {
+    Long epoch = unrecovered.floorKey(settled);
+    if (epoch == null) {
+      return 0;
     }
-    // Those that wait for an absent node belong on the shelf, and so in the journal.
-    List<Case> slice =
-        saving.nextSlice(
-            limits.workAStep / WORK_A_SAVING,
-            each -> each.overdue(docket.next() - limits.overdueEpochs) == null);
+    Page page = requireNonNull(unrecovered.remove(epoch));
+    evaluator.advanceTo(docket.next() - 1);
+    return reopen(page, IntStream.range(0, page.size()));
+  }
+
+  /** Wakes the instances with no deadline whose rules a new version may have removed. */
+  public void followVersions() {
+    if (versionSeen != plans.latestVersion()) {
+      versionSeen = plans.latestVersion();
+      sheets.values().stream()
+          .filter(sheet -> plans.mayRetire(sheet.plan))
+          .forEach(sheet -> sheet.all().forEach(evaluator::wake));
+    }
+  }
+
+  /** The earliest origin of the news that it has put in the docket since the last call. */
+  public long takeEarliestOrigin() {
+    long origin = earliestOriginMs;
+    earliestOriginMs = Long.MAX_VALUE;
+    return origin;
+  }
+
+  /**
+   * Does a slice of the work of saving the instances before an epoch, up to so many triggering
+   * events. True once {@link #save} may come.
+   */
+  public boolean prepareToSave(long oldBefore, long most) {
+    if (saving == null) {
+      saving = new SavedInstances(events, oldBefore, docket.next(), most);
+    }
+    List<TriggerInstances> slice = saving.nextSlice(sheets);
     // Progress moves their windows on, so that they read as little of the past as they can.
-    slice.forEach(each -> each.wake(docket.next() - 1));
-    progress();
-    slice.stream().filter(each -> !each.isClosed()).forEach(saving::write);
+    slice.forEach(evaluator::wake);
+    evaluator.progress(Long.MAX_VALUE);
+    slice.stream().filter(each -> each.open > 0).forEach(saving::write);
     return saving.isWhole();
   }
 
   /**
-   * Writes the old cases. The others are cheaper to recompute.
+   * Writes the old instances. The others are cheaper to recompute.
    *
+   * @param isClosed whether the node has closed, and all its epochs have been taken
    * @return the first epoch that an owner recovering from this could ask any node about
    */
-  public long save(ByteWriter out) {
-    long[] floor = {
-      local.mark() == FOREVER && docket.next() >= journal.next()
-          ? FOREVER
-          : plans.firstReadFrom(docket.next())
-    };
-    floor[0] = Math.min(floor[0], Objects.requireNonNull(saving).finish(out));
+  public long save(ByteWriter out, boolean isClosed) {
+    long floor =
+        isClosed && docket.next() >= journal.next() ? FOREVER : plans.firstReadFrom(docket.next());
+    SavedInstances saved = requireNonNull(saving);
+    floor = Math.min(floor, saved.finish(out));
     saving = null;
-    cases.visitBefore(
-        FOREVER,
-        each -> {
-          if (!each.checkpointed && each.anchor() < floor[0] + plans.lookBack()) {
-            floor[0] = Math.min(floor[0], plans.firstReadFrom(each.anchor()));
-          }
-          return true;
-        });
-    for (var bundles : shelf.bySource().values()) {
-      floor[0] = Math.min(floor[0], plans.firstReadFrom(bundles.firstKey()));
+    for (Sheet sheet : sheets.values()) {
+      if (sheet.all().stream().anyMatch(each -> !each.isCheckpointed)) {
+        floor = Math.min(floor, plans.firstReadFrom(sheet.page.epoch()));
+        break;
+      }
     }
-    return unrecovered.isEmpty()
-        ? floor[0]
-        : Math.min(floor[0], plans.firstReadFrom(unrecovered.firstKey()));
+    for (NavigableMap<Long, ?> epochs : List.of(shelvedEpochs, unrecovered)) {
+      floor = epochs.isEmpty() ? floor : Math.min(floor, plans.firstReadFrom(epochs.firstKey()));
+    }
+    return floor;
   }
 
-  /** Takes up the cases of a checkpoint that the docket still has open. */
+  /** Takes up the instances of a checkpoint that the docket still has open. */
   public void load(ByteReader in) {
-    SavedCases.load(in, cases, docket, plans, events);
-    progress();
-  }
-
-  /** Counts the instances whose progress marks are late. */
-  public Waits waits() {
-    Waits waits = shelf.waits().copy();
-    long late = docket.next() - Waits.LATE_EPOCHS;
-    if (!cases.awaitAMarkBefore(late)) {
-      return waits; // So on a healthy cluster a look costs nothing, however many cases are open.
-    }
-    Set<Source> awaited = new ObjectArraySet<>();
-    cases.visitBefore(
-        late,
-        each -> {
-          awaited.clear();
-          for (Obligation[] strand : each.obligations) {
-            for (Obligation obligation : strand) {
-              boolean isDeclined = obligation.declined() != null && !obligation.isReleased();
-              if ((isDeclined ? obligation.resume() : obligation.due()) < late
-                  && awaited.add(obligation.source())) {
-                waits.addEntry(
-                    obligation.source(), each.sheet.plan, each.sheet.page, each.entry, 1);
-              }
+    SavedInstances.load(
+        in,
+        docket,
+        plans,
+        events,
+        (page, entry, trigger, residuals) -> {
+          TriggerInstances loaded = start(sheetOf(page), entry, trigger, false);
+          loaded.isCheckpointed = true;
+          for (int slot = 0; slot < residuals.length; slot++) {
+            if (loaded.rules[slot] != null) {
+              loaded.setResidual(slot, requireNonNull(residuals[slot]));
             }
           }
-          return true;
+          evaluator.open(loaded);
         });
-    return waits;
   }
 
-  private boolean shouldShelve() {
-    return cases.size() > limits.liveCases || cases.bytes() > limits.heapBytes / 4;
+  int node() {
+    return node;
   }
 
-  private void wakeSome() {
-    if (wakeFrom == FOREVER) {
-      return;
+  void decide(Page page, int entry, int slot, Verdict verdict, @Nullable Evidence evidence) {
+    earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
+    docket.decide(page, entry, slot, verdict, evidence);
+  }
+
+  /** Adds a group that has been closed to one of these items, or to a new one. */
+  void shelve(TriggerInstances group, List<Shelf.Item> items) {
+    Page page = group.sheet.page;
+    ShelvedEntries shelved = null;
+    for (Shelf.Item item : items) {
+      shelved = item instanceof ShelvedEntries some && some.page.equals(page) ? some : shelved;
     }
-    long from = wakeFrom;
-    long[] left = {limits.workAStep / WORK_A_WAKING};
-    wakeFrom = FOREVER;
-    cases.visit(
-        from,
-        FOREVER,
-        each -> {
-          if (left[0]-- <= 0 && each.anchor() > from) {
-            wakeFrom = each.anchor();
-            return false;
-          }
-          each.wake(each.anchor());
-          return true;
-        });
+    if (shelved == null) {
+      shelved = new ShelvedEntries(page);
+      items.add(shelved);
+    }
+    shelved.entries.add(group.entry);
+    group.countWaits(0, 0, shelved.byRule);
   }
 
-  private void wakeAll(long newsEpoch) {
-    cases.visitBefore(
-        FOREVER,
-        each -> {
-          each.wake(newsEpoch);
-          return true;
-        });
+  private Sheet sheetOf(Page page) {
+    return sheets.computeIfAbsent(page.epoch(), _ -> new Sheet(page));
   }
 
-  /** Goes on from where it left off, since long deadlines can keep millions that must stay. */
-  private void shelveOverdue(long dueBefore) {
-    long from = Math.min(shelvingFrom, dueBefore);
-    int[] passedOver = {0};
-    boolean anyTooCostly = cases.haveCostlyBacklog();
-    shelvingFrom = Long.MIN_VALUE;
-    cases.visit(
-        from,
-        dueBefore,
-        each -> {
-          Obligation costly = anyTooCostly ? each.tooCostly() : null;
-          Obligation awaited = costly != null ? costly : each.overdue(dueBefore);
-          if (awaited != null && !each.checkpointed) {
-            shelf.put(each, awaited);
-            cases.close(each);
-          } else if (++passedOver[0] > MOST_PASSED_OVER && each.anchor() > from) {
-            shelvingFrom = each.anchor();
-            return false;
-          }
-          return shouldShelve();
-        });
+  private TriggerInstances start(Sheet sheet, int entry, Event trigger, boolean partsMayTravel) {
+    Page page = sheet.page;
+    @Nullable RulePlan[] rules = new RulePlan[page.slots(entry)];
+    for (int slot = 0; slot < rules.length; slot++) {
+      rules[slot] =
+          page.isOpen(entry, slot) ? sheet.plan.rules().get(page.rule(entry, slot)) : null;
+    }
+    var started = new TriggerInstances(sheet, entry, trigger, rules);
+    if (partsMayTravel) {
+      evaluator.chooseSubformulas(started);
+    }
+    sheet.entries[entry] = started;
+    sheet.size++;
+    inMemory++;
+    return started;
   }
 
   private long reopen(Page page, IntStream entries) {
-    boolean saved = page.epoch() >= journal.first() && page.epoch() < journal.next();
+    Sheet known = sheets.get(page.epoch());
+    int[] missing =
+        !page.isOpen()
+            ? new int[0]
+            : entries
+                .filter(
+                    entry -> page.isOpen(entry) && (known == null || known.entries[entry] == null))
+                .distinct()
+                .toArray();
+    boolean saved =
+        missing.length > 0 && page.epoch() >= journal.first() && page.epoch() < journal.next();
     List<Event> epoch = saved ? journal.read(page.epoch()).events() : List.of();
-    for (int entry : entries.filter(page::isOpen).toArray()) {
+    for (int entry : missing) {
       int index = page.index(entry);
       if (index < epoch.size() && docket.triggers(page, entry, epoch.get(index))) {
-        cases.endAbandoned(page, entry, epoch.get(index));
-        if (page.isOpen(entry)) {
-          cases.open(cases.sheetOf(page), entry, epoch.get(index));
-        }
+        evaluator.open(start(sheetOf(page), entry, epoch.get(index), true));
       } else {
         giveUp(page, entry);
       }
     }
-    return 1 + epoch.size() + progress();
+    return 1L + epoch.size() + missing.length;
   }
 
   /**
@@ -431,7 +325,7 @@ public final class EventOwner {
   private void giveUp(Page page, int entry) {
     for (int slot = 0; slot < page.slots(entry); slot++) {
       if (page.isOpen(entry, slot)) {
-        docket.decide(page, entry, slot, Verdict.UNDECIDED, new Evidence(null, Reasons.LOST));
+        decide(page, entry, slot, Verdict.UNDECIDED, new Evidence(null, Reasons.LOST));
       }
     }
   }

@@ -1,30 +1,33 @@
 package obligo.monitor.owner;
 
+import static java.util.stream.Collectors.joining;
 import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import obligo.model.Epochs;
 import obligo.model.Verdict;
 import obligo.monitor.logic.Knowledge;
 import obligo.monitor.logic.Sightings;
 import obligo.monitor.logic.Term;
 import obligo.monitor.logic.Witness;
+import obligo.monitor.plan.AtomProbe;
 import obligo.monitor.plan.Plan;
-import obligo.monitor.plan.Probe;
 import obligo.monitor.plan.RulePlan;
-import obligo.monitor.survey.Statement;
+import obligo.monitor.plan.Subformula;
 
 /**
- * Says in a line what was sighted for an instance, such as "no capture; release at +4". Epochs
- * count from the instance's own, so that lines repeat and cost the log little.
+ * Says in a line what was seen for an instance, such as "no capture; release at +4". Epochs count
+ * from the instance's own, so that lines repeat and cost the log little.
  */
 final class Reasons {
   static final String RETIRED = "the rule was changed or removed";
   static final String ABANDONED = "the rule was changed or removed while it was too costly";
   static final String LOST = "the triggering event was lost with a disk";
+
   private static final int MOST_ITEMS = 4;
 
   private Reasons() {}
@@ -39,24 +42,28 @@ final class Reasons {
 
   static String of(Plan plan, RulePlan rule, Knowledge knowledge, long anchor, boolean undecided) {
     long first = anchor + rule.reach().first();
-    long last = Epochs.plus(anchor, rule.reach().last());
+    long last = plus(anchor, rule.reach().last());
     List<String> nodes = plan.version().ruleSet().topology().nodes();
     Set<String> parts = new LinkedHashSet<>();
     for (int id : rule.probes()) {
-      Probe probe = plan.probes().get(id);
       Witness[] witnesses = knowledge.witnesses(id);
+      if (!(plan.probe(id) instanceof AtomProbe probe)) {
+        parts.add(describe(plan, (Subformula) plan.probe(id), witnesses[0]));
+        continue;
+      }
       List<String> found = new ArrayList<>();
       for (Witness witness : witnesses) {
-        String node = nameOf(witness, nodes);
+        int node = ((Answers.Testimony) witness).node;
+        String name = node == Answers.Testimony.SEVERAL ? "a member" : nodes.get(node);
         // What a settler has trimmed looks like a gap too, so name gaps only where they matter.
         if (undecided
             && parts.size() <= MOST_ITEMS
             && witness.gaps().meets(Math.max(0, first), last)) {
-          parts.add(node + " has a gap or is closed");
+          parts.add(name + " has a gap or is closed");
         }
         for (long epoch : epochs(witness.sightings(), probe, first, last)) {
           found.add(
-              (witnesses.length > 1 ? node + " " : "")
+              (witnesses.length > 1 ? name + " " : "")
                   + (epoch < anchor ? "" : "+")
                   + (epoch - anchor));
         }
@@ -67,25 +74,32 @@ final class Reasons {
     return listed(new ArrayList<>(parts), "; ");
   }
 
-  private static String nameOf(Witness witness, List<String> nodes) {
-    if (witness instanceof Statement statement) {
-      return nodes.get(statement.node());
-    }
-    Source source = ((Obligation) witness).source();
-    return source.isGroup() ? "a member" : nodes.get(source.node());
+  private static String describe(Plan plan, Subformula part, Witness answer) {
+    String names =
+        Arrays.stream(part.body().probes())
+            .mapToObj(id -> ((AtomProbe) plan.probe(id)).name())
+            .distinct()
+            .collect(joining(", "));
+    String truth =
+        answer.through() < FOREVER
+            ? "open"
+            : answer.sightings().size() > 0
+                ? "true"
+                : answer.gaps().isEmpty() ? "false" : "unknown, for a gap or a close";
+    return "the part about " + names + " is " + truth;
   }
 
   /** The epochs of the probe's events, or those from which its state was on. */
-  private static List<Long> epochs(Sightings sightings, Probe probe, long first, long last) {
+  private static List<Long> epochs(Sightings sightings, AtomProbe probe, long first, long last) {
     List<Long> epochs = new ArrayList<>();
     for (int i = 0; i < sightings.size(); i++) {
       long epoch = sightings.epoch(i);
-      if (probe.target() instanceof Probe.StateKey) {
+      if (probe.index().ofState()) {
         long end = i + 1 < sightings.size() ? sightings.epoch(i + 1) : FOREVER;
         if (sightings.amount(i) == Sightings.ON && end > first && epoch <= last) {
           epochs.add(Math.max(epoch, first));
         }
-      } else if (sightings.probe(i) == probe.id() && epoch >= first && epoch <= last) {
+      } else if (epoch >= first && epoch <= last) {
         for (int times = Math.min(sightings.amount(i), MOST_ITEMS + 1); times > 0; times--) {
           epochs.add(epoch);
         }

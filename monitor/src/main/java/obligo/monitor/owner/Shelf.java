@@ -1,90 +1,133 @@
 package obligo.monitor.owner;
 
-import java.util.BitSet;
+import static java.util.Objects.requireNonNull;
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import obligo.monitor.plan.Plan;
-import obligo.verdicts.docket.Page;
-import org.jspecify.annotations.Nullable;
+import obligo.monitor.plan.NodeSet;
 
 /**
- * Open entries that have left memory because the node that they wait for is away. Their events stay
- * in the journal, and they start afresh when that node has come as far as they need.
+ * What waits for nodes that are far behind, until one of them is near enough to be asked. A group
+ * of instances that waits for nothing else has left memory, and takes a few bytes here.
  */
 final class Shelf {
-  /** Entries of one page that wait for one node. */
-  static final class Bundle {
-    final Page page;
-    final Plan plan;
-    final BitSet entries = new BitSet(0);
-    long due = Long.MAX_VALUE;
+  /** Instances that have left the evaluator. */
+  interface Item {
+    /** Gives them back to it. Returns its work. */
+    long resume(InstanceEvaluator evaluator);
 
-    Bundle(Page page, Plan plan) {
-      this.page = page;
-      this.plan = plan;
+    void countWaits(long watermark, long late, Map<String, Long> byRule);
+  }
+
+  /** A group that could not be read from the journal again, and so is kept, without its answers. */
+  record KeptGroup(InstanceGroup group) implements Item {
+    @Override
+    public long resume(InstanceEvaluator evaluator) {
+      if (!group.isLive && group.open > 0) {
+        evaluator.open(group);
+      }
+      return 1;
+    }
+
+    @Override
+    public void countWaits(long watermark, long late, Map<String, Long> byRule) {
+      group.countWaits(watermark, late, byRule);
     }
   }
 
-  private final Map<Source, NavigableMap<Long, Bundle>> bySource = new LinkedHashMap<>();
-  private final Waits waits = new Waits();
+  private static final class Section {
+    final WaitQueue parked;
+    final NavigableMap<Long, List<Item>> items = new TreeMap<>();
 
-  long size() {
-    return bySource.values().stream()
-        .flatMap(bundles -> bundles.values().stream())
-        .mapToLong(bundle -> bundle.entries.cardinality())
-        .sum();
+    Section(NodeSet nodes) {
+      parked = new WaitQueue(nodes, null, false);
+    }
+
+    long firstWanted() {
+      return Math.min(parked.firstDue(), items.isEmpty() ? Long.MAX_VALUE : items.firstKey());
+    }
   }
 
-  Map<Source, NavigableMap<Long, Bundle>> bySource() {
-    return bySource;
+  private final Laggards laggards;
+  private final Map<NodeSet, Section> sections = new LinkedHashMap<>();
+
+  Shelf(Laggards laggards) {
+    this.laggards = laggards;
   }
 
-  /** Kept as entries come and go. None of their instances is decided while they are here. */
-  Waits waits() {
-    return waits;
+  boolean isEmpty() {
+    return sections.isEmpty();
   }
 
-  void put(Case leaving, Obligation awaited) {
-    var bundles = bySource.computeIfAbsent(awaited.source(), _ -> new TreeMap<>());
-    Bundle bundle =
-        bundles.computeIfAbsent(
-            leaving.anchor(), _ -> new Bundle(leaving.sheet.page, leaving.sheet.plan));
-    bundle.entries.set(leaving.entry);
-    bundle.due = Math.min(bundle.due, awaited.lateAfter());
+  /** Keeps the dependency of a live group, whose obligation has not been sent. */
+  void park(Dependency dependency) {
+    OwnedObligation parked = dependency.obligation;
+    sectionOf(parked.nodes()).parked.add(dependency, parked.from());
+  }
 
-    waits.addEntry(awaited.source(), bundle.plan, bundle.page, leaving.entry, 1);
-    awaited.source().awaitForShelf(bundles.firstEntry().getValue().due);
+  void add(NodeSet nodes, long from, Item item) {
+    itemsAt(nodes, from).add(item);
+  }
+
+  /** The items that wait for these nodes to be near this epoch. More may be added to the list. */
+  List<Item> itemsAt(NodeSet nodes, long from) {
+    return sectionOf(nodes).items.computeIfAbsent(from, _ -> new ArrayList<>(1));
   }
 
   /**
-   * A bundle whose node has caught up with it, oldest first.
-   *
-   * @param isShortOfRoom if so, none is ready whose node still has costly obligations to work off
+   * Resumes some of what can be, oldest first, and has the laggards say when the rest can. Returns
+   * its work, or 0. Parked obligations are sent even if there is no room, since their answers make
+   * some.
    */
-  @Nullable Bundle takeReady(boolean isShortOfRoom) {
-    for (var sources = bySource.entrySet().iterator(); sources.hasNext(); ) {
-      var entry = sources.next();
-      Source source = entry.getKey();
-      var bundles = entry.getValue();
-      if (source.isDissolved()
-          || (!source.congested()
-              && !(isShortOfRoom && source.hasCostlyBacklog())
-              && source.mark() >= bundles.firstEntry().getValue().due)) {
-        Bundle ready = bundles.pollFirstEntry().getValue();
-
-        ready.entries.stream()
-            .forEach(each -> waits.addEntry(source, ready.plan, ready.page, each, -1));
-        source.awaitForShelf(
-            bundles.isEmpty() ? Long.MAX_VALUE : bundles.firstEntry().getValue().due);
-        if (bundles.isEmpty()) {
-          sources.remove();
-          waits.remove(source);
+  long resumeSome(InstanceEvaluator evaluator, long budget, boolean hasRoom) {
+    long work = 0;
+    sections.values().removeIf(section -> section.firstWanted() == Long.MAX_VALUE);
+    for (Section section : List.copyOf(sections.values())) {
+      NodeSet nodes = section.parked.nodes;
+      long limit = nodes.stream().mapToLong(laggards::limitOf).max().orElseThrow();
+      for (; work < budget && section.parked.firstDue() <= Math.min(limit, FOREVER); work++) {
+        evaluator.unpark(requireNonNull(section.parked.poll(limit)));
+      }
+      while (hasRoom
+          && work < budget
+          && !section.items.isEmpty()
+          && section.items.firstKey() <= limit) {
+        for (Item item : section.items.pollFirstEntry().getValue()) {
+          work += item.resume(evaluator);
         }
-        return ready;
+      }
+      long wanted = hasRoom ? section.firstWanted() : section.parked.firstDue();
+      if (wanted > limit) {
+        nodes.stream().forEach(node -> laggards.want(node, wanted));
       }
     }
-    return null;
+    return work;
+  }
+
+  void countWaits(long late, Waits waits) {
+    sections.forEach(
+        (nodes, section) -> {
+          long watermark = nodes.stream().mapToLong(laggards::watermarkOf).min().orElseThrow();
+          Map<String, Long> byRule = new HashMap<>();
+          section
+              .items
+              .values()
+              .forEach(items -> items.forEach(item -> item.countWaits(watermark, late, byRule)));
+          section.parked.forEachDueBefore(
+              FOREVER, each -> each.group.countWaits(watermark, late, byRule));
+          nodes.stream()
+              .filter(laggards::contains)
+              .forEach(node -> waits.add(node, laggards.watermarkOf(node), byRule));
+        });
+  }
+
+  private Section sectionOf(NodeSet nodes) {
+    return sections.computeIfAbsent(nodes, Section::new);
   }
 }

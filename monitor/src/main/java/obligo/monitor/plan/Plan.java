@@ -1,41 +1,196 @@
 package obligo.monitor.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.language.FieldTest;
+import obligo.language.Literal;
 import obligo.language.Rule;
 import obligo.language.Rulebook.Version;
-import obligo.monitor.logic.Forms;
+import obligo.language.Trigger;
+import obligo.model.Event;
+import obligo.model.EventType;
+import obligo.model.Field;
+import obligo.model.FieldType;
 import obligo.monitor.logic.Operands;
+import obligo.monitor.logic.Term;
+import obligo.monitor.logic.Terms;
 
-/**
- * One version, compiled. Rules, probes and operands each sit at the place of their number.
- *
- * @param strands that of each probe
- * @param bounded whether every rule has a deadline
- */
-public record Plan(
-    Version version,
-    List<RulePlan> rules,
-    Forms forms,
-    List<Probe> probes,
-    Strand[] strands,
-    List<Operands> operands,
-    Map<Operands, Integer> operandIds,
-    StandingProbes standing,
-    boolean bounded) {
+/** One version of the rules, compiled. Any thread may use it. */
+public final class Plan {
+  /** A value of two words: a uuid, or the digest of a text. */
+  public record WideValue(long high, long low) {}
+
+  private record Variant(RulePlan rule, int travelling) {}
+
+  private final Version version;
+  private final Digests digests;
+  private final List<RulePlan> rules;
+  private final Probe[] probes;
+  private final List<Index> indexes;
+  private final Map<Index, Integer> indexNumbers = new HashMap<>();
+  private final int joins;
+  private final List<Operands> operands;
+  private final Map<Operands, Integer> operandIds;
+  private final Requests requests;
+  private final Map<Variant, RulePlan> variants = new ConcurrentHashMap<>();
+  private final List<List<Field>> boundTexts = new ArrayList<>();
+  private final List<WideValue> constants = new ArrayList<>();
+  private final Map<WideValue, Integer> constantNumbers = new HashMap<>();
+  private final boolean bounded;
+
+  Plan(
+      Version version,
+      Digests digests,
+      List<RulePlan> rules,
+      List<Probe> probes,
+      List<Index> indexes,
+      int joins,
+      Map<Operands, Integer> operandIds,
+      Requests requests) {
+    this.version = version;
+    this.digests = digests;
+    this.rules = List.copyOf(rules);
+    this.probes = probes.toArray(Probe[]::new);
+    this.indexes = indexes;
+    this.joins = joins;
+    this.operands = List.copyOf(operandIds.keySet());
+    this.operandIds = operandIds;
+    this.requests = requests;
+    this.bounded = rules.stream().allMatch(rule -> rule.reach().bounded());
+    indexes.forEach(index -> indexNumbers.put(index, indexNumbers.size()));
+    version.ruleSet().schema().types().forEach(_ -> boundTexts.add(new ArrayList<>()));
+    version.ruleSet().rules().forEach(this::noteValues);
+  }
+
+  public Version version() {
+    return version;
+  }
+
+  public List<RulePlan> rules() {
+    return rules;
+  }
 
   /** A rule as it was written. */
   public Rule written(int rule) {
     return version.ruleSet().rules().get(rule);
   }
 
+  public int probes() {
+    return probes.length;
+  }
+
+  public Probe probe(int number) {
+    return probes[number];
+  }
+
+  public List<Index> indexes() {
+    return indexes;
+  }
+
+  public int numberOf(Index index) {
+    return requireNonNull(indexNumbers.get(index));
+  }
+
+  /** How many joins there are. */
+  public int joins() {
+    return joins;
+  }
+
+  public List<Operands> operands() {
+    return operands;
+  }
+
   public int numberOf(Operands sides) {
-    return Objects.requireNonNull(operandIds.get(sides));
+    return requireNonNull(operandIds.get(sides));
+  }
+
+  /** The texts and uuids that the rules name. A message can refer to one by its place here. */
+  public List<WideValue> constants() {
+    return constants;
+  }
+
+  /** Its place among the {@link #constants}, or -1. */
+  public int numberOf(WideValue value) {
+    return constantNumbers.getOrDefault(value, -1);
+  }
+
+  /** Whether every rule has a deadline. */
+  public boolean bounded() {
+    return bounded;
+  }
+
+  public long[] bindingsOf(Event trigger) {
+    EventType type = version.ruleSet().schema().types().get(trigger.type());
+    return Bindings.of(trigger, type, boundTexts.get(trigger.type()), digests);
+  }
+
+  /** A rule of which some subformulas travel whole: those whose bits are set. */
+  public RulePlan variant(RulePlan rule, int travelling) {
+    return variants.computeIfAbsent(new Variant(rule, travelling), this::compile);
   }
 
   /** How many epochs before its own an instance can read. */
   long lookBack() {
     return rules.stream().mapToLong(rule -> Math.max(0, -rule.reach().first())).max().orElse(0);
+  }
+
+  private RulePlan compile(Variant variant) {
+    Subformula[] all = variant.rule.subformulas();
+    List<Subformula> parts =
+        IntStream.range(0, all.length)
+            .filter(i -> (variant.travelling >> i & 1) == 1)
+            .mapToObj(i -> all[i])
+            .toList();
+    return requests.compile(withPlaceholders(variant.rule.term(), parts), true, parts);
+  }
+
+  private static Term withPlaceholders(Term term, List<Subformula> parts) {
+    for (Subformula part : parts) {
+      if (part.body().term().equals(term)) {
+        return part.placeholder();
+      }
+    }
+    return switch (term) {
+      case Term.And(var all) ->
+          Terms.and(all.stream().map(it -> withPlaceholders(it, parts)).toList());
+      case Term.Or(var any) ->
+          Terms.or(any.stream().map(it -> withPlaceholders(it, parts)).toList());
+      default -> term;
+    };
+  }
+
+  private void noteValues(Rule rule) {
+    Stream<FieldTest> tests = rule.formula().atoms().flatMap(atom -> atom.tests().stream());
+    Trigger.OnEvent event = rule.trigger() instanceof Trigger.OnEvent it ? it : null;
+    Stream.concat(tests, event == null ? Stream.empty() : event.tests().stream())
+        .forEach(
+            test -> {
+              switch (test) {
+                case FieldTest.Constant constant -> noteConstant(constant.value());
+                case FieldTest.OneOf oneOf -> oneOf.values().forEach(this::noteConstant);
+                case FieldTest.Bound(_, _, Field field) -> {
+                  List<Field> texts = boundTexts.get(requireNonNull(event).type().id());
+                  if (field.type() == FieldType.TEXT && !texts.contains(field)) {
+                    texts.add(field);
+                  }
+                }
+              }
+            });
+  }
+
+  private void noteConstant(Literal literal) {
+    long[] words = digests.wordsOf(literal);
+    if (words.length == 2
+        && constantNumbers.putIfAbsent(new WideValue(words[0], words[1]), constants.size())
+            == null) {
+      constants.add(new WideValue(words[0], words[1]));
+    }
   }
 }

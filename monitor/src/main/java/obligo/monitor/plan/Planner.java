@@ -1,210 +1,180 @@
 package obligo.monitor.plan;
 
-import static obligo.model.Epochs.FOREVER;
-import static obligo.model.Epochs.plus;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
-import obligo.language.Comparison;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
+import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
 import obligo.model.EventType;
 import obligo.model.Field;
-import obligo.monitor.logic.Forms;
 import obligo.monitor.logic.Operands;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
 import obligo.monitor.logic.Terms;
-import obligo.monitor.plan.Need.Order;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Compiles one version. Rules that ask the same thing get the same probe, whatever their deadlines.
- */
+/** Compiles one version of the rules. */
 final class Planner {
-  private record Identity(Strand strand, Probe.Target target, Need.Family family) {}
+  /**
+   * A subformula is asked again from its start if its settler restarts, so journals must keep all
+   * that it reads until it is decided. Rules with later deadlines therefore ask for atoms.
+   */
+  private static final long LONGEST_TRAVELLING_RULE = 1024;
+
+  private static final int MOST_SUBFORMULAS = 8;
+
+  /** A rule that counts this high was written for events that come about as often. */
+  private static final long HIGH_COUNT = 8;
 
   private record Shape(@Nullable EventType trigger, Formula formula) {}
 
-  /** The epochs at which a part of a formula is judged, counted from the instance's own. */
-  private record Scope(
-      Lowering atoms,
-      @Nullable EventType trigger,
-      long first,
-      long last,
-      boolean outermost,
-      boolean everyMark) {
-    Scope within(Term.Claim claim, long from, long to) {
-      return new Scope(
-          atoms,
-          trigger,
-          first + from,
-          plus(last, to),
-          false,
-          everyMark || Interplay.needsEveryMark(claim, atoms));
-    }
-  }
-
-  private final BiFunction<Integer, List<Field>, KeyIndex> indexes;
-  private final Map<Identity, Integer> probeIds = new HashMap<>();
-  private final List<Probe> probes = new ArrayList<>();
-  private final Map<Strand, Strand> strands = new HashMap<>();
-  private final Map<Operands, Integer> operandIds = new HashMap<>();
+  private final Version version;
+  private final Digests digests;
+  private final ProbeTable table;
+  private final Map<Operands, Integer> operandIds = new LinkedHashMap<>();
   private final List<Operands> operands = new ArrayList<>();
-  private final Map<Shape, RulePlan> compiled = new HashMap<>();
+  private final Map<Term, Subformula> subformulas = new LinkedHashMap<>();
+  private final List<AtomProbe> atoms;
+  private final Requests requests;
+  private final Map<Shape, Term> terms = new LinkedHashMap<>();
 
-  Planner(BiFunction<Integer, List<Field>, KeyIndex> indexes) {
-    this.indexes = indexes;
+  Planner(Version version, Digests digests, Function<Index.Definition, Index> sharedIndexes) {
+    this.version = version;
+    this.digests = digests;
+    table = new ProbeTable(version.ruleSet().rules(), digests);
+    version.ruleSet().rules().forEach(rule -> terms.computeIfAbsent(shapeOf(rule), this::lower));
+    atoms = table.compile(sharedIndexes);
+    requests = new Requests(version.number(), atoms, table.indexes());
   }
 
-  Plan plan(Version version) {
-    List<RulePlan> rules = version.ruleSet().rules().stream().map(this::compile).toList();
-    Broadening.addTo(probes);
-    Strand[] byProbe = probes.stream().map(Probe::strand).toArray(Strand[]::new);
-    var numbers = new IdentityHashMap<Strand, Integer>();
-    Arrays.stream(byProbe).forEach(strand -> numbers.putIfAbsent(strand, numbers.size()));
-    int[] strandOf = Arrays.stream(byProbe).mapToInt(numbers::get).toArray();
-    List<Term> terms = rules.stream().map(RulePlan::term).toList();
+  Plan plan() {
+    Map<Shape, RulePlan> compiled = new HashMap<>();
+    terms.forEach((shape, term) -> compiled.put(shape, compile(shape.trigger, term)));
+    List<RulePlan> rules = new ArrayList<>();
+    for (Rule rule : version.ruleSet().rules()) {
+      RulePlan plan = requireNonNull(compiled.get(shapeOf(rule)));
+      Arrays.stream(plan.subformulas()).forEach(part -> part.rules().add(rules.size()));
+      rules.add(plan);
+    }
+    List<Probe> probes = new ArrayList<>(atoms);
+    probes.addAll(subformulas.values());
     return new Plan(
-        version,
-        rules,
-        new Forms(terms, probes.size(), probe -> strandOf[probe]),
-        probes,
-        byProbe,
-        operands,
-        operandIds,
-        StandingProbes.among(probes),
-        rules.stream().allMatch(rule -> rule.reach().bounded()));
+        version, digests, rules, probes, table.indexes(), table.joins(), operandIds, requests);
   }
 
-  private RulePlan compile(Rule rule) {
+  private static Shape shapeOf(Rule rule) {
     EventType trigger = rule.trigger() instanceof Trigger.OnEvent event ? event.type() : null;
-    return compiled.computeIfAbsent(new Shape(trigger, rule.formula()), this::compile);
+    return new Shape(trigger, rule.formula());
   }
 
-  private RulePlan compile(Shape shape) {
+  private Term lower(Shape shape) {
     Lowering lowering = new Lowering();
-    Term term =
-        place(lowering.lower(shape.formula), new Scope(lowering, shape.trigger, 0, 0, true, false));
-    IntStream.Builder read = IntStream.builder();
-    Reach.probes(term, read);
-    int[] ids = read.build().distinct().toArray();
-    Strand[] along =
-        Arrays.stream(ids)
-            .mapToObj(id -> probes.get(id).strand())
-            .distinct()
-            .toArray(Strand[]::new);
-    return new RulePlan(term, Reach.of(term), ids, along);
+    Term term = withProbes(lowering.lower(shape.formula), lowering, shape.trigger);
+    Reads.of(term).forEach(table::note);
+    return term;
   }
 
-  /** Puts a probe in the place of each atom. */
-  private Term place(Term term, Scope scope) {
+  /** Puts the number of a probe in the place of each atom's. */
+  private Term withProbes(Term term, Lowering lowering, @Nullable EventType trigger) {
+    UnaryOperator<Operands> inside =
+        sides ->
+            shared(
+                new Operands(
+                    withProbes(sides.hold(), lowering, trigger),
+                    withProbes(sides.goal(), lowering, trigger)));
     return Terms.mapClaims(
         term,
         claim ->
             switch (claim) {
               case Term.Count(int atom, long from, long to, long least) ->
-                  new Term.Count(probe(atom, scope, from, to, least), from, to, least);
+                  new Term.Count(
+                      table.number(trigger, lowering.atom(atom), false), from, to, least);
               case Term.Nodes(int atom, boolean ofState, long at, long least) ->
-                  new Term.Nodes(probe(atom, scope, at, at, 1), ofState, at, least);
+                  new Term.Nodes(
+                      table.number(trigger, lowering.atom(atom), true), ofState, at, least);
               case Term.Until(var sides, long at, long from, long to) ->
-                  new Term.Until(place(sides, scope.within(claim, at, to)), at, from, to);
-              case Term.Unless(var sides, long at) ->
-                  new Term.Unless(place(sides, scope.within(claim, at, FOREVER)), at);
+                  new Term.Until(inside.apply(sides), at, from, to);
+              case Term.Unless(var sides, long at) -> new Term.Unless(inside.apply(sides), at);
               case Term.Since(var sides, long at, long from, long to) ->
-                  new Term.Since(place(sides, scope.within(claim, at - to, at)), at, from, to);
+                  new Term.Since(inside.apply(sides), at, from, to);
             });
   }
 
-  private Operands place(Operands sides, Scope scope) {
-    Operands placed = new Operands(place(sides.hold(), scope), place(sides.goal(), scope));
-    int id = operandIds.computeIfAbsent(placed, _ -> operands.size());
+  private Operands shared(Operands sides) {
+    int id = operandIds.computeIfAbsent(sides, _ -> operands.size());
     if (id == operands.size()) {
-      operands.add(placed);
+      operands.add(sides);
     }
     return operands.get(id);
   }
 
-  private int probe(int atomNumber, Scope scope, long from, long to, long least) {
-    int enough = (int) Math.min(least, Integer.MAX_VALUE);
-    Need need;
-    if (scope.trigger() == null) {
-      need = new Need(0, FOREVER, Order.EACH_EPOCH, enough, scope.everyMark());
-    } else if (scope.outermost()) {
-      need = new Need(from, to, from < 0 && to <= 0 ? Order.LATEST : Order.EARLIEST, enough, false);
-    } else {
-      need =
-          new Need(
-              scope.first() + from,
-              plus(scope.last(), to),
-              Order.EACH_EPOCH,
-              enough,
-              scope.everyMark());
+  private RulePlan compile(@Nullable EventType trigger, Term term) {
+    List<Term> parts = new ArrayList<>();
+    if (trigger != null && Reach.of(term).last() <= LONGEST_TRAVELLING_RULE) {
+      findParts(term, parts);
     }
-    return switch (scope.atoms().atom(atomNumber)) {
-      case Formula.EventAtom atom -> eventProbe(atom, scope.trigger(), need);
-      case Formula.StateAtom atom -> {
-        Probe.Target target = new Probe.StateKey(atom.state(), atom.tests());
-        Strand strand =
-            new Strand(
-                scope.trigger(),
-                atom.place(),
-                List.of(),
-                List.of(),
-                List.of(target, need.family()));
-        yield share(atom.state().name(), strand, target, need);
-      }
-    };
+    List<Subformula> travelling =
+        parts.stream()
+            .distinct()
+            .limit(MOST_SUBFORMULAS)
+            .map(part -> subformula(requireNonNull(trigger), part))
+            .toList();
+    return requests.compile(term, trigger != null, travelling);
   }
 
-  /**
-   * The key is what must equal fields of the trigger, or failing that, what must equal constants.
-   */
-  private int eventProbe(Formula.EventAtom atom, @Nullable EventType trigger, Need need) {
-    List<FieldTest.Bound> bound =
-        only(FieldTest.Bound.class, atom.tests()).stream()
-            .filter(test -> test.comparison() == Comparison.EQUAL)
-            .sorted(Comparator.comparing(test -> test.triggerField().name()))
-            .toList();
-    List<FieldTest.Constant> constant =
-        only(FieldTest.Constant.class, atom.tests()).stream()
-            .filter(test -> bound.isEmpty() && test.comparison() == Comparison.EQUAL)
-            .toList();
-    List<FieldTest> keyTests = List.copyOf(bound.isEmpty() ? constant : bound);
-    List<FieldTest> otherTests =
-        atom.tests().stream().filter(test -> !keyTests.contains(test)).toList();
-    KeyIndex index =
-        indexes.apply(atom.type().id(), keyTests.stream().map(FieldTest::field).toList());
-    Probe.Target target = new Probe.Events(index, keyTests, otherTests);
-    List<Field> key = bound.stream().map(FieldTest.Bound::triggerField).toList();
-    Strand strand =
-        new Strand(trigger, atom.place(), key, constant, trigger == null ? target : null);
-    return share(atom.type().name(), strand, target, need);
-  }
-
-  private int share(String name, Strand strand, Probe.Target target, Need need) {
-    int id =
-        probeIds.computeIfAbsent(new Identity(strand, target, need.family()), _ -> probes.size());
-    if (id == probes.size()) {
-      probes.add(new Probe(id, name, strands.computeIfAbsent(strand, same -> same), target, need));
-    } else {
-      Probe known = probes.get(id);
-      probes.set(id, new Probe(id, name, known.strand(), target, known.need().merge(need)));
+  /** Finds the largest parts that are judged in the instance's epoch and read one other place. */
+  private void findParts(Term term, List<Term> parts) {
+    List<Place> places = atomsOf(term).map(probe -> probe.atom().place()).distinct().toList();
+    if (places.size() == 1 && !(places.getFirst() instanceof Place.Here)) {
+      parts.add(term);
+    } else if (term instanceof Term.And(var all)) {
+      all.forEach(each -> findParts(each, parts));
+    } else if (term instanceof Term.Or(var any)) {
+      any.forEach(each -> findParts(each, parts));
     }
-    return id;
   }
 
-  private static <T> List<T> only(Class<T> kind, List<FieldTest> tests) {
-    return tests.stream().filter(kind::isInstance).map(kind::cast).toList();
+  private Subformula subformula(EventType trigger, Term term) {
+    Subformula known = subformulas.get(term);
+    if (known != null) {
+      return known;
+    }
+    List<Field> bound =
+        atomsOf(term)
+            .flatMap(probe -> probe.atom().tests().stream())
+            .flatMap(
+                test ->
+                    test instanceof FieldTest.Bound it
+                        ? Stream.of(it.triggerField())
+                        : Stream.empty())
+            .distinct()
+            .toList();
+    var part =
+        new Subformula(
+            atoms.size() + subformulas.size(),
+            version.number(),
+            requests.compile(term, true, List.of()),
+            trigger,
+            bound,
+            table.privateJoin(trigger, atomsOf(term).findFirst().orElseThrow().atom()),
+            Reads.of(term).stream().anyMatch(read -> read.least() >= HIGH_COUNT));
+    subformulas.put(term, part);
+    return part;
+  }
+
+  private Stream<AtomProbe> atomsOf(Term term) {
+    return Reads.of(term).stream().map(read -> atoms.get(read.probe()));
   }
 }

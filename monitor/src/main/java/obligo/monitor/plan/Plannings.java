@@ -1,11 +1,9 @@
 package obligo.monitor.plan;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import obligo.language.Rulebook;
 import obligo.model.Deferred;
-import obligo.model.Field;
 import obligo.verdicts.Register;
 
 /**
@@ -13,10 +11,26 @@ import obligo.verdicts.Register;
  * change, so any thread may use them, and this too.
  */
 public final class Plannings {
-  private record IndexKey(int eventType, List<Field> fields) {}
-
   private final Map<Integer, Deferred<Plan>> byVersion = new HashMap<>();
-  private final Map<IndexKey, KeyIndex> indexes = new HashMap<>();
+  private final Map<Index.Definition, Index> indexes = new HashMap<>();
+  private final Digests digests;
+  private NodeSet[] singletons = {};
+
+  /** All the processes of a cluster must have the same secret, for as long as it lives. */
+  public Plannings(long digestSecret) {
+    digests = new Digests(digestSecret);
+  }
+
+  synchronized NodeSet[] singletons(int nodes) {
+    if (singletons.length != nodes) {
+      singletons = NodeSet.singletons(nodes);
+    }
+    return singletons;
+  }
+
+  Digests digests() {
+    return digests;
+  }
 
   /** Compiles a version now, for a replica that may have to take over at any moment. */
   public void prepare(Rulebook.Version version) {
@@ -31,11 +45,10 @@ public final class Plannings {
     if (version.number() > 1) {
       Register.prepareFor(version);
     }
-    return new Planner(this::index).plan(version);
+    return new Planner(version, digests, this::index).plan();
   }
 
-  private synchronized KeyIndex index(int eventType, List<Field> fields) {
-    return indexes.computeIfAbsent(
-        new IndexKey(eventType, fields), _ -> new KeyIndex(indexes.size(), eventType, fields));
+  private synchronized Index index(Index.Definition definition) {
+    return indexes.computeIfAbsent(definition, _ -> new Index(indexes.size(), definition));
   }
 }

@@ -2,7 +2,8 @@ package obligo.monitor.plan;
 
 import static obligo.model.Epochs.FOREVER;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,16 +17,12 @@ import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Deferred;
 import obligo.verdicts.Proposal;
-import org.jspecify.annotations.Nullable;
 
 /** The plans of a rulebook's versions. Each is compiled when it is first needed. */
 public final class Plans {
-  private static final int SHARED_QUESTIONS = 1 << 12;
-
-  private final @Nullable Question[] questions = new Question[SHARED_QUESTIONS];
   private final Consumer<Runnable> spare;
   private final Plannings plannings;
-  private final Map<Integer, Plan> byVersion = new HashMap<>();
+  private final Int2ObjectMap<Plan> byVersion = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
   private final List<Plan> compiled = new ArrayList<>();
   private final Set<String> globalRules = new HashSet<>();
@@ -34,8 +31,9 @@ public final class Plans {
   private Deferred<Plan> newest;
   private long lookBack;
 
+  /** Plans that are only looked at, and never run against another process. */
   public Plans(Rulebook rulebook) {
-    this(rulebook, new Plannings(), Runnable::run);
+    this(rulebook, new Plannings(0), Runnable::run);
   }
 
   /** Versions that it learns of later are compiled by {@code spare}, to be ready at their start. */
@@ -93,15 +91,13 @@ public final class Plans {
     return plan;
   }
 
-  /** One object for equal questions, as long as there are not too many of them. */
-  public Question shared(Question question) {
-    int place = HashCommon.mix(question.hashCode()) & (SHARED_QUESTIONS - 1);
-    Question known = questions[place];
-    if (known != null && known.equals(question)) {
-      return known;
-    }
-    questions[place] = question;
-    return question;
+  /** See {@link NodeSet#singletons}. */
+  public NodeSet[] singletons(int nodes) {
+    return plannings.singletons(nodes);
+  }
+
+  public Digests digests() {
+    return plannings.digests();
   }
 
   /** The plans compiled so far. The list only grows. */
@@ -130,11 +126,12 @@ public final class Plans {
     return plan.rules().get(number).reach().bounded() ? FOREVER : lastEpochOf(plan, number);
   }
 
-  /** The last epoch before a rule is changed or removed, or else {@code FOREVER}. */
-  public long lastEpochOf(Plan plan, int number) {
-    if (plan.version().number() == latestVersion()) {
-      return FOREVER;
-    }
+  /** Whether a later version has changed or removed this rule. */
+  public boolean isWithdrawn(Plan plan, int number) {
+    return lastEpochOf(plan, number) != FOREVER;
+  }
+
+  private long lastEpochOf(Plan plan, int number) {
     Rule rule = plan.written(number);
     for (Rulebook.Version later :
         rulebook.versions().subList(plan.version().number(), latestVersion())) {

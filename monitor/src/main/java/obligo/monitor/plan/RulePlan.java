@@ -4,19 +4,24 @@ import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
 
 /**
- * A rule, compiled. All rules with one formula and one type of trigger share it.
+ * A formula, compiled. All rules with one formula and one type of trigger share it.
  *
  * @param probes the numbers of the probes that the term reads
- * @param strands those of the probes, each once
+ * @param requests what must be asked for the term to be judged, one for each join
+ * @param subformulas the parts of the term that may travel whole instead
  */
-public record RulePlan(Term term, Reach reach, int[] probes, Strand[] strands) {
-  @SuppressWarnings("ReferenceEquality") // A plan has one object for each strand.
-  public boolean reads(Strand strand) {
-    for (Strand each : strands) {
-      if (each == strand) {
-        return true;
-      }
-    }
-    return false;
+public record RulePlan(
+    Term term, Reach reach, int[] probes, Request[] requests, Subformula[] subformulas) {
+  /** What one formula needs of one join. */
+  public record Request(Join join, Template template) {}
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other;
+  }
+
+  @Override
+  public int hashCode() {
+    return System.identityHashCode(this);
   }
 }

@@ -1,5 +1,5 @@
 /**
- * Compiles rules into terms for their owners, and probes for their settlers. Every participant
- * makes the same plan from the same rules, so a number is enough to name a probe to another.
+ * Compiles rules into what a monitor runs: a term for each rule, the joins that its atoms need, and
+ * the templates of the obligations that travel. Everything here is immutable once it is built.
  */
 package obligo.monitor.plan;

@@ -2,99 +2,75 @@ package obligo.monitor.settler;
 
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.language.State;
+import obligo.model.BadInput;
 import obligo.model.Batch;
-import obligo.model.Event;
-import obligo.model.Hands;
 import obligo.model.SavedEpochs;
-import obligo.monitor.logic.EpochSet;
-import obligo.monitor.plan.KeyOfState;
+import obligo.monitor.Tuning;
+import obligo.monitor.obligation.Feed;
+import obligo.monitor.obligation.Gaps;
+import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.KeyDensity;
+import obligo.monitor.obligation.Matches;
+import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.obligation.Status;
+import obligo.monitor.obligation.Watermarks;
+import obligo.monitor.plan.Index;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Selector;
+import obligo.monitor.plan.Template;
 
 /**
- * Settles obligations against one node's journal. After any call, every watch has been told all
- * that it needs of the epochs up to {@link #through}: that is what makes silence about them a
- * proof.
- *
- * <p>It has a {@link Shard} for its own node's watches, one for each of its hands to hold those of
- * other owners, and one history for them all.
+ * Settles obligations against one node's journal. After any call, every obligation that is not
+ * deferred has been given all its matches up to {@link #through}. That is what makes silence about
+ * those epochs a proof.
  */
-public final class Settler {
-  /** About what a watch takes, with its share of the tables and the agenda. */
-  private static final int BYTES_A_WATCH = 220;
-
-  /** Watches that are far ahead of the ledger are declined once this part of the room is used. */
-  private static final int PART_FOR_FAR_AHEAD = 8;
-
+public final class Settler implements ObligationHandler {
+  private final int node;
   private final SavedEpochs journal;
-  private final Plans plans;
-  private final int segmentEpochs;
-  private final States states;
-  private final Hands hands;
-  private final Shard own;
-  private final List<Shard> others;
-  private final Lookups lookups = new Lookups();
-  private Set<KeyOfState> touched = Set.of();
-  private List<History> histories;
-  private int plansInHistory;
-  private EpochSet gaps = EpochSet.NONE;
+  private final Consumer<IncomingObligation> subformulas;
+  private final Histories histories;
+  private final Backfill backfill;
+  private final WatchTable watches = new WatchTable();
+  private final List<Watch> deferred = new ArrayList<>();
+  private final Set<StateFeed> stateFeeds = new LinkedHashSet<>();
+  private final IntArrayList found = new IntArrayList();
+  private final DensityMeter density = new DensityMeter();
+  private States states;
+  private Map<Integer, Gaps> told = Map.of();
   private long next;
   private long ended = -1;
   private boolean closed;
-  private double eventsAnEpoch;
-  private int epochsInMean;
-
-  public Settler(SavedEpochs journal, Plans plans, int segmentEpochs, Hands hands) {
-    this.hands = hands;
-    this.journal = journal;
-    this.plans = plans;
-    this.segmentEpochs = segmentEpochs;
-    this.states = new States(plans.rulebook().versions().getFirst().ruleSet().states());
-    this.own = new Shard(this, states);
-    this.others = Stream.generate(() -> new Shard(this, states)).limit(hands.count()).toList();
-    this.histories = newHistories(List.of());
-  }
+  private long work;
+  private long matches;
 
   /**
-   * Says what it may spend from now on. Beyond that it declines watches. Until the first call it
-   * declines none.
+   * Starts before the first epoch.
    *
-   * @param work for hot keys, in each shard, until the next call
-   * @param heapBytes for the watches of other owners. This node's own count among its instances
+   * @param subformulas takes the obligations that are formulas, and answers them itself
    */
-  public void beginStep(long work, long heapBytes) {
-    long most = heapBytes / BYTES_A_WATCH;
-    long held = 0;
-    for (Shard shard : others) {
-      held += shard.size();
-    }
-    own.credit.renew(work);
-    for (Shard shard : others) {
-      shard.credit.renew(work);
-      shard.allow(most - held, most / PART_FOR_FAR_AHEAD - held);
-    }
-  }
-
-  /** Whether hot keys have taken all that some shard may spend in this step. */
-  public boolean isOutOfCredit() {
-    return own.credit.isUsedUp() || others.stream().anyMatch(shard -> shard.credit.isUsedUp());
-  }
-
-  /** A running count of the work that hot keys have taken. */
-  public long hotKeyWork() {
-    return own.credit.spent() + others.stream().mapToLong(shard -> shard.credit.spent()).sum();
-  }
-
-  /** Where the watches of this participant go. */
-  public Settling shardOf(int owner) {
-    return others.get(owner % others.size());
+  public Settler(
+      int node,
+      SavedEpochs journal,
+      Plans plans,
+      Tuning tuning,
+      Consumer<IncomingObligation> subformulas) {
+    this.node = node;
+    this.journal = journal;
+    this.subformulas = subformulas;
+    histories =
+        new Histories(journal, plans.digests(), tuning.historyEpochs(), tuning.historyEvents());
+    backfill = new Backfill(journal, plans.digests());
+    states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
   }
 
   /** The last epoch that a batch has ended, or -1. */
@@ -106,184 +82,252 @@ public final class Settler {
     return closed;
   }
 
-  /** The progress mark. */
+  /** Its watermark. */
   public long through() {
     return closed ? FOREVER : next - 1;
   }
 
-  /** The epoch after the last one that it has seen. */
+  /** The epoch after the last one that it has taken. */
   public long next() {
     return next;
   }
 
-  public EpochSet gaps() {
-    return gaps;
-  }
-
   public double eventsAnEpoch() {
-    return eventsAnEpoch;
+    return density.eventsAnEpoch();
   }
 
-  /**
-   * Takes the next epoch from the journal, or the close. Returns its work, or 0 if there was none.
-   */
-  public long advance() {
-    return advance(() -> 0);
+  /** A running count: half a unit for an event or an obligation, and an eighth for a match. */
+  public long work() {
+    return (work + matches / 4) / 2;
   }
 
-  /**
-   * The same, and more work to follow if there was any.
-   *
-   * @param then runs once this node's own watches have been told. Those of other owners may be told
-   *     meanwhile, so it must leave their answerers alone
-   */
-  public long advance(LongSupplier then) {
-    runTasks();
-    boolean closing = journal.closed();
-    if (next < journal.next()) {
-      Batch epoch = journal.read(next);
-      remember(epoch);
-      return 1L + epoch.events().size() + match(epoch, then);
+  /** Takes the next epoch of the journal, which the caller has read. */
+  public void take(Batch epoch) {
+    work += 1 + epoch.events().size();
+    Gaps before = states.gaps();
+    announce(states.apply(epoch), epoch.epoch(), before);
+    for (History history : histories.active()) {
+      if (history.next() == next) {
+        history.append(
+            epoch, entry -> matches += watches.isEmpty() ? 0 : watches.offer(history, entry));
+      }
     }
-    if (closing && !closed) {
-      closed = true;
-      declareGap(next, FOREVER);
-      own.close(next);
-      others.forEach(shard -> shard.close(next));
-      return 1 + then.getAsLong();
-    }
-    return 0;
-  }
-
-  /** Whether admitting this watch needs nothing but memory. */
-  public boolean isAtHand(Watch.Asked asked) {
-    return asked.anchor() >= next - segmentEpochs || asked.resume() >= next - segmentEpochs;
-  }
-
-  /** Takes watches of this node's own: see {@link Settling#admit}. */
-  public long admit(List<? extends Watch> watches) {
-    return own.admit(watches);
-  }
-
-  public void withdraw(Watch watch) {
-    own.withdraw(watch);
-  }
-
-  /** Does all that was left for {@linkplain Settling#soon soon}. */
-  public void runTasks() {
-    long work = 0;
-    for (Shard shard : others) {
-      work += shard.workWaiting();
-    }
-    if (work > 0) {
-      followPlans();
-      inOtherShards(Shard::runTasks, List.of(), work);
-    }
-  }
-
-  /**
-   * Tells how these keys have changed, from an epoch up to another or the progress mark. Keys that
-   * have had no events cost nothing.
-   *
-   * @param afresh whether to begin with the values in that first epoch
-   */
-  public void readStates(
-      Set<KeyOfState> keys, long from, long last, boolean afresh, StateReader reader) {
-    states.read(keys, from, Math.min(last, through()), afresh, reader);
-  }
-
-  /** Saves what cannot be recomputed from the epochs that the journal retains. */
-  public void save(ByteWriter out) {
-    states.forgetBefore(Math.min(journal.first(), next));
-    gaps = states.gaps();
-    out.writeVarint(next);
-    out.writeVarint(ended + 1);
-    states.save(out);
-  }
-
-  /** Takes up from a checkpoint, before any watch is admitted. */
-  public void load(ByteReader in) {
-    next = in.readVarint();
-    ended = in.readVarint() - 1;
-    states.load(in);
-    gaps = states.gaps();
-    histories = newHistories(List.of());
-  }
-
-  /** Answers new watches for the past. Returns how many events it had to read back. */
-  long recall(List<? extends Watch> watches, HotKeyCredit credit) {
-    followPlans();
-    long readBack = 0;
-    for (History history : histories) {
-      new Recall(history, credit).recall(watches, journal.first(), next - 1);
-      readBack += history.takeEventsReadBack();
-    }
-    return readBack;
-  }
-
-  private void followPlans() {
-    if (plansInHistory != plans.compiled().size()) {
-      histories = newHistories(histories);
-    }
-  }
-
-  private List<History> newHistories(List<History> before) {
-    plansInHistory = plans.compiled().size();
-    return History.allFor(journal, plans.compiled(), segmentEpochs, next, before);
-  }
-
-  private void remember(Batch epoch) {
-    boolean watched = own.order(lookups);
-    for (Shard shard : others) {
-      watched |= shard.order(lookups);
-    }
-    List<Event> toMatch = watched ? epoch.events() : List.of();
-    hands.run(
-        List.of(
-            () -> takeStates(epoch),
-            () -> lookups.fill(toMatch),
-            () -> histories.forEach(history -> history.append(epoch))),
-        epoch.events().size());
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
-    epochsInMean = Math.min(epochsInMean + 1, 8);
-    eventsAnEpoch += (epoch.events().size() - eventsAnEpoch) / epochsInMean;
+    histories.trim(next);
+    density.add(epoch, states.mostKeys());
   }
 
-  private long match(Batch epoch, LongSupplier then) {
-    long[] work = {0};
-    List<Runnable> tasks = new ArrayList<>();
-    tasks.add(
-        () -> {
-          own.take(epoch, lookups, touched);
-          work[0] = then.getAsLong();
-        });
-    if (hands.count() > 1) {
-      histories.forEach(history -> tasks.addAll(history.indexing(epoch.epoch())));
+  /** The node has closed, and all its epochs have been taken. */
+  public void close() {
+    closed = true;
+    Gaps before = states.gaps();
+    announce(states.addGap(next, FOREVER), next, before);
+  }
+
+  @Override
+  public void admit(List<IncomingObligation> obligations, long message) {
+    work += obligations.size();
+    for (IncomingObligation each : obligations) {
+      if (each.isFormula()) {
+        subformulas.accept(each);
+      } else if (!each.isOver() && each.template().selectors() > 0) {
+        var watch = new Watch(each, node);
+        if (readiness(watch) == Readiness.READY) {
+          activate(watch);
+        } else {
+          watch.held = new Matches(each.template());
+          each.setStatus(Status.DEFERRED);
+          deferred.add(watch);
+        }
+      }
     }
-    inOtherShards(shard -> shard.take(epoch, lookups, touched), tasks, epoch.events().size());
-    lookups.clear();
-    return work[0];
   }
 
-  private void takeStates(Batch epoch) {
-    if (epoch.end() == Batch.End.SEAL) {
-      touched = states.apply(epoch);
-    } else {
-      declareGap(epoch.epoch(), epoch.through() + 1);
+  /** Reads some of the past that deferred obligations and new feeds wait for. False if none do. */
+  public boolean readPast(long budget) {
+    long half = Math.ceilDiv(budget, 2);
+    long done = histories.load(next, half);
+    if (!backfill.isReading() && !deferred.isEmpty()) {
+      done += deferred.size() / 8;
+      List<Watch> needJournal = resumeDeferred();
+      if (!needJournal.isEmpty()) {
+        backfill.begin(needJournal, next - 1);
+      }
+    }
+    done += backfill.isReading() ? backfill.read(half) : 0;
+    work += done;
+    return done > 0 || !deferred.isEmpty();
+  }
+
+  @Override
+  public Watermarks watermarks(long messages) {
+    return Watermarks.of(through(), messages);
+  }
+
+  @Override
+  public Map<Integer, Gaps> gaps() {
+    return told;
+  }
+
+  @Override
+  public KeyDensity density() {
+    return density.current();
+  }
+
+  @Override
+  public Feed open(Feed.Terms terms) {
+    Index index = terms.index();
+    if (!index.ofState()) {
+      return new EventFeed(terms, from -> histories.of(index, from, next, next), this::next);
+    }
+    var feed = new StateFeed(terms, states, () -> histories.horizon(index, next));
+    stateFeeds.add(feed);
+    return feed;
+  }
+
+  @Override
+  public void close(Feed feed) {
+    if (feed instanceof StateFeed known) {
+      stateFeeds.remove(known);
     }
   }
 
-  private void declareGap(long start, long end) {
-    states.addGap(start, end);
-    gaps = states.gaps();
+  public void save(ByteWriter out) {
+    states.forgetBefore(Math.min(journal.first(), next));
+    new SettlerCheckpoint(next, ended, states).write(out);
   }
 
-  private void inOtherShards(Consumer<Shard> task, List<Runnable> beside, long work) {
-    List<Runnable> tasks = new ArrayList<>(beside);
-    others.forEach(shard -> tasks.add(() -> task.accept(shard)));
-    others.forEach(Shard::part);
-    hands.run(tasks, work);
-    others.forEach(Shard::rejoin);
+  /**
+   * Takes up from a checkpoint, before any obligation is admitted.
+   *
+   * @throws BadInput if its digests were made with another secret
+   */
+  public void load(List<State> declared, ByteReader in) {
+    SettlerCheckpoint checkpoint = SettlerCheckpoint.read(declared, in);
+    if (checkpoint.states().digests().secret() != states.digests().secret()) {
+      throw new BadInput("The journal's checkpoint was written under another digest_secret");
+    }
+    next = checkpoint.next();
+    ended = checkpoint.ended();
+    states = checkpoint.states();
+    if (!states.gaps().declared().isEmpty()) {
+      tellGaps();
+    }
+  }
+
+  private enum Readiness {
+    READY,
+    /** A history that it needs is still being read in. */
+    LOADING,
+    /** It needs epochs that only the journal has. */
+    NEEDS_JOURNAL
+  }
+
+  private Readiness readiness(Watch watch) {
+    IncomingObligation asked = watch.asked;
+    if (watch.cursor < journal.first()) {
+      watch.cursor = journal.first();
+      if (told.getOrDefault(node, Gaps.NONE).firstReadable() < journal.first()) {
+        tellGaps();
+      }
+    }
+    Readiness worst = Readiness.READY;
+    Template template = asked.template();
+    for (int slot = 0; slot < template.selectors(); slot++) {
+      Selector selector = template.selector(slot);
+      if (!selector.index().ofState()) {
+        long from = Math.max(watch.cursor, asked.first(selector));
+        History history = histories.of(selector.index(), from, asked.last(selector), next);
+        if (history.next() < next) {
+          worst = Readiness.LOADING;
+        } else if (from < history.first()
+            && from <= asked.last(selector)
+            && worst == Readiness.READY) {
+          worst = Readiness.NEEDS_JOURNAL;
+        }
+      }
+    }
+    return worst;
+  }
+
+  /** Activates those that can be, and returns those that need the journal. */
+  private List<Watch> resumeDeferred() {
+    List<Watch> waiting = List.copyOf(deferred);
+    List<Watch> needJournal = new ArrayList<>();
+    deferred.clear();
+    for (Watch watch : waiting) {
+      if (!watch.asked.isOver()) {
+        Readiness readiness = readiness(watch);
+        if (readiness == Readiness.READY) {
+          activate(watch);
+        } else {
+          deferred.add(watch);
+        }
+        if (readiness == Readiness.NEEDS_JOURNAL) {
+          needJournal.add(watch);
+        }
+      }
+    }
+    return needJournal;
+  }
+
+  /** Gives a watch the rest of its past from memory, and keeps it for what is to come. */
+  private void activate(Watch watch) {
+    IncomingObligation asked = watch.asked;
+    if (watch.held != null) {
+      asked.addMatches(watch.held);
+      asked.setStatus(Status.READY);
+      watch.held = null;
+    }
+    Template template = asked.template();
+    for (int slot = 0; slot < template.selectors(); slot++) {
+      Selector selector = template.selector(slot);
+      if (selector.index().ofState()) {
+        readState(watch, slot, selector);
+      } else {
+        History history = histories.of(selector.index(), watch.cursor, asked.last(selector), next);
+        matches += watch.search(history, slot, watch.cursor, next - 1, found);
+      }
+    }
+    if (!watch.finishIfSatisfied() && asked.last() > through()) {
+      watches.add(watch);
+      asked.onEnd(watch);
+    }
+  }
+
+  private void readState(Watch watch, int slot, Selector selector) {
+    IncomingObligation asked = watch.asked;
+    long first = asked.first(selector);
+    long last = asked.last(selector);
+    States.Key key =
+        first > last ? null : states.find(selector.index().state(), asked, first, last);
+    if (key != null) {
+      asked.bindTo(key.high, key.low);
+      key.read(first, last, (epoch, value) -> watch.reportState(slot, epoch, value));
+    }
+  }
+
+  private void announce(List<States.Key> changed, long epoch, Gaps before) {
+    for (States.Key key : changed) {
+      matches += watches.offer(key, epoch);
+      stateFeeds.forEach(feed -> feed.offer(key));
+    }
+    if (!states.gaps().equals(before)) {
+      tellGaps();
+    }
+  }
+
+  /**
+   * Journals drop only what no open instance reads, so that is not worth a message by itself. It is
+   * mentioned with a gap, or when somebody does ask about it.
+   */
+  private void tellGaps() {
+    Gaps gaps = states.gaps();
+    told =
+        Map.of(
+            node,
+            new Gaps(
+                gaps.declared(), gaps.restates(), Math.max(gaps.firstReadable(), journal.first())));
   }
 }

@@ -1,18 +1,17 @@
 package obligo.monitor.settler;
 
 import static obligo.model.Epochs.FOREVER;
-import static obligo.monitor.logic.Sightings.OFF;
-import static obligo.monitor.logic.Sightings.ON;
-import static obligo.monitor.logic.Sightings.UNKNOWN;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.Literal;
@@ -21,183 +20,324 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.monitor.logic.EpochSet;
-import obligo.monitor.plan.KeyOfState;
-import obligo.monitor.plan.Keys;
+import obligo.monitor.logic.Sightings;
+import obligo.monitor.obligation.Gaps;
+import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.Matches;
+import obligo.monitor.obligation.StateValues;
+import obligo.monitor.plan.Digests;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The value of each state's keys in each epoch that may still be asked about, and this node's gaps.
- * A key's value is set by whichever came last: one of its events, a restate, or a gap.
+ * The value of every key of every state at one node, in each epoch that may still be asked about,
+ * and that node's gaps. A key that is not held has the default value: off, or after a gap unknown.
  */
-final class States {
-  private final List<State> declared;
+public final class States {
+  /** One key of a state, and its changes. */
+  static final class Key {
+    final State state;
+    final long high;
+    final int low;
 
-  /** Each change is its epoch, doubled, plus 1 if it turned the key on. */
-  private final Map<KeyOfState, LongArrayList> changes = new HashMap<>();
+    /** Each is an epoch, shifted left by two, plus the value from then on. */
+    private final LongArrayList changes = new LongArrayList(2);
 
-  private EpochSet gaps = EpochSet.NONE;
-  private EpochSet restates = EpochSet.NONE;
-  private long firstKnown;
+    /** Another key of the state whose digest begins alike. */
+    private @Nullable Key twin;
 
-  /** The last epoch that was applied, and the keys that had events in it. */
-  private long lastApplied = -1;
+    private int upcoming = UNTOUCHED;
 
-  private Set<KeyOfState> lastTouched = Set.of();
-
-  States(List<State> declared) {
-    this.declared = declared;
-  }
-
-  /** What has been forgotten counts as a gap. */
-  EpochSet gaps() {
-    return gaps.union(EpochSet.of(0, firstKnown));
-  }
-
-  void addGap(long start, long end) {
-    gaps = gaps.union(EpochSet.of(start, end));
-  }
-
-  /** Takes a complete epoch, and returns the keys that had events in it. */
-  Set<KeyOfState> apply(Batch epoch) {
-    if (epoch.restate()) {
-      restates = restates.union(EpochSet.of(epoch.epoch(), epoch.epoch() + 1));
+    private Key(State state, long high, int low) {
+      this.state = state;
+      this.high = high;
+      this.low = low;
     }
-    Set<KeyOfState> touched = new LinkedHashSet<>();
+
+    int value() {
+      return changes.isEmpty() ? Matches.DEFAULT : valueOf(changes.size() - 1);
+    }
+
+    /** Whether it has had a value of its own in any of these epochs. */
+    boolean isSetIn(long from, long to) {
+      for (int i = Math.max(0, lastChangeBy(from)); i < changes.size() && epochOf(i) <= to; i++) {
+        if (valueOf(i) != Matches.DEFAULT) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /**
+     * Tells of its value in the first of these epochs, unless that is the default, and then of each
+     * change.
+     */
+    void read(long from, long to, ChangeReader reader) {
+      int i = lastChangeBy(from);
+      if (i >= 0 && valueOf(i) != Matches.DEFAULT) {
+        reader.accept(from, valueOf(i));
+      }
+      for (i++; i < changes.size() && epochOf(i) <= to; i++) {
+        reader.accept(epochOf(i), valueOf(i));
+      }
+    }
+
+    private int lastChangeBy(long epoch) {
+      int found = Arrays.binarySearch(changes.elements(), 0, changes.size(), epoch << 2 | 3);
+      return -found - 2;
+    }
+
+    private long epochOf(int i) {
+      return changes.getLong(i) >> 2;
+    }
+
+    private int valueOf(int i) {
+      return (int) changes.getLong(i) & 3;
+    }
+  }
+
+  /** Takes a key's value from an epoch on: one of those that {@link Matches} names. */
+  interface ChangeReader {
+    void accept(long epoch, int value);
+  }
+
+  private static final int UNTOUCHED = -1;
+
+  private final List<State> declared;
+  private final List<Long2ObjectSortedMap<Key>> byState = new ArrayList<>();
+
+  /** The keys that do not have the default value now. A gap or a restate resets just these. */
+  private final Set<Key> set = new LinkedHashSet<>();
+
+  private final Digests digests;
+  private final long[] words;
+  private Gaps gaps = Gaps.NONE;
+  private boolean unknownByDefault;
+
+  public States(List<State> declared, Digests digests) {
+    this.declared = declared;
+    this.digests = digests;
+    declared.forEach(_ -> byState.add(new Long2ObjectRBTreeMap<>()));
+    words =
+        new long[2 * declared.stream().mapToInt(state -> state.fromKey().size()).max().orElse(0)];
+  }
+
+  public Digests digests() {
+    return digests;
+  }
+
+  /** With the epochs that have been forgotten as unreadable. */
+  public Gaps gaps() {
+    return gaps;
+  }
+
+  /** Takes the next epoch, and returns the keys whose values it changed. */
+  List<Key> apply(Batch epoch) {
+    if (epoch.end() != Batch.End.SEAL) {
+      return addGap(epoch.epoch(), epoch.through() + 1);
+    }
+    List<Key> touched = new ArrayList<>(0);
+    if (epoch.restate()) {
+      set.forEach(key -> touch(key, Matches.DEFAULT, touched));
+      if (unknownByDefault) {
+        gaps =
+            gaps.union(new Gaps(gaps.declared(), EpochSet.of(epoch.epoch(), epoch.epoch() + 1), 0));
+      }
+      unknownByDefault = false;
+    }
     for (State state : declared) {
       for (Event event : epoch.events()) {
-        boolean on = event.type() == state.from().id();
-        if (on || event.type() == state.to().id()) {
-          KeyOfState key = keyOf(state, event, on ? state.fromKey() : state.toKey());
-          LongArrayList history = changes.computeIfAbsent(key, _ -> new LongArrayList(2));
-          if (!touched.add(key)) {
-            history.popLong();
-          }
-          history.add(2 * epoch.epoch() + (on ? 1 : 0));
+        if (event.type() == state.from().id()) {
+          touch(keyOf(state, event, state.fromKey()), Matches.ON, touched);
+        } else if (event.type() == state.to().id()) {
+          int off = unknownByDefault ? Matches.OFF : Matches.DEFAULT;
+          touch(keyOf(state, event, state.toKey()), off, touched);
         }
       }
     }
-    lastApplied = epoch.epoch();
-    lastTouched = touched;
-    return touched;
+    return commit(touched, epoch.epoch());
   }
 
-  /** With no key, the value of those that have had no events. */
-  int valueAt(@Nullable KeyOfState key, long epoch) {
-    LongArrayList history = changes.get(key);
-    int passed = changesUpTo(history, epoch);
-    long change = history == null || passed == 0 ? -2 : history.getLong(passed - 1);
-    long restate = restates.floor(epoch);
-    if (epoch < firstKnown || gaps.floor(epoch) > Math.max(change >> 1, restate)) {
-      return UNKNOWN;
+  /** Takes epochs that are over but not complete, and returns the keys that this changed. */
+  List<Key> addGap(long start, long end) {
+    List<Key> touched = new ArrayList<>(0);
+    set.forEach(key -> touch(key, Matches.DEFAULT, touched));
+    unknownByDefault = true;
+    gaps =
+        new Gaps(
+            gaps.declared().union(EpochSet.of(start, end)), gaps.restates(), gaps.firstReadable());
+    return commit(touched, start);
+  }
+
+  /** Takes the next epoch. */
+  public void follow(Batch epoch) {
+    apply(epoch);
+  }
+
+  /** The node has closed before this epoch. */
+  public void close(long next) {
+    addGap(next, FOREVER);
+  }
+
+  /** A key's value in the first of these epochs and its later changes, for {@code explain}. */
+  public Sightings changesOf(State state, List<Literal> key, long from, long to) {
+    long[] values = key.stream().map(digests::wordsOf).flatMapToLong(Arrays::stream).toArray();
+    Key found = get(state, digests.high(values, values.length), digests.low(values, values.length));
+    var changes = new Sightings();
+    if (found != null) {
+      found.read(from, to, (epoch, value) -> StateValues.gather(changes, epoch, 0, value));
     }
-    return change >> 1 >= restate && (change & 1) == 1 ? ON : OFF;
+    StateValues.fillInDefaults(changes, 0, gaps.unknownStates(), from);
+    return changes;
   }
 
-  /** The first epoch after this one in which the key's value may differ, or {@code FOREVER}. */
-  long nextChange(@Nullable KeyOfState key, long epoch) {
-    if (epoch < firstKnown) {
-      return firstKnown;
+  /** A key that may be an obligation's, and that has had a value of its own in these epochs. */
+  @Nullable Key find(State state, IncomingObligation asked, long from, long to) {
+    Long2ObjectSortedMap<Key> keys = byState.get(state.id());
+    if (asked.keyBits() == Digests.KEY_BITS) {
+      Key known = get(state, asked.keyHigh(), asked.keyLow());
+      return known != null && known.isSetIn(from, to) ? known : null;
     }
-    LongArrayList history = changes.get(key);
-    int passed = changesUpTo(history, epoch);
-    long change =
-        history == null || passed == history.size() ? FOREVER : history.getLong(passed) >> 1;
-    return Math.min(
-        change, Math.min(restates.ceiling(epoch + 1), gaps.ceiling(gaps.firstMissing(epoch))));
+    for (Key first : keys.tailMap(asked.keyHigh()).values()) {
+      if (!asked.mayHaveKey(first.high, first.low)) {
+        break;
+      }
+      for (Key key = first; key != null; key = key.twin) {
+        if (key.isSetIn(from, to)) {
+          return key;
+        }
+      }
+    }
+    return null;
   }
 
-  /** See {@link Settler#readStates}. */
-  void read(Set<KeyOfState> keys, long from, long through, boolean afresh, StateReader reader) {
-    read((KeyOfState) null, from, through, afresh, reader);
-    boolean onlyLastEvents =
-        !afresh
-            && from > firstKnown
-            && from >= lastApplied
-            && lastApplied >= 0
-            && nextChange(null, from - 1) > through;
-    Set<KeyOfState> changed = onlyLastEvents ? lastTouched : changes.keySet();
-    for (KeyOfState key : keys.size() < changed.size() ? keys : changed) {
-      if (keys.contains(key) && changes.containsKey(key)) {
-        read(key, from, through, afresh, reader);
+  void forEach(State state, Consumer<Key> visitor) {
+    for (Key first : byState.get(state.id()).values()) {
+      for (Key key = first; key != null; key = key.twin) {
+        visitor.accept(key);
       }
     }
   }
 
-  private void read(
-      @Nullable KeyOfState key, long from, long through, boolean afresh, StateReader reader) {
-    long epoch = afresh || from <= firstKnown ? from : nextChange(key, from - 1);
-    for (; epoch <= through && epoch < FOREVER; epoch = nextChange(key, epoch)) {
-      reader.read(key, epoch, valueAt(key, epoch));
-    }
+  /** How many keys the largest state has. */
+  int mostKeys() {
+    return byState.stream().mapToInt(Map::size).max().orElse(0);
   }
 
   /** Keeps only what gives the values from this epoch on. */
   void forgetBefore(long epoch) {
-    if (epoch <= firstKnown) {
+    if (epoch <= gaps.firstReadable()) {
       return;
     }
-    long lastGap = gaps.floor(epoch);
-    long lastRestate = restates.floor(epoch);
-    changes
-        .values()
-        .removeIf(
-            history -> {
-              int passed = changesUpTo(history, epoch);
-              if (passed > 0) {
-                long last = history.getLong(passed - 1);
-                boolean overridden = last >> 1 < Math.max(lastGap, lastRestate);
-                boolean asByDefault = (last & 1) == 0 && lastGap <= lastRestate;
-                history.removeElements(0, overridden || asByDefault ? passed : passed - 1);
-              }
-              return history.isEmpty();
-            });
-    gaps = gaps.intersection(EpochSet.of(lastGap, FOREVER));
-    restates = restates.intersection(EpochSet.of(lastRestate, FOREVER));
-    firstKnown = epoch;
+    gaps = new Gaps(gaps.declared(), gaps.restates(), epoch);
+    for (State state : declared) {
+      List<Key> gone = new ArrayList<>();
+      forEach(
+          state,
+          key -> {
+            int last = key.lastChangeBy(epoch);
+            key.changes.removeElements(
+                0, last >= 0 && key.valueOf(last) != Matches.DEFAULT ? last : last + 1);
+            if (key.changes.isEmpty()) {
+              gone.add(key);
+            }
+          });
+      gone.forEach(this::remove);
+    }
   }
 
+  /** The keys are saved as digests, and so with the secret that they were made with. */
   void save(ByteWriter out) {
-    out.writeVarint(firstKnown);
-    save(gaps, out);
-    save(restates, out);
-    out.writeVarint(changes.size());
-    changes.forEach(
-        (key, history) -> {
-          out.writeVarint(key.state());
-          key.values().forEach(value -> save(value, out));
-          out.writeVarint(history.size());
-          history.forEach(out::writeVarint);
-        });
+    out.writeLong(digests.secret());
+    out.writeBool(unknownByDefault);
+    save(gaps.declared(), out);
+    save(gaps.restates(), out);
+    out.writeVarint(gaps.firstReadable());
+    for (State state : declared) {
+      forEach(
+          state,
+          key -> {
+            out.writeBool(true);
+            out.writeLong(key.high);
+            out.writeZigzag(key.low);
+            out.writeVarint(key.changes.size());
+            key.changes.forEach(out::writeVarint);
+          });
+      out.writeBool(false);
+    }
   }
 
-  void load(ByteReader in) {
-    firstKnown = in.readVarint();
-    gaps = loadEpochs(in);
-    restates = loadEpochs(in);
-    for (int keys = in.readCount(); keys > 0; keys--) {
-      State state = declared.get(in.readBelow(declared.size()));
-      List<Literal> values = new ArrayList<>();
-      state.fromKey().forEach(field -> values.add(loadValue(field, in)));
-      LongArrayList history = new LongArrayList();
-      for (int left = in.readCount(); left > 0; left--) {
-        history.add(in.readVarint());
+  static States load(List<State> declared, ByteReader in) {
+    var states = new States(declared, new Digests(in.readLong()));
+    states.unknownByDefault = in.readBool();
+    states.gaps = new Gaps(loadEpochs(in), loadEpochs(in), in.readAtMost(FOREVER));
+    for (State state : declared) {
+      while (in.readBool()) {
+        Key key = states.getOrAdd(state, in.readLong(), (int) in.readZigzag());
+        for (int left = in.readCount(); left > 0; left--) {
+          key.changes.add(in.readVarint());
+        }
+        if (key.value() != Matches.DEFAULT) {
+          states.set.add(key);
+        }
       }
-      changes.put(new KeyOfState(state.id(), values), history);
     }
+    return states;
   }
 
-  private static KeyOfState keyOf(State state, Event event, List<Field> fields) {
-    List<Literal> values = new ArrayList<>(fields.size());
-    fields.forEach(field -> values.add(Keys.valueOf(event, field)));
-    return new KeyOfState(state.id(), values);
+  private static void touch(Key key, int value, List<Key> touched) {
+    if (key.upcoming == UNTOUCHED) {
+      touched.add(key);
+    }
+    key.upcoming = value;
   }
 
-  private static int changesUpTo(@Nullable LongArrayList history, long epoch) {
-    if (history == null) {
-      return 0;
+  /** Within an epoch the last event wins, so only the net change of each key is kept. */
+  private List<Key> commit(List<Key> touched, long epoch) {
+    List<Key> changed = new ArrayList<>(touched.size());
+    for (Key key : touched) {
+      if (key.upcoming != key.value()) {
+        key.changes.add(epoch << 2 | key.upcoming);
+        changed.add(key);
+        var _ = key.upcoming == Matches.DEFAULT ? set.remove(key) : set.add(key);
+      } else if (key.changes.isEmpty()) {
+        remove(key);
+      }
+      key.upcoming = UNTOUCHED;
     }
-    int found = Arrays.binarySearch(history.elements(), 0, history.size(), 2 * epoch + 1);
-    return found >= 0 ? found + 1 : -found - 1;
+    return changed;
+  }
+
+  private Key keyOf(State state, Event event, List<Field> fields) {
+    int width = digests.put(event, fields, words, 0);
+    return getOrAdd(state, digests.high(words, width), digests.low(words, width));
+  }
+
+  private @Nullable Key get(State state, long high, int low) {
+    Key key = byState.get(state.id()).get(high);
+    while (key != null && key.low != low) {
+      key = key.twin;
+    }
+    return key;
+  }
+
+  private Key getOrAdd(State state, long high, int low) {
+    Key key = get(state, high, low);
+    if (key == null) {
+      key = new Key(state, high, low);
+      key.twin = byState.get(state.id()).put(high, key);
+    }
+    return key;
+  }
+
+  private void remove(Key gone) {
+    Long2ObjectSortedMap<Key> keys = byState.get(gone.state.id());
+    for (Key key = keys.remove(gone.high); key != null; ) {
+      Key following = key.twin;
+      if (!key.equals(gone)) {
+        key.twin = keys.put(key.high, key);
+      }
+      key = following;
+    }
   }
 
   private static void save(EpochSet epochs, ByteWriter out) {
@@ -214,24 +354,5 @@ final class States {
       epochs.add(in.readVarint(), in.readVarint());
     }
     return epochs.build();
-  }
-
-  private static void save(Literal value, ByteWriter out) {
-    switch (value) {
-      case Literal.Word(long word) -> out.writeZigzag(word);
-      case Literal.Text(String text) -> out.writeText(text);
-      case Literal.Uuid(long high, long low) -> {
-        out.writeLong(high);
-        out.writeLong(low);
-      }
-    }
-  }
-
-  private static Literal loadValue(Field field, ByteReader in) {
-    return switch (field.type()) {
-      case INT, BOOL, NODE -> new Literal.Word(in.readZigzag());
-      case TEXT -> new Literal.Text(in.readText());
-      case UUID -> new Literal.Uuid(in.readLong(), in.readLong());
-    };
   }
 }

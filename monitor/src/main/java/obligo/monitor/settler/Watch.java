@@ -1,194 +1,142 @@
 package obligo.monitor.settler;
 
-import static obligo.model.Epochs.plus;
-
-import java.util.Arrays;
-import obligo.model.Event;
-import obligo.monitor.plan.Need;
-import obligo.monitor.plan.Need.Order;
-import obligo.monitor.plan.Probe;
-import obligo.monitor.plan.Question;
-import obligo.monitor.time.Agenda;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.Matches;
+import obligo.monitor.obligation.Status;
+import obligo.monitor.plan.Selector;
+import obligo.monitor.plan.Template;
 import org.jspecify.annotations.Nullable;
 
-/** An obligation as its settler holds it: for each probe, how many sightings it still lacks. */
-public abstract class Watch extends Agenda.Entry {
-  /** The length of a fingerprint when the whole key is known. */
-  public static final int WHOLE = Long.SIZE;
+/** An obligation of atoms, while a settler looks for its matches. */
+final class Watch implements Runnable {
+  /** A count of matches takes this many bits of {@link #counts}. Later selectors get no limit. */
+  private static final int COUNT_BITS = 3;
 
-  /**
-   * What was asked.
-   *
-   * @param anchor the epoch of the instances that ask
-   * @param resume the first epoch that the owner has no answer for
-   * @param fingerprintBits how many leading bits of the key's hash are known
-   */
-  public record Asked(Question question, long anchor, long resume, int fingerprintBits) {
-    public long first() {
-      return Math.max(resume, anchor + question.first());
-    }
+  private static final int COUNTED_SELECTORS = Long.SIZE / COUNT_BITS;
+  private static final long[] NO_ROW = {};
 
-    public long last() {
-      return plus(anchor, question.last());
-    }
-  }
+  final IncomingObligation asked;
+  private final int node;
+  private long counts;
+  private int unsatisfied;
 
-  /** Why a settler hands a watch back, to be asked again later. */
-  public enum Decline {
-    /** Its key has more watches and events than this step can compare. */
-    TOO_COSTLY,
-    /** The settler holds too many watches already. */
-    NO_ROOM
-  }
+  // Its place in a WatchTable.
+  @Nullable WatchTable table;
+  @Nullable Watch previous;
+  @Nullable Watch next;
+  int chain;
 
-  private static final int NONE = -1;
+  /** While it is deferred: what has been found so far, and the first epoch not yet searched. */
+  @Nullable Matches held;
 
-  final Asked asked;
-  long keyHash;
+  long cursor;
 
-  /** Of the hash. It is here so that a search need not look at what was asked. */
-  private byte unknownBits;
-
-  /** Holds the question's parameters, and its key unless that is a fingerprint. */
-  final Event trigger;
-
-  /** For each probe, the matches so far; then for each, those in the epoch {@code takenIn}. */
-  private int @Nullable [] taken;
-
-  /** Most watches get one match, and need no array. This is the counter that it belongs to. */
-  private int firstTaken = NONE;
-
-  private long takenIn = -1;
-
-  /** Whether the search of the history has been paid for, or was given up for want of credit. */
-  boolean recallPaid;
-
-  boolean recallGivenUp;
-
-  /** Where a {@link Matcher} keeps it. */
-  char lane;
-
-  /** Where a {@link WatchTable} keeps it. */
-  int place;
-
-  protected Watch(Asked asked, long keyHash, Event trigger) {
+  Watch(IncomingObligation asked, int node) {
     this.asked = asked;
-    this.keyHash = keyHash;
-    this.unknownBits = (byte) (WHOLE - asked.fingerprintBits);
-    this.trigger = trigger;
+    this.node = node;
+    this.unsatisfied = asked.template().selectors();
+    this.cursor = asked.from();
   }
 
-  /** One more event matches the probe in this slot of the question. It must not be kept. */
-  protected abstract void sighted(long epoch, int slot, Event event);
-
-  /** From this epoch on, the state has this value. A later word on one epoch overrides. */
-  protected abstract void changed(long epoch, int value);
-
-  /** The settler has nothing more to say. */
-  protected abstract void finished();
-
-  /** Whether whoever asked would ask again. */
-  protected boolean mayBeDeclined() {
-    return false;
-  }
-
-  /**
-   * The settler has dropped it. What it was told holds up to the epoch {@code through}, and may be
-   * incomplete after that.
-   */
-  protected void declined(long through, Decline why) {
-    throw new IllegalStateException("this watch cannot be declined");
-  }
-
-  public final Asked asked() {
-    return asked;
-  }
-
-  public final boolean hasWholeKey() {
-    return asked.fingerprintBits == WHOLE;
-  }
-
-  /**
-   * Narrows a fingerprint to the hash of a key that it has met, so that it meets no other. The
-   * owner must be told of that sighting: if the key is not its own, it asks again.
-   */
-  protected final void lockOn(long hash) {
-    keyHash = hash;
-    unknownBits = 0;
-  }
-
-  final boolean mayHaveKey(long hash) {
-    return (hash ^ keyHash) >>> unknownBits == 0;
-  }
-
-  /** The same, where only the leading half of the hash is given. */
-  final boolean mayHaveKeyStarting(long hash) {
-    return (hash ^ keyHash) >>> Math.max(unknownBits, Integer.SIZE) == 0;
-  }
-
-  final long first(Probe probe) {
-    return Math.max(asked.resume, asked.anchor + probe.need().first());
-  }
-
-  final long last(Probe probe) {
-    return plus(asked.anchor, probe.need().last());
-  }
-
-  final boolean matches(Probe.Events target, Event event) {
-    return target.restMatches(event, trigger)
-        && (!hasWholeKey() || target.keyMatches(event, trigger));
-  }
-
-  /**
-   * Counts a match against what the probe in this slot needs. False if it has had enough.
-   *
-   * @param recalled whether the event is from the history, which is searched from the near end
-   */
-  final boolean take(int slot, long epoch, boolean recalled) {
-    int slots = asked.question.probes().size();
-    Need need = asked.question.probes().get(slot).need();
-    boolean inAll = need.order() == Order.EARLIEST || (recalled && need.order() == Order.LATEST);
-    int counter = inAll ? slot : slots + slot;
-    if (firstTaken == NONE) {
-      firstTaken = counter;
-      takenIn = epoch;
-      return true;
+  /** Its obligation has ended. */
+  @Override
+  public void run() {
+    if (table != null) {
+      table.remove(this);
     }
-    if (taken == null) {
-      taken = new int[2 * slots];
-      taken[firstTaken] = 1;
-    }
-    if (epoch != takenIn) {
-      Arrays.fill(taken, slots, 2 * slots, 0);
-      takenIn = epoch;
-    }
-    if (taken[counter] >= need.enough()) {
-      return false;
-    }
-    taken[counter]++;
-    return true;
   }
 
-  /**
-   * The same for matches that come in any order of epochs. One that is earlier than some match
-   * before it may be among the earliest, however many those are, so it is always taken.
-   */
-  final boolean takeInAnyOrder(int slot, long epoch) {
-    return epoch < takenIn || take(slot, epoch, false);
+  /** Searches these epochs of a history for one of its selectors. Returns its work. */
+  int search(History history, int slot, long from, long to, IntArrayList found) {
+    Selector selector = asked.template().selector(slot);
+    long first = Math.max(from, asked.first(selector));
+    long last = Math.min(to, asked.last(selector));
+    if (first > last || hasEnough(slot)) {
+      return 0;
+    }
+    int limit = asked.limit(selector);
+    history.find(
+        asked, first, last, limit > 0 && selector.wantsLatest() ? limit : Integer.MAX_VALUE, found);
+    for (int i = found.size() - 1; i >= 0 && !hasEnough(slot); i--) {
+      report(history, found.getInt(i), slot);
+    }
+    return 1 + found.size();
   }
 
-  /** Whether searching the history further could add nothing for the probe in this slot. */
-  final boolean hasEnough(int slot) {
-    int matches = taken != null ? taken[slot] : firstTaken == slot ? 1 : 0;
-    return matches > 0 && matches >= asked.question.probes().get(slot).need().enough();
+  /** Takes an event of the epoch that has just been saved, whose key it may have. */
+  void offer(History history, int entry) {
+    int slot = asked.template().slotOf(history.index());
+    if (slot < 0 || !asked.mayHaveKey(history.high(entry), history.low(entry))) {
+      return;
+    }
+    Selector selector = asked.template().selector(slot);
+    long epoch = history.epoch(entry);
+    if (epoch >= asked.first(selector) && epoch <= asked.last(selector) && !hasEnough(slot)) {
+      asked.bindTo(history.high(entry), history.low(entry));
+      report(history, entry, slot);
+      finishIfSatisfied();
+    }
   }
 
-  /** Whether no event to come could add anything. */
-  final boolean satisfied() {
-    boolean satisfied = asked.question.mayEndEarly();
-    for (int slot = 0; satisfied && slot < asked.question.probes().size(); slot++) {
-      satisfied = hasEnough(slot);
+  /** Takes a key that has just changed. A change before the window gives its value at the start. */
+  void offer(States.Key key, long epoch) {
+    Template template = asked.template();
+    for (int slot = 0; slot < template.selectors(); slot++) {
+      Selector selector = template.selector(slot);
+      if (selector.index().ofState()
+          && selector.index().state().id() == key.state.id()
+          && epoch <= asked.last(selector)
+          && asked.mayHaveKey(key.high, key.low)) {
+        asked.bindTo(key.high, key.low);
+        reportState(slot, Math.max(epoch, asked.first(selector)), key.value());
+      }
+    }
+  }
+
+  void reportState(int slot, long epoch, int value) {
+    add(epoch, slot, value, NO_ROW, 0);
+  }
+
+  /** Returns whether it wants no more. */
+  boolean finishIfSatisfied() {
+    boolean satisfied = unsatisfied == 0 && asked.template().selectors() > 0;
+    if (satisfied) {
+      asked.setStatus(Status.FINISHED);
     }
     return satisfied;
+  }
+
+  private void report(History history, int entry, int slot) {
+    add(history.epoch(entry), slot, 1, history.rows(), history.rowAt(entry));
+    if (countsDown(slot)) {
+      counts += 1L << (COUNT_BITS * slot);
+      unsatisfied -= hasEnough(slot) ? 1 : 0;
+    }
+  }
+
+  private void add(long epoch, int slot, int amount, long[] rows, int at) {
+    if (held != null) {
+      held.add(epoch, node, slot, amount, rows, at);
+    } else {
+      asked.addMatch(epoch, node, slot, amount, rows, at);
+    }
+  }
+
+  /** The latest matches are never all in before the window ends, so only the earliest count. */
+  private boolean countsDown(int slot) {
+    Selector selector = asked.template().selector(slot);
+    int limit = asked.limit(selector);
+    return limit > 0
+        && limit < 1 << COUNT_BITS
+        && slot < COUNTED_SELECTORS
+        && !selector.wantsLatest();
+  }
+
+  private boolean hasEnough(int slot) {
+    return counts != 0
+        && countsDown(slot)
+        && ((counts >>> (COUNT_BITS * slot)) & ((1 << COUNT_BITS) - 1))
+            >= asked.template().selector(slot).limit();
   }
 }

@@ -1,189 +1,79 @@
 package obligo.monitor.settler;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import obligo.model.Prefetch;
-import obligo.monitor.plan.KeyIndex;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.Consumer;
 
 /**
- * Watches by the leading bits of their key's hash, so that one lookup finds whole keys and
- * fingerprints of every length.
- *
- * <p>The chains are numbers and not references. So a lookup that finds nothing touches no watch,
- * and the collector has no old table to search for young objects, a card for each.
+ * The watches for events still to come, by the first bits of their keys. Fingerprints differ in
+ * length, so there is a set of chains for each of a few lengths. Nearly always one is in use.
  */
 final class WatchTable {
-  // A place has a row: the leading half of its watch's hash, which of those bits are known, the
-  // indexes that it uses, and its neighbours in the chain. Place 0 is empty, and ends a chain.
-  private static final int HASH = 0;
-  private static final int KNOWN = 1;
-  private static final int INDEXES = 2;
-  private static final int NEXT = 3;
-  private static final int PREVIOUS = 4;
-  private static final int ROW = 5;
+  private static final int[] LENGTHS = {1, 4, 8, 14, 20, 26};
 
-  private @Nullable Watch[] watches = new Watch[2];
-  private int[] rows = new int[ROW * watches.length];
-  private final IntArrayList vacated = new IntArrayList();
+  private final Int2ObjectOpenHashMap<Watch> chains = new Int2ObjectOpenHashMap<>();
+  private final int[] counts = new int[LENGTHS.length];
   private int size;
-
-  /**
-   * The first place in each bucket. An extra one at the end is for those with fewer bits than a
-   * bucket's number has, of which there are none unless the owner was told to.
-   */
-  private int[] heads = new int[16 + 1];
 
   boolean isEmpty() {
     return size == 0;
   }
 
   void add(Watch watch) {
-    if (++size > heads.length / 2) {
-      rehash();
+    int length = LENGTHS.length - 1;
+    while (LENGTHS[length] > watch.asked.keyBits()) {
+      length--;
     }
-    int place = vacated.isEmpty() ? size : vacated.popInt();
-    if (place == watches.length) {
-      watches = Arrays.copyOf(watches, place + place / 2);
-      rows = Arrays.copyOf(rows, ROW * watches.length);
+    watch.table = this;
+    watch.chain = chainOf(watch.asked.keyHigh(), length);
+    watch.next = chains.put(watch.chain, watch);
+    if (watch.next != null) {
+      watch.next.previous = watch;
     }
-    watch.place = place;
-    watches[place] = watch;
-    int unknown = Math.max(0, Integer.SIZE - watch.asked.fingerprintBits());
-    rows[ROW * place + HASH] = leadingHalf(watch.keyHash);
-    rows[ROW * place + KNOWN] = -1 << unknown;
-    rows[ROW * place + INDEXES] = watch.asked.question().indexes();
-    link(place);
+    counts[length]++;
+    size++;
   }
 
-  /** {@linkplain Prefetch Fetches} what adding or removing a bunch of these will touch. */
-  void prefetch(List<? extends Watch> coming, int from) {
-    int[] places = new int[Math.min(Prefetch.BUNCH, coming.size() - from)];
-    long sum = 0;
-    for (int i = 0; i < places.length; i++) {
-      Watch watch = coming.get(from + i);
-      places[i] = heads[bucket(leadingHalf(watch.keyHash))];
-      sum += rows[ROW * watch.place + NEXT] + (watches[watch.place] == null ? 0 : 1);
-    }
-    for (int place : places) {
-      sum += rows[ROW * place + PREVIOUS];
-    }
-    Prefetch.keep(sum);
-  }
-
+  /** Its {@code next} stays, so that a walk along its chain can go on. */
   void remove(Watch watch) {
-    int place = watch.place;
-    int next = rows[ROW * place + NEXT];
-    int previous = rows[ROW * place + PREVIOUS];
-    if (previous == 0) {
-      heads[bucketOf(place)] = next;
-    } else {
-      rows[ROW * previous + NEXT] = next;
+    Watch following = watch.next;
+    if (following != null) {
+      following.previous = watch.previous;
     }
-    rows[ROW * next + PREVIOUS] = previous;
-    watches[place] = null;
-    vacated.add(place);
+    if (watch.previous != null) {
+      watch.previous.next = following;
+    } else if (following != null) {
+      chains.put(watch.chain, following);
+    } else {
+      chains.remove(watch.chain);
+    }
+    watch.table = null;
+    watch.previous = null;
+    counts[watch.chain >>> LENGTHS[LENGTHS.length - 1]]--;
     size--;
   }
 
-  /**
-   * Of so many rows of the lookups, drops those that would find nothing, and {@linkplain Prefetch
-   * fetches} for the others. Returns how many are left.
-   */
-  int dropFruitless(Lookups lookups, int[] wanted, int count) {
-    if (heads[heads.length - 1] != 0) {
-      return count;
-    }
-    int[] places = new int[count];
-    for (int i = 0; i < count; i++) {
-      places[i] = heads[bucket(leadingHalf(lookups.hash(wanted[i])))];
-    }
-    long sum = 0;
-    for (int place : places) {
-      sum += rows[ROW * place + NEXT];
-    }
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int row = wanted[i];
-      places[kept] = seek(places[i], lookups.hash(row), KeyIndex.bit(lookups.index(row)));
-      wanted[kept] = row;
-      kept += Math.min(places[kept], 1);
-    }
-    for (int i = 0; i < kept; i++) {
-      Watch watch = watchAt(places[i]);
-      sum += watch.keyHash + watch.place + rows[ROW * rows[ROW * places[i] + NEXT] + HASH];
-    }
-    for (int i = 0; i < kept; i++) {
-      Watch watch = watchAt(places[i]);
-      sum += watch.lane + watch.trigger.words().length;
-    }
-    for (int i = 0; i < kept; i++) {
-      sum += lookups.event(wanted[i]).words().length;
-    }
-    Prefetch.keep(sum);
-    return kept;
+  /** Offers a new event to the watches that may have its key. Returns how many there were. */
+  int offer(History history, int entry) {
+    return forEachNear(history.high(entry), watch -> watch.offer(history, entry));
   }
 
-  /** Adds to {@code found} the watches whose key may have this hash. */
-  void find(long hash, List<Watch> found) {
-    collect(heads[bucket(leadingHalf(hash))], hash, found);
-    collect(heads[heads.length - 1], hash, found);
+  int offer(States.Key key, long epoch) {
+    return forEachNear(key.high, watch -> watch.offer(key, epoch));
   }
 
-  private void collect(int head, long hash, List<Watch> found) {
-    for (int place = seek(head, hash, -1);
-        place != 0;
-        place = seek(rows[ROW * place + NEXT], hash, -1)) {
-      if (watchAt(place).mayHaveKey(hash)) {
-        found.add(watchAt(place));
+  private int forEachNear(long high, Consumer<Watch> visitor) {
+    int visited = 0;
+    for (int length = 0; length < LENGTHS.length; length++) {
+      Watch watch = counts[length] == 0 ? null : chains.get(chainOf(high, length));
+      for (; watch != null; watch = watch.next) {
+        visitor.accept(watch);
+        visited++;
       }
     }
+    return visited;
   }
 
-  /** The first place, along the chain from this one, that may have the hash and use an index. */
-  private int seek(int from, long hash, int indexes) {
-    int place = from;
-    while (place != 0
-        && (((rows[ROW * place + HASH] ^ leadingHalf(hash)) & rows[ROW * place + KNOWN]) != 0
-            || (rows[ROW * place + INDEXES] & indexes) == 0)) {
-      place = rows[ROW * place + NEXT];
-    }
-    return place;
-  }
-
-  private void link(int place) {
-    int bucket = bucketOf(place);
-    rows[ROW * place + NEXT] = heads[bucket];
-    rows[ROW * place + PREVIOUS] = 0;
-    rows[ROW * heads[bucket] + PREVIOUS] = place;
-    heads[bucket] = place;
-  }
-
-  private void rehash() {
-    heads = new int[2 * heads.length - 1];
-    for (int place = 1; place < watches.length; place++) {
-      if (watches[place] != null) {
-        link(place);
-      }
-    }
-  }
-
-  private Watch watchAt(int place) {
-    return Objects.requireNonNull(watches[place]);
-  }
-
-  private int bucketOf(int place) {
-    boolean tooShort = bucket(~rows[ROW * place + KNOWN]) != 0;
-    return tooShort ? heads.length - 1 : bucket(rows[ROW * place + HASH]);
-  }
-
-  private int bucket(int hash) {
-    return hash >>> (Integer.numberOfLeadingZeros(heads.length) + 1);
-  }
-
-  private static int leadingHalf(long hash) {
-    return (int) (hash >>> Integer.SIZE);
+  private static int chainOf(long high, int length) {
+    return length << LENGTHS[LENGTHS.length - 1] | (int) (high >>> (Long.SIZE - LENGTHS[length]));
   }
 }

@@ -1,5 +1,5 @@
 /**
- * The settler's side: progresses obligations against this node's own events, those past and those
- * still to come. It does not know who asked.
+ * Answers obligations from one node's journal. It knows events, keys and states, but no rules: it
+ * reports matches, and hands subformulas to whoever progresses them.
  */
 package obligo.monitor.settler;

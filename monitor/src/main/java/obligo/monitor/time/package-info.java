@@ -1,2 +1,2 @@
-/** When things fall due: by epoch for instances and obligations, and by the clock for packets. */
+/** When news must leave, so that it shares packets and still arrives within five epochs. */
 package obligo.monitor.time;

@@ -34,6 +34,9 @@ final class Checks {
   private void settings() {
     Settings settings = deployment.settings();
     require(
+        deployment.digestSecret().matches("[0-9a-f]{16}"),
+        "digest_secret must be 16 hexadecimal digits");
+    require(
         settings.journalRetentionEpochs() >= 0 && settings.verdictRetentionMib() >= 0,
         "a retention cannot be negative");
     var _ = settings.timetable().offset();
@@ -44,10 +47,10 @@ final class Checks {
         "settings.tuning.patience_percent must be from 0 to 100");
     require(
         tuning.epochMs() > 0
-            && tuning.liveCases() > 0
-            && tuning.segmentEpochs() > 0
+            && tuning.historyEvents() > 0
+            && tuning.lagEpochs() > 1
             && tuning.checkpointEpochs() > 0,
-        "in settings.tuning, every length and count must be positive");
+        "in settings.tuning, every length and count must be positive, and lag_epochs above 1");
   }
 
   private void processes() {

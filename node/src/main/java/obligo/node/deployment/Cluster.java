@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import obligo.formats.Sha256;
 import obligo.formats.TopologyJson;
@@ -53,7 +54,7 @@ public record Cluster(
         deployment.layout(),
         new Seats(deployment),
         Rulebook.of(rules),
-        new Plannings(),
+        new Plannings(HexFormat.fromHexDigitsToLong(deployment.digestSecret())),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes()),
         deployment.settings().timetable().offset(),
         digest(deployment, folder));
@@ -68,6 +69,8 @@ public record Cluster(
 
   private static byte[] digest(Deployment deployment, WorkloadFolder folder) {
     MessageDigest sha = Sha256.begin();
+    // With another secret a process would take every key for one that it has never seen.
+    sha.update(deployment.digestSecret().getBytes(UTF_8));
     Layout layout = deployment.layout();
     for (int participant = 0; participant < layout.participants(); participant++) {
       String seats = String.join(",", deployment.seats(participant));

@@ -12,11 +12,14 @@ import obligo.model.Layout;
  *
  * @param rules the folder that holds {@code topology.json} and the rule files
  * @param secrets the folder that holds certificates and the hashes of tokens
+ * @param digestSecret 16 hexadecimal digits that choose the hash functions for keys. It must stay
+ *     the same for as long as the cluster lives, and ledgers should not know it
  * @param nodes in the order of the topology
  */
 public record Deployment(
     String rules,
     String secrets,
+    String digestSecret,
     Settings settings,
     List<ProcessSpec> processes,
     List<Node> nodes,
@@ -83,16 +86,28 @@ public record Deployment(
 
   public Deployment withProcesses(UnaryOperator<ProcessSpec> change) {
     return new Deployment(
-        rules, secrets, settings, processes.stream().map(change).toList(), nodes, partitions);
+        rules,
+        secrets,
+        digestSecret,
+        settings,
+        processes.stream().map(change).toList(),
+        nodes,
+        partitions);
   }
 
   public Deployment withSettings(Settings other) {
-    return new Deployment(rules, secrets, other, processes, nodes, partitions);
+    return new Deployment(rules, secrets, digestSecret, other, processes, nodes, partitions);
   }
 
   Deployment withPaths(UnaryOperator<String> change) {
     return new Deployment(
-            change.apply(rules), change.apply(secrets), settings, processes, nodes, partitions)
+            change.apply(rules),
+            change.apply(secrets),
+            digestSecret,
+            settings,
+            processes,
+            nodes,
+            partitions)
         .withProcesses(process -> process.withData(change.apply(process.data())));
   }
 }

@@ -68,7 +68,8 @@ public final class DeploymentFile {
         throw new BadInput("a deployment is one JSON object");
       }
       // A file that was written by hand may leave its format out.
-      Format.DEPLOYMENT_FILE.require(root.has("format") ? root.remove("format").asLong(-1) : 1);
+      Format.DEPLOYMENT_FILE.require(
+          root.has("format") ? root.remove("format").asLong(-1) : Format.DEPLOYMENT_FILE.version());
       root.putIfAbsent("settings", JSON.createObjectNode());
       fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT));
       for (JsonNode process : root.path("processes")) {

@@ -5,9 +5,11 @@ import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +92,7 @@ public final class Placement {
     return new Deployment(
         rules,
         "secrets",
+        HexFormat.of().toHexDigits(new SecureRandom().nextLong()),
         settings,
         List.copyOf(placement.processes),
         nodes,

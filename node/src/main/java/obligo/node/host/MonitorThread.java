@@ -248,7 +248,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
         (peer, why) -> {
           if (!spoiled.containsKey(peer)) {
             LOG.error(
-                "{} reads nothing more from {} until one of them restarts, since a letter was malformed: {}",
+                "{} reads nothing more from {} until one of them restarts, since a message was malformed: {}",
                 name,
                 names.apply(peer),
                 why);

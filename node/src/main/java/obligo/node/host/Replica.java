@@ -117,7 +117,6 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         tuning,
         Budget.forHeap(Runtime.getRuntime().maxMemory()),
         task -> Spare.compileSoon(rulesCompiled(), task),
-        new Cores(),
         fresh);
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeploymentFileTest {
   private static final String TEXT =
       """
-      {"rules": "rules", "secrets": "secrets",
+      {"rules": "rules", "secrets": "secrets", "digest_secret": "00112233445566ff",
        "settings": {"journal": "local", "tuning": {"relay": false}},
        "processes": [
         {"name": "a", "role": "node", "machine": "m1", "site": "s", "host": "h1", "data": "a",

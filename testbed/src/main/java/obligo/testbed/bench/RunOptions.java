@@ -67,9 +67,10 @@ final class RunOptions {
                 patience,
                 relay,
                 fingerprintBits(),
-                usual.pooling(),
-                usual.liveCases(),
-                usual.segmentEpochs(),
+                usual.rendezvous(),
+                usual.subformulas(),
+                usual.historyEvents(),
+                usual.lagEpochs(),
                 usual.checkpointEpochs()));
   }
 

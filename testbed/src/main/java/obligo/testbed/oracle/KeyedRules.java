@@ -1,8 +1,8 @@
 package obligo.testbed.oracle;
 
 /**
- * Writes rules that pools can serve, and that notice a sighting too many or too few: they count,
- * with several deadlines, and many of their keys repeat at several nodes.
+ * Writes rules that a rendezvous can serve, and that notice a sighting too many or too few: they
+ * count, with several deadlines, and many of their keys repeat at several nodes.
  */
 final class KeyedRules {
   private final Dice dice;

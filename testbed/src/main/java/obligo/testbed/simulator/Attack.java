@@ -21,7 +21,7 @@ enum Attack {
       "a",
       400,
       "on r: req at a expect always[0,50] not ack(k == r.k, n > r.n) at here"),
-  HOT_KEY_IN_A_POOL(
+  HOT_KEY_AT_A_GROUP(
       Harm.COSTLY,
       "a",
       200,

@@ -25,23 +25,21 @@ public enum Mode {
   /** As changing, and each change declares an event that journals hold before monitors know it. */
   DECLARING,
 
-  /**
-   * As faulty, with so little heap and work that monitors put off and decline nearly everything.
-   */
+  /** As faulty, with so little heap and work that monitors put off nearly everything. */
   STARVED,
   /**
    * Nothing fails, but one rule or one ledger is as harmful as it legally can be: see {@link
    * Attack}.
    */
   HOSTILE,
-  /** As faulty, under rules that are all served by pools. */
-  POOLED,
+  /** As faulty, under rules that are all served by a rendezvous. */
+  RENDEZVOUS,
 
-  /** As healthy, with pools that open whether or not they pay. */
-  POOLED_HEALTHY,
+  /** As healthy, with a rendezvous wherever there can be one. */
+  RENDEZVOUS_HEALTHY,
 
-  /** As silent, with the same pools. */
-  POOLED_SILENT;
+  /** As silent, with the same rendezvous. */
+  RENDEZVOUS_SILENT;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
@@ -64,16 +62,16 @@ public enum Mode {
   }
 
   boolean isSilent() {
-    return this == SILENT || this == POOLED_SILENT;
+    return this == SILENT || this == RENDEZVOUS_SILENT;
   }
 
-  /** Otherwise pools open only if they pay, which is rare among so few events. */
-  boolean forcesPools() {
-    return !isTimed() || this == POOLED_HEALTHY || this == POOLED_SILENT;
+  /** Otherwise a rendezvous opens only if it pays, which is rare among so few events. */
+  boolean forcesRendezvous() {
+    return !isTimed() || this == RENDEZVOUS_HEALTHY || this == RENDEZVOUS_SILENT;
   }
 
   boolean isHealthy() {
-    return this == HEALTHY || this == CHANGING_HEALTHY || this == POOLED_HEALTHY;
+    return this == HEALTHY || this == CHANGING_HEALTHY || this == RENDEZVOUS_HEALTHY;
   }
 
   boolean changesRules() {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
-import obligo.model.Hands;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.testbed.load.Sites;
@@ -49,11 +48,6 @@ final class Network implements Conditions {
   }
 
   /** Every run tries monitors with one hand and with several. */
-  @Override
-  public Hands handsOf(Address seat) {
-    return new Threads(1 + (seat.participant() + seat.seat()) % 3);
-  }
-
   @Override
   public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
     if (isCut(from.participant(), to.participant()) || dice.chance(weather.loss())) {

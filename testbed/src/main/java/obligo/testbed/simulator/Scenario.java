@@ -15,7 +15,7 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
           case SIEGE -> RandomCase.enduring(seed);
           case CHANGING, CHANGING_HEALTHY -> RandomCase.lengthy(seed);
           case DECLARING -> RandomCase.lengthy(seed).withLateEvents();
-          case POOLED, POOLED_HEALTHY, POOLED_SILENT -> RandomCase.keyed(seed);
+          case RENDEZVOUS, RENDEZVOUS_HEALTHY, RENDEZVOUS_SILENT -> RandomCase.keyed(seed);
           default -> RandomCase.of(seed);
         };
     int epochs = new Trace(workload.batches()).length();

@@ -55,7 +55,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--mode",
       paramLabel = "MODE",
       description =
-          "healthy, silent, faulty, siege, changing, changing_healthy, pooled, pooled_healthy, pooled_silent or loaded. Default: a mix of the first five.")
+          "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent or loaded. Default: a mix of the first five.")
   @Nullable Mode mode;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")
@@ -86,10 +86,15 @@ public final class SimulateCommand implements Subcommand {
   int fingerprintBits = Tuning.DEFAULT.fingerprintBits();
 
   @Option(
-      names = "--pooling",
+      names = "--rendezvous",
       description =
-          "With --workload: when keyed atoms at groups meet at hubs: ${COMPLETION-CANDIDATES}.")
-  Tuning.Pooling pooling = Tuning.DEFAULT.pooling();
+          "With a workload: when a group feeds its keys to hubs: ${COMPLETION-CANDIDATES}.")
+  Tuning.Choice rendezvous = Tuning.DEFAULT.rendezvous();
+
+  @Option(
+      names = "--subformulas",
+      description = "With a workload: when parts of rules travel whole: ${COMPLETION-CANDIDATES}.")
+  Tuning.Choice subformulas = Tuning.DEFAULT.subformulas();
 
   @Override
   public Integer call() throws IOException {
@@ -119,9 +124,10 @@ public final class SimulateCommand implements Subcommand {
             patience,
             !noRelay,
             fingerprintBits,
-            pooling,
-            usual.liveCases(),
-            usual.segmentEpochs(),
+            rendezvous,
+            subformulas,
+            usual.historyEvents(),
+            usual.lagEpochs(),
             usual.checkpointEpochs());
     var settings = Settings.DEFAULT.withTuning(tuning).withDatagrams(!noDatagrams);
     return study.run(sizes.sizing(), settings);

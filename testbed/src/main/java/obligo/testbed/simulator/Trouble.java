@@ -6,6 +6,8 @@ import static obligo.testbed.simulator.Ledger.START_MS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.model.Layout;
@@ -25,13 +27,13 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     int traceOverMs = (int) START_MS + epochs * EPOCH_MS;
     List<Fault> faults =
         switch (mode) {
-          case HEALTHY, HOSTILE, CHANGING_HEALTHY, POOLED_HEALTHY -> List.of();
-          case SILENT, POOLED_SILENT -> {
+          case HEALTHY, HOSTILE, CHANGING_HEALTHY, RENDEZVOUS_HEALTHY -> List.of();
+          case SILENT, RENDEZVOUS_SILENT -> {
             long atMs = dice.between(0, traceOverMs);
             var crash = new Fault.Crash(dice.below(nodes));
             yield List.of(new Fault(atMs, traceOverMs + 2 * CLOSE_AFTER_MS - atMs, crash));
           }
-          case FAULTY, LOADED, CHANGING, DECLARING, POOLED, STARVED ->
+          case FAULTY, LOADED, CHANGING, DECLARING, RENDEZVOUS, STARVED ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();
@@ -59,21 +61,32 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
   private static Tuning tuning(Dice dice, Mode mode) {
     // What is cramped for a few events would be absurd for a thousand times as many.
     int fewBits = mode == Mode.LOADED ? 14 : 4;
-    int fewCases = mode == Mode.LOADED ? 2_000 : 2;
-    int usualCases = Tuning.DEFAULT.liveCases();
+    int fewEvents = mode == Mode.LOADED ? 2_000 : 2;
+    int usualEvents = Tuning.DEFAULT.historyEvents();
+    int patience = dice.oneOf(0, 100, 100, dice.between(0, 100));
+    boolean relay = dice.chance(0.7);
     // Collisions and a full heap are allowed to cost time, so timed runs have neither.
-    return new Tuning(
-        EPOCH_MS,
-        dice.oneOf(0, 100, 100, dice.between(0, 100)),
-        dice.chance(0.7),
+    int bits =
         mode.isTimed()
             ? dice.oneOf(Tuning.ADAPTIVE, Tuning.ADAPTIVE, Tuning.WHOLE_KEYS)
-            : dice.oneOf(Tuning.ADAPTIVE, Tuning.WHOLE_KEYS, fewBits, fewBits, fewBits + 4),
-        // No dice are thrown for this, so that known seeds keep their runs.
-        mode.forcesPools() ? Tuning.Pooling.ALWAYS : Tuning.Pooling.WHEN_CHEAPER,
-        mode.isTimed() ? usualCases : dice.oneOf(fewCases, 10 * fewCases, usualCases),
-        dice.oneOf(1, 2, 5, Tuning.DEFAULT.segmentEpochs()),
-        dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs()));
+            : dice.oneOf(Tuning.ADAPTIVE, Tuning.WHOLE_KEYS, fewBits, fewBits, fewBits + 4);
+    int events = mode.isTimed() ? usualEvents : dice.oneOf(fewEvents, 10 * fewEvents, usualEvents);
+    int lag = dice.oneOf(2, 4, 10, Tuning.DEFAULT.lagEpochs());
+    int checkpoint = dice.oneOf(1, 3, 10, Tuning.DEFAULT.checkpointEpochs());
+    // No dice are thrown for the two choices, so that known seeds keep their rules and faults.
+    var more = new SplittableRandom(Objects.hash(patience, relay, bits, events, lag, checkpoint));
+    Tuning.Choice[] choices = Tuning.Choice.values();
+    return new Tuning(
+        EPOCH_MS,
+        patience,
+        relay,
+        bits,
+        mode.forcesRendezvous() ? Tuning.Choice.ALWAYS : choices[more.nextInt(choices.length)],
+        choices[more.nextInt(choices.length)],
+        events,
+        // A healthy node is some epochs behind by the time that it has answered.
+        mode.isTimed() ? Math.max(lag, 16) : lag,
+        checkpoint);
   }
 
   private static Budget scarce(Dice dice) {

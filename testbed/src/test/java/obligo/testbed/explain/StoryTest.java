@@ -22,9 +22,9 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
-import obligo.model.Hands;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
+import obligo.monitor.Tuning;
 import obligo.monitor.explain.Hearing;
 import obligo.monitor.explain.Inquest;
 import obligo.monitor.explain.LoneRule;
@@ -190,9 +190,10 @@ class StoryTest {
         return whole;
       }
       long first = mayPurge ? random.nextLong(whole.next() / 2 + 1) : 0;
-      Settler settler = new Settler(whole, new Plans(Rulebook.of(rules)), 4, Hands.ONE);
+      Settler settler =
+          new Settler(0, whole, new Plans(Rulebook.of(rules)), Tuning.DEFAULT, _ -> {});
       for (long at = random.nextLong(first, whole.next() + 1); settler.next() < at; ) {
-        settler.advance();
+        settler.take(whole.read(settler.next()));
       }
       ByteWriter checkpoint = new ByteWriter();
       Format.CHECKPOINT.writeHeader(checkpoint);

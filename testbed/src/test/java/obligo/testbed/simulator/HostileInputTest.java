@@ -29,7 +29,7 @@ class HostileInputTest {
   }
 
   @Test
-  void workThatIsPutOffOrDeclinedCostsNoVerdict() {
+  void workThatIsPutOffCostsNoVerdict() {
     assertEveryInvariantHolds(Mode.STARVED, 12);
   }
 

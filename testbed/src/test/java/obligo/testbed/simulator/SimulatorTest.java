@@ -73,18 +73,18 @@ class SimulatorTest {
   }
 
   @Test
-  void poolsSpeakOnlyForWhatTheyWereFed() {
-    assertEveryInvariantHolds(Mode.POOLED, 60);
+  void aRendezvousSpeaksOnlyForWhatItWasFed() {
+    assertEveryInvariantHolds(Mode.RENDEZVOUS, 60);
   }
 
   @Test
-  void poolsAreOnTime() {
-    assertEveryInvariantHolds(Mode.POOLED_HEALTHY, 15);
+  void aRendezvousIsOnTime() {
+    assertEveryInvariantHolds(Mode.RENDEZVOUS_HEALTHY, 15);
   }
 
   @Test
-  void aSilentMemberOfAPoolDelaysOnlyWhatNeedsIt() {
-    assertEveryInvariantHolds(Mode.POOLED_SILENT, 15);
+  void aSilentMemberOfARendezvousDelaysOnlyWhatNeedsIt() {
+    assertEveryInvariantHolds(Mode.RENDEZVOUS_SILENT, 15);
   }
 
   /** Random seeds hardly ever have a hub with no nodes and no rules that stalls just then. */
@@ -100,7 +100,15 @@ class SimulatorTest {
     var sites = new Sites(Collections.nCopies(layout.participants(), 0));
     var forgetful =
         new Tuning(
-            Ledger.EPOCH_MS, 100, true, Tuning.ADAPTIVE, Tuning.Pooling.WHEN_CHEAPER, 1_000, 1, 1);
+            Ledger.EPOCH_MS,
+            100,
+            true,
+            Tuning.ADAPTIVE,
+            Tuning.Choice.WHEN_CHEAPER,
+            Tuning.Choice.WHEN_CHEAPER,
+            1_000,
+            2,
+            1);
     var stall = new Fault(3_500, 30_000, new Fault.Pause(layout.ownerOfGlobalRule("r1"), false));
     var trouble =
         new Trouble(

@@ -1,2 +1,0 @@
-/** Numbers packed to the bit, for the messages in which bytes are the point. */
-package obligo.monitor.bits;

@@ -1,0 +1,60 @@
+package obligo.monitor.obligation;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import obligo.monitor.logic.EpochSet;
+import obligo.monitor.plan.NodeSet;
+
+/**
+ * All that one monitor has heard of any node's gaps. It is shared by the monitor's sources, since
+ * an obligation can move from one to another and must still be judged by the gaps in what it has
+ * heard.
+ */
+public final class GapTable {
+  private final Map<NodeSet, EpochSet> byGroup = new HashMap<>();
+  private Map<Integer, Gaps> byNode = Map.of();
+  private IntConsumer onRestate = _ -> {};
+
+  /** Says whom to tell when a node's states have become known again after a gap. */
+  public void onRestate(IntConsumer listener) {
+    onRestate = listener;
+  }
+
+  public Gaps of(int node) {
+    return byNode.isEmpty() ? Gaps.NONE : byNode.getOrDefault(node, Gaps.NONE);
+  }
+
+  /** The nodes that have any, in ascending order. The map is replaced whenever they change. */
+  public Map<Integer, Gaps> all() {
+    return byNode;
+  }
+
+  /** The epochs that may hide events at any of these nodes. */
+  public EpochSet unknownEvents(NodeSet nodes) {
+    if (byNode.isEmpty() || nodes.size() == 1) {
+      return of(nodes.get(0)).unknownEvents();
+    }
+    return byGroup.computeIfAbsent(
+        nodes,
+        _ ->
+            nodes.stream()
+                .mapToObj(node -> of(node).unknownEvents())
+                .reduce(EpochSet.NONE, EpochSet::union));
+  }
+
+  public void add(int node, Gaps told) {
+    Gaps all = of(node).union(told);
+    if (!all.equals(of(node))) {
+      boolean hasRestated = !all.restates().without(of(node).restates()).isEmpty();
+      var changed = new TreeMap<>(byNode);
+      changed.put(node, all);
+      byNode = changed;
+      byGroup.clear();
+      if (hasRestated) {
+        onRestate.accept(node);
+      }
+    }
+  }
+}

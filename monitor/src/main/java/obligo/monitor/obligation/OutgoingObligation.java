@@ -1,0 +1,185 @@
+package obligo.monitor.obligation;
+
+import static obligo.model.Epochs.FOREVER;
+
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.StructuredKey;
+import obligo.monitor.plan.Template;
+import org.jspecify.annotations.Nullable;
+
+/** An obligation as its asker holds it: an owner, or a router that passes it on. */
+public abstract non-sealed class OutgoingObligation extends Obligation {
+  private @Nullable ObligationSource source;
+  private long message = Long.MAX_VALUE;
+  private @Nullable StructuredKey structuredKey;
+  private long id;
+  private boolean unchecked;
+  private boolean needsWholeKey;
+  private boolean finished;
+  private boolean deferred;
+  private boolean cancelled;
+
+  /** Its other half, if it was asked of this node's own settler. */
+  @Nullable IncomingObligation local;
+
+  protected OutgoingObligation(Template template, long anchor, int span, long from, NodeSet nodes) {
+    super(template, anchor, span, from, nodes);
+  }
+
+  /** Matches have come. The receiver may keep the object. */
+  protected abstract void onMatches(Matches matches);
+
+  /** Its status has changed. */
+  protected abstract void onStatus(Status status);
+
+  /** Its source has forgotten it, and it must be asked again {@link #from} its new first epoch. */
+  public abstract void onLost();
+
+  /** It has gone again with its whole key, since its fingerprint may have met another's. */
+  public void onRepeated() {}
+
+  /** Takes one answer. */
+  public final void accept(@Nullable Matches matches, Status status) {
+    deferred = status == Status.UNCHANGED ? deferred : status == Status.DEFERRED;
+    if (isOver()) {
+      return;
+    }
+    if (matches != null) {
+      onMatches(matches);
+    }
+    if (status != Status.UNCHANGED) {
+      finished = status.isFinal();
+      onStatus(status);
+    }
+  }
+
+  /** Notes that it travels to a source in the message with this number. */
+  public final void sentTo(ObligationSource to, long number) {
+    source = to;
+    message = number;
+    deferred = false;
+  }
+
+  /** Null until it has been asked. */
+  public final @Nullable ObligationSource source() {
+    return source;
+  }
+
+  public final long message() {
+    return message;
+  }
+
+  /** Its number in its session, once it has been written. */
+  public final long id() {
+    return id;
+  }
+
+  public final void setId(long number) {
+    id = number;
+  }
+
+  /** Says whether it went as a fingerprint, so that its first matches must be checked. */
+  public final void setUnchecked(boolean value) {
+    unchecked = value;
+  }
+
+  public final boolean takeUnchecked() {
+    boolean was = unchecked;
+    unchecked = false;
+    return was;
+  }
+
+  /**
+   * Its key as it is, if that is known and may be shorter than its digest. It is taken only once.
+   */
+  public final @Nullable StructuredKey takeStructuredKey() {
+    StructuredKey key = structuredKey;
+    structuredKey = null;
+    return key;
+  }
+
+  public final void setStructuredKey(@Nullable StructuredKey key) {
+    structuredKey = key;
+  }
+
+  public final boolean hasStructuredKey() {
+    return structuredKey != null;
+  }
+
+  public final boolean needsWholeKey() {
+    return needsWholeKey;
+  }
+
+  /** Prepares to go again without a fingerprint. It has had no matches, and keeps its silence. */
+  public final void requireWholeKey() {
+    needsWholeKey = true;
+    from = Math.min(last(), through()) + 1;
+  }
+
+  /** Leaves a source that has forgotten it. */
+  public final void detach() {
+    from = Math.max(from, resumePoint());
+    source = null;
+    message = Long.MAX_VALUE;
+  }
+
+  /** The first epoch that it must ask about again if its source forgets it. */
+  protected long resumePoint() {
+    return through() + 1;
+  }
+
+  /** Nobody needs its answers any more. Tells its source, unless it will soon end by itself. */
+  public final void cancel() {
+    if (!isOver()) {
+      cancelled = true;
+      if (source != null) {
+        source.cancel(this);
+      }
+    }
+  }
+
+  public final boolean isDeferred() {
+    return deferred;
+  }
+
+  public final boolean isFinished() {
+    return finished;
+  }
+
+  @Override
+  public final boolean isOver() {
+    return finished || cancelled;
+  }
+
+  /** Marks it finished if the watermarks of all its nodes have passed its last epoch. */
+  public final boolean finishIfAnswered() {
+    finished |= !cancelled && !isFormula() && through() == FOREVER;
+    return finished;
+  }
+
+  /** The last epoch of which it has had every match, or {@code FOREVER} once no more can come. */
+  public final long through() {
+    return throughAt(
+        source == null ? Watermarks.UNCOVERED : source.watermarks().lowest(nodes(), message));
+  }
+
+  /** The same for one of its nodes. */
+  public final long through(int node) {
+    return throughAt(source == null ? Watermarks.UNCOVERED : source.watermarks().at(node, message));
+  }
+
+  /** The same for any of its nodes that the watermarks do not list as an exception. */
+  public final long throughOfMost() {
+    return throughAt(source == null ? Watermarks.UNCOVERED : source.watermarks().ofMost(message));
+  }
+
+  private long throughAt(long watermark) {
+    if (finished) {
+      return FOREVER;
+    }
+    if (deferred || isFormula() || watermark < due()) {
+      return from - 1;
+    }
+    return watermark >= last() ? FOREVER : Math.max(watermark, from - 1);
+  }
+}

@@ -1,0 +1,26 @@
+package obligo.monitor.obligation;
+
+/** What an answer says about its obligation, besides any matches. */
+public enum Status {
+  /** It stays as it was. */
+  UNCHANGED,
+  /** It has had all the matches that it wanted. */
+  FINISHED,
+  /** Its past must first be read from disk. Until it is {@link #READY}, no watermark counts. */
+  DEFERRED,
+  READY,
+  /** The truth of a subformula. Each of these finishes its obligation. */
+  TRUE,
+  FALSE,
+  UNKNOWN,
+  /** Unknown, because its rules were too costly to judge and have been withdrawn. */
+  ABANDONED;
+
+  public boolean isFinal() {
+    return this == FINISHED || isTruth();
+  }
+
+  public boolean isTruth() {
+    return compareTo(TRUE) >= 0;
+  }
+}

@@ -1,0 +1,175 @@
+package obligo.monitor.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.RulePlan;
+
+/**
+ * The instances that take long to progress, in a queue for each rule. They are served after all
+ * others, and the rules take turns. So a costly rule or a hot key is late alone.
+ */
+final class CostlyInstances {
+  /** One instance, since the time at which it was queued. */
+  record Task(InstanceGroup group, int slot, long sinceMs) {}
+
+  /** A rule of one version. */
+  private record Numbered(Plan plan, int rule) {}
+
+  private static final long ORDINARY_WORK = 64;
+  private static final int SUSPICION_MS = 2_000;
+
+  /** A rule counts as costly for so long after it was last late, which gives an operator time. */
+  private static final int REPUTATION_MS = 60_000;
+
+  /** When each rule was last late. */
+  private final Map<Numbered, Long> late = new LinkedHashMap<>();
+
+  private final Set<Numbered> abandoned = new HashSet<>();
+  private int versionChecked;
+
+  private final SequencedMap<RulePlan, Queue<Task>> byRule = new LinkedHashMap<>();
+
+  /** Rules that have lately gone over their allowance, with the time until which that counts. */
+  private final Map<RulePlan, Long> suspects = new HashMap<>();
+
+  private final Map<RulePlan, Long> charges = new HashMap<>();
+  private final long allowance;
+  private final int epochMs;
+  private long chargedUntilMs = Long.MIN_VALUE;
+  private long suspectsUntilMs = Long.MIN_VALUE;
+
+  /** A rule is costly if its instances take more than {@code allowance} in an epoch's time. */
+  CostlyInstances(long allowance, int epochMs) {
+    this.allowance = allowance;
+    this.epochMs = epochMs;
+  }
+
+  /** Counts the work of one instance's turn against its rule. An ordinary turn is free. */
+  void charge(RulePlan rule, long work, long nowMs) {
+    if (work <= ORDINARY_WORK) {
+      return;
+    }
+    if (nowMs >= chargedUntilMs) {
+      chargedUntilMs = nowMs + epochMs;
+      charges.clear();
+      suspects.values().removeIf(untilMs -> untilMs < nowMs);
+    }
+    if (charges.merge(rule, work, Long::sum) > allowance) {
+      suspectsUntilMs = nowMs + SUSPICION_MS;
+      suspects.put(rule, suspectsUntilMs);
+    }
+  }
+
+  void noteLate(InstanceGroup group, int slot, long nowMs) {
+    for (int rule : group.ruleNumbers(slot)) {
+      versionChecked = late.put(new Numbered(group.plan, rule), nowMs) == null ? 0 : versionChecked;
+    }
+  }
+
+  /**
+   * Gives up the costly rules that have been changed or removed. Returns whether there are new
+   * ones.
+   */
+  boolean abandonWithdrawn(Plans plans, long nowMs) {
+    if (versionChecked == plans.latestVersion()) {
+      return false;
+    }
+    versionChecked = plans.latestVersion();
+    late.values().removeIf(timeMs -> timeMs < nowMs - REPUTATION_MS);
+    return abandoned.addAll(
+        late.keySet().stream().filter(each -> plans.isWithdrawn(each.plan, each.rule)).toList());
+  }
+
+  /** Whether all the rules that an instance is judged for have been given up. */
+  boolean isAbandoned(InstanceGroup group, int slot) {
+    return !abandoned.isEmpty()
+        && group.plan.version().number() < versionChecked
+        && group.ruleNumbers(slot).stream()
+            .allMatch(rule -> abandoned.contains(new Numbered(group.plan, rule)));
+  }
+
+  /** Whether any rule {@link #isBehind}. */
+  boolean hasAny(long nowMs) {
+    return !byRule.isEmpty() || nowMs <= suspectsUntilMs;
+  }
+
+  boolean isEmpty() {
+    return byRule.isEmpty();
+  }
+
+  /** Whether the rule is under suspicion, or has instances left over from an earlier step. */
+  boolean isBehind(RulePlan rule, long nowMs) {
+    Queue<Task> queue = byRule.get(rule);
+    return (queue != null && queue.element().sinceMs < nowMs)
+        || suspects.getOrDefault(rule, Long.MIN_VALUE) >= nowMs;
+  }
+
+  /** An instance that is already queued keeps its place, and takes all its news in one turn. */
+  void add(InstanceGroup group, int slot, long nowMs) {
+    BitSet queued = group.queued == null ? new BitSet() : group.queued;
+    group.queued = queued;
+    if (!queued.get(slot)) {
+      queued.set(slot);
+      byRule
+          .computeIfAbsent(requireNonNull(group.rules[slot]), _ -> new ArrayDeque<>())
+          .add(new Task(group, slot, nowMs));
+    }
+  }
+
+  /**
+   * Gives each rule in turn an equal share of the budget. {@code run} returns a task's work, and
+   * this the sum.
+   */
+  long serve(long budget, ToLongFunction<Task> run) {
+    long left = budget;
+    while (left > 0 && !byRule.isEmpty()) {
+      long share = Math.max(1, left / byRule.size());
+      var turn = byRule.pollFirstEntry();
+      Queue<Task> queue = turn.getValue();
+      long spent = 0;
+      while (spent < share && !queue.isEmpty()) {
+        Task task = queue.remove();
+        requireNonNull(task.group.queued).clear(task.slot);
+        spent += 1 + run.applyAsLong(task);
+      }
+      left -= spent;
+      if (!queue.isEmpty()) {
+        byRule.put(turn.getKey(), queue);
+      }
+    }
+    return budget - left;
+  }
+
+  /**
+   * The rules whose oldest instance has waited since before this time, each with its queue's
+   * length.
+   */
+  Map<String, Long> lateRules(long beforeMs) {
+    Map<String, Long> counts = new TreeMap<>();
+    for (Queue<Task> queue : byRule.values()) {
+      if (queue.element().sinceMs < beforeMs) {
+        for (Task task : queue) {
+          if (task.group.isLive && task.group.rules[task.slot] != null) {
+            task.group
+                .ruleNumbers(task.slot)
+                .forEach(rule -> counts.merge(task.group.plan.written(rule).name(), 1L, Long::sum));
+          }
+        }
+      }
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,45 @@
+package obligo.monitor.owner;
+
+import obligo.monitor.plan.Join;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ties a group of instances to one of its obligations. It is an element of three lists: the group's
+ * dependencies, the obligation's readers, and those that wait for one watermark.
+ */
+final class Dependency {
+  static final long NOT_AWAITED = Long.MAX_VALUE;
+
+  final InstanceGroup group;
+  final Join join;
+  final OwnedObligation obligation;
+  @Nullable Dependency nextOfGroup;
+
+  /** See {@link DependencyIndex}. */
+  @Nullable Dependency nextOfJoin;
+
+  @Nullable Dependency previousReader;
+  @Nullable Dependency nextReader;
+
+  WaitQueue.@Nullable Bucket bucket;
+  @Nullable Dependency previousWaiting;
+  @Nullable Dependency nextWaiting;
+
+  /** The watermark that it waits for, while it is in a bucket. */
+  long due;
+
+  /** For a group that is read node by node: a sum of their watermarks when it was last judged. */
+  long progress;
+
+  /** While its group is being progressed: the first watermark that any instance needs. */
+  long awaited;
+
+  /** Whether no open instance reads it any more. It stays only as evidence. */
+  boolean isReleased;
+
+  Dependency(InstanceGroup group, Join join, OwnedObligation obligation) {
+    this.group = group;
+    this.join = join;
+    this.obligation = obligation;
+  }
+}

@@ -1,0 +1,148 @@
+package obligo.monitor.owner;
+
+import static java.util.Objects.requireNonNull;
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import obligo.language.Place;
+import obligo.monitor.logic.Reach;
+import obligo.monitor.logic.Term;
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.RulePlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Instances that are judged in the same epoch on the same values, and so share their obligations.
+ * Each has a <b>slot</b>.
+ */
+abstract class InstanceGroup {
+  final Plan plan;
+  final long anchor;
+  final long[] bindings;
+
+  /** By slot; null once the instance is decided. */
+  final @Nullable RulePlan[] rules;
+
+  /** By slot, the residuals that are no longer their rule's own term. Most groups have none. */
+  private @Nullable Term @Nullable [] residuals;
+
+  @Nullable Dependency dependencies;
+  int open;
+
+  /** The earliest origin of the news that it has been woken for. */
+  long originMs;
+
+  boolean isWoken;
+  boolean isLive;
+
+  /** The slots that wait in the queue for costly instances. */
+  @Nullable BitSet queued;
+
+  InstanceGroup(Plan plan, long anchor, long[] bindings, @Nullable RulePlan[] rules) {
+    this.plan = plan;
+    this.anchor = anchor;
+    this.bindings = bindings;
+    this.rules = rules;
+    for (RulePlan rule : rules) {
+      open += rule == null ? 0 : 1;
+    }
+  }
+
+  /** The nodes of a place that the rule does not name. */
+  abstract int nodeOf(Place place);
+
+  /** Gives an instance its verdict. {@code reason} is null if it is met. */
+  abstract void decide(int slot, Term.Truth truth, @Nullable String reason);
+
+  /** The numbers of the rules that an instance is judged for. */
+  abstract List<Integer> ruleNumbers(int slot);
+
+  /** It has left the evaluator, for good or for the shelf. */
+  void onClosed() {}
+
+  /** Whether its owner can put it aside while it waits for a node that is far behind. */
+  boolean mayBeShelved() {
+    return true;
+  }
+
+  /** Puts it on the shelf until one of these nodes is near this epoch. It has been closed. */
+  void shelve(Shelf shelf, NodeSet nodes, long from) {
+    shelf.add(nodes, from, new Shelf.KeptGroup(this));
+  }
+
+  /** How many later anchors its obligations must serve too. */
+  int span() {
+    return 0;
+  }
+
+  /** Whether no event triggered it, so that its keys are constants. */
+  boolean isGlobal() {
+    return false;
+  }
+
+  /** See {@link Plans#lastChance}. */
+  long lastChance(int slot, Plans plans) {
+    return plans.mayRetire(plan) ? plans.lastChance(plan, ruleNumbers(slot).getFirst()) : FOREVER;
+  }
+
+  void progress(int slot, InstanceEvaluator evaluator) {
+    evaluator.progressResidual(this, slot);
+  }
+
+  /** Ends an instance as undecided, since its rule has gone. */
+  void retire(int slot, String reason, InstanceEvaluator evaluator) {
+    evaluator.decide(this, slot, Term.Truth.UNKNOWN, reason);
+  }
+
+  /** Counts the instances that wait for a node whose watermark is this, and is late before that. */
+  void countWaits(long watermark, long late, Map<String, Long> byRule) {
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (rules[slot] != null) {
+        ruleNumbers(slot).forEach(rule -> byRule.merge(plan.written(rule).name(), 1L, Long::sum));
+      }
+    }
+  }
+
+  /** The first epoch that an open instance can still read. */
+  long firstRead() {
+    long first = FOREVER;
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (rules[slot] != null) {
+        first = Math.min(first, anchor + Reach.of(residual(slot)).first());
+      }
+    }
+    return Math.max(0, first);
+  }
+
+  /** What is left of an open instance. */
+  final Term residual(int slot) {
+    Term left = residuals == null ? null : residuals[slot];
+    return left == null ? requireNonNull(rules[slot]).term() : left;
+  }
+
+  final boolean isRewritten() {
+    return residuals != null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Progression returns the very term if it can only wait.
+  final void setResidual(int slot, Term left) {
+    if (left != residual(slot)) {
+      if (residuals == null) {
+        residuals = new Term[rules.length];
+      }
+      residuals[slot] = left;
+    }
+  }
+
+  final void forget(int slot) {
+    rules[slot] = null;
+    open--;
+    if (residuals != null) {
+      residuals[slot] = null;
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package obligo.monitor.owner;
+
+import static obligo.model.Epochs.FOREVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import obligo.monitor.obligation.Matches;
+import obligo.monitor.obligation.OutgoingObligation;
+import obligo.monitor.obligation.Status;
+import obligo.monitor.plan.Join;
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.Selector;
+import obligo.monitor.plan.Template;
+import org.jspecify.annotations.Nullable;
+
+/** An obligation of this monitor's own instances, with the answers so far. */
+final class OwnedObligation extends OutgoingObligation {
+  private static final int LEAST_PRUNED = 256;
+  private static final long[] NO_ROW = {};
+
+  private final Obligations table;
+  final Join join;
+  final boolean toRendezvous;
+  @Nullable Matches matches;
+  Status truth = Status.UNCHANGED;
+
+  /** It has every match from this epoch on. */
+  long keptFrom;
+
+  /** How many obligations for its key have come just before it. */
+  int repeats;
+
+  /** Whether it has not been sent, because its nodes are far behind. */
+  boolean isParked;
+
+  @Nullable WaitQueue queue;
+  @Nullable Dependency readers;
+  int readersSoFar;
+  boolean hasNews;
+  boolean isDropped;
+
+  // How it stands in its table's totals.
+  int matchesCounted;
+  boolean isCountedAsDeferred;
+  private int pruneAt = LEAST_PRUNED;
+
+  OwnedObligation(
+      Obligations table,
+      Join join,
+      Template template,
+      long anchor,
+      int span,
+      long from,
+      NodeSet nodes,
+      boolean toRendezvous) {
+    super(template, anchor, span, from, nodes);
+    this.table = table;
+    this.join = join;
+    this.toRendezvous = toRendezvous;
+    this.keptFrom = from();
+  }
+
+  int matchCount() {
+    return matches == null ? 0 : matches.size();
+  }
+
+  /** Whether a single node's progress can matter, and not only that of the slowest. */
+  boolean isReadByNode() {
+    return template().byNode() && nodes().size() > 1;
+  }
+
+  void addReader(Dependency reader) {
+    reader.nextReader = readers;
+    if (readers != null) {
+      readers.previousReader = reader;
+    }
+    readers = reader;
+    readersSoFar++;
+  }
+
+  void removeReader(Dependency reader) {
+    if (reader.nextReader != null) {
+      reader.nextReader.previousReader = reader.previousReader;
+    }
+    if (reader.previousReader != null) {
+      reader.previousReader.nextReader = reader.nextReader;
+    } else {
+      readers = reader.nextReader;
+    }
+    reader.previousReader = null;
+    reader.nextReader = null;
+  }
+
+  /** Drops the matches that no reader needs any more, once there are many. */
+  void prune() {
+    Matches all = matches;
+    // An obligation with a short window is soon dropped whole.
+    if (all == null || all.size() < pruneAt || last() - keptFrom < LEAST_PRUNED) {
+      return;
+    }
+    long first = FOREVER;
+    for (Dependency reader = readers; reader != null; reader = reader.nextReader) {
+      first = Math.min(first, reader.group.firstRead());
+    }
+    long needed = Math.min(first, through() + 1);
+    if (needed > keptFrom) {
+      // Of each state, the value that is in force in that epoch stays.
+      var lastBefore = new Int2IntOpenHashMap();
+      IntUnaryOperator stateOf = i -> all.node(i) << 12 | all.slot(i);
+      IntStream.range(0, all.size())
+          .filter(i -> all.epoch(i) < needed)
+          .forEach(i -> lastBefore.put(stateOf.applyAsInt(i), i));
+      all.retain(
+          i ->
+              all.epoch(i) >= needed
+                  || (template().selector(all.slot(i)).index().ofState()
+                      && lastBefore.get(stateOf.applyAsInt(i)) == i));
+      keptFrom = needed;
+    }
+    pruneAt = 2 * all.size() + LEAST_PRUNED;
+  }
+
+  @Override
+  protected void onMatches(Matches more) {
+
+    if (matches == null) {
+      matches = more;
+    } else {
+      matches.addAll(more);
+    }
+    table.announce(this);
+  }
+
+  @Override
+  protected void onStatus(Status status) {
+    truth = status.isTruth() ? status : truth;
+    table.announce(this);
+  }
+
+  /** Matches can be ahead of the watermark, and those will come again. */
+  @Override
+  public void onLost() {
+    Matches all = matches;
+    if (all != null) {
+      all.retain(i -> all.epoch(i) < from());
+      var states = new IntOpenHashSet();
+      for (int i = all.size() - 1; i >= 0; i--) {
+        Selector selector = template().selector(all.slot(i));
+        if (selector.index().ofState() && states.add(all.node(i) << 12 | all.slot(i))) {
+          // The settler will not mention a state that has the default value.
+          all.add(from(), all.node(i), all.slot(i), Matches.DEFAULT, NO_ROW, 0);
+        }
+      }
+    }
+    table.send(this);
+    table.announce(this);
+  }
+}

@@ -1,0 +1,141 @@
+package obligo.monitor.owner;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import obligo.model.Layout;
+import obligo.monitor.obligation.Feed;
+import obligo.monitor.obligation.ObligationSource;
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.protocol.Sessions;
+import obligo.monitor.transport.Transport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses whom an obligation is sent to. Any choice gives the same answer, so monitors need not
+ * agree: it is only a matter of bytes.
+ */
+public final class Routes {
+  /** With so many obligations an epoch, a node is worth packets of its own. */
+  private static final double DIRECT_FROM = 6;
+
+  private static final double RELAYED_BELOW = 3.5;
+  private static final int MEASURED_EPOCHS = 4;
+  private static final double SMOOTHING = 0.25;
+
+  /** A hub that has ignored probes for this long is gone round. It is never so for being slow. */
+  private static final int UNREACHABLE_MS = 1_500;
+
+  private final Layout layout;
+  private final int self;
+  private final boolean relay;
+  private final Sessions sessions;
+  private final @Nullable ObligationSource local;
+  private final int[] asked;
+  private final float[] rates;
+  private final boolean[] direct;
+  private final boolean[] unreachable;
+  private final Map<NodeSet, List<NodeSet>> byPartition = new HashMap<>();
+  private long measuredFrom = -1;
+  private int measurements;
+
+  /** {@code local} is null at a hub, which has no events. */
+  public Routes(
+      Layout layout, int self, boolean relay, Sessions sessions, @Nullable ObligationSource local) {
+    this.layout = layout;
+    this.self = self;
+    this.relay = relay;
+    this.sessions = sessions;
+    this.local = local;
+    asked = new int[layout.nodes()];
+    rates = new float[layout.nodes()];
+    direct = new boolean[layout.nodes()];
+    unreachable = new boolean[layout.partitions()];
+  }
+
+  /** Whether these nodes are just this one. */
+  boolean isLocal(NodeSet nodes) {
+    return nodes.size() == 1 && nodes.get(0) == self;
+  }
+
+  /** {@code toRendezvous} sends one about a group to the hub of its key, and not of its nodes. */
+  ObligationSource sourceFor(NodeSet nodes, boolean toRendezvous, int keyLow) {
+    int node = nodes.get(0);
+    if (nodes.size() > 1 && toRendezvous) {
+      return viaHub(Feed.Terms.partitionOf(keyLow, layout.partitions()));
+    }
+    if (local == null) {
+      return viaHub(layout.partitionOf(node));
+    }
+    if (node == self && nodes.size() == 1) {
+      return local;
+    }
+    asked[node]++;
+    return nodes.size() == 1 && (direct[node] || !relay)
+        ? sessions.with(node).asker()
+        : viaHub(layout.partitionOf(self));
+  }
+
+  /**
+   * A group's members by their hubs. A hub asks its own nodes in packets that go to them anyway.
+   */
+  List<NodeSet> byPartition(NodeSet nodes) {
+    return byPartition.computeIfAbsent(
+        nodes,
+        _ ->
+            IntStream.range(0, layout.partitions())
+                .mapToObj(partition -> nodes.filter(node -> layout.partitionOf(node) == partition))
+                .filter(Objects::nonNull)
+                .toList());
+  }
+
+  /**
+   * Notes the epoch whose obligations have been asked, and revises which nodes are asked directly.
+   */
+  public void measure(long epoch) {
+    long epochs = epoch - measuredFrom;
+    if (measuredFrom < 0 || epochs >= MEASURED_EPOCHS) {
+      double weight = Math.max(SMOOTHING, 1.0 / ++measurements);
+      for (int node = 0; node < asked.length; node++) {
+        rates[node] +=
+            (float) (weight * (asked[node] / (measuredFrom < 0 ? 1.0 : epochs) - rates[node]));
+        asked[node] = 0;
+        boolean pays = rates[node] >= (direct[node] ? RELAYED_BELOW : DIRECT_FROM);
+        direct[node] = pays && (direct[node] || sessions.transport().prepare(node));
+      }
+      measuredFrom = epoch;
+    }
+  }
+
+  /** Goes round the hubs that cannot be reached, as long as some other can. */
+  public void avoidUnreachableHubs(long nowMs) {
+    Transport transport = sessions.transport();
+    for (int partition = 0; partition < unreachable.length; partition++) {
+      boolean was = unreachable[partition];
+      unreachable[partition] = transport.silenceMs(layout.hub(partition), nowMs) > UNREACHABLE_MS;
+      if (unreachable[partition] && !was && reachableFrom(partition) != partition) {
+        transport.abandon(layout.hub(partition), nowMs);
+      } else if (was && !unreachable[partition]) {
+        // What was left with other unreachable hubs, for want of any better, can move now.
+        Arrays.fill(unreachable, false);
+      }
+    }
+  }
+
+  private ObligationSource viaHub(int partition) {
+    return sessions.with(layout.hub(reachableFrom(partition))).asker();
+  }
+
+  private int reachableFrom(int partition) {
+    for (int step = 0; step < unreachable.length; step++) {
+      int next = (partition + step) % unreachable.length;
+      if (!unreachable[next]) {
+        return next;
+      }
+    }
+    return partition;
+  }
+}

@@ -1,0 +1,79 @@
+package obligo.monitor.owner;
+
+import java.util.List;
+import obligo.language.Place;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.monitor.logic.Term;
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.RulePlan;
+import org.jspecify.annotations.Nullable;
+
+/** The open instances of one triggering event. Their slots are those of its entry in the docket. */
+final class TriggerInstances extends InstanceGroup {
+  final EventOwner.Sheet sheet;
+  final int entry;
+  final Event trigger;
+
+  /** Whether a checkpoint holds it, so that the journal may no longer have its event. */
+  boolean isCheckpointed;
+
+  TriggerInstances(EventOwner.Sheet sheet, int entry, Event trigger, @Nullable RulePlan[] rules) {
+    super(sheet.plan, sheet.page.epoch(), sheet.plan.bindingsOf(trigger), rules);
+    this.sheet = sheet;
+    this.entry = entry;
+    this.trigger = trigger;
+  }
+
+  @Override
+  int nodeOf(Place place) {
+    return place instanceof Place.Addressed(var field)
+        ? (int) trigger.words()[field.slot()]
+        : sheet.owner().node();
+  }
+
+  @Override
+  void decide(int slot, Term.Truth truth, @Nullable String reason) {
+    sheet
+        .owner()
+        .decide(
+            sheet.page,
+            entry,
+            slot,
+            Reasons.verdictOf(truth),
+            reason == null ? null : new Evidence(trigger, reason));
+  }
+
+  @Override
+  List<Integer> ruleNumbers(int slot) {
+    return List.of(sheet.page.rule(entry, slot));
+  }
+
+  /** One that a checkpoint holds stays on its sheet while it is shelved, to be saved again. */
+  @Override
+  void onClosed() {
+    if (open == 0 || !isCheckpointed) {
+      sheet.remove(this);
+    }
+  }
+
+  @Override
+  void shelve(Shelf shelf, NodeSet nodes, long from) {
+    if (isCheckpointed) {
+      super.shelve(shelf, nodes, from);
+    } else {
+      sheet.owner().shelve(this, shelf.itemsAt(nodes, from));
+    }
+  }
+
+  /** Whether some part of an open instance is being judged elsewhere. */
+  boolean hasTravellingParts() {
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (rules[slot] != null
+          && !rules[slot].equals(plan.rules().get(sheet.page.rule(entry, slot)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

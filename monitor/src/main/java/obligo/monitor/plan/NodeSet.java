@@ -1,0 +1,74 @@
+package obligo.monitor.plan;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that an obligation is about, by their numbers. It is immutable and never empty. */
+public final class NodeSet {
+  private final int[] nodes;
+  private final int hash;
+
+  /** A bit for each member, if there are several. */
+  private final @Nullable BitSet members;
+
+  private NodeSet(int[] nodes) {
+    this.nodes = nodes;
+    this.hash = Arrays.hashCode(nodes);
+    this.members =
+        nodes.length == 1 ? null : stream().collect(BitSet::new, BitSet::set, BitSet::or);
+  }
+
+  /** Takes the numbers in ascending order. */
+  public static NodeSet of(int... nodes) {
+    if (nodes.length == 0) {
+      throw new IllegalArgumentException("A set of nodes cannot be empty");
+    }
+    return new NodeSet(nodes.clone());
+  }
+
+  /** A set of one for each node of a cluster, at the place of its number. */
+  public static NodeSet[] singletons(int nodes) {
+    return IntStream.range(0, nodes).mapToObj(NodeSet::of).toArray(NodeSet[]::new);
+  }
+
+  public int size() {
+    return nodes.length;
+  }
+
+  public int get(int i) {
+    return nodes[i];
+  }
+
+  public boolean contains(int node) {
+    return members == null ? nodes[0] == node : members.get(node);
+  }
+
+  public IntStream stream() {
+    return Arrays.stream(nodes);
+  }
+
+  /** Those that pass a test, or null if none does. */
+  public @Nullable NodeSet filter(IntPredicate test) {
+    int[] kept = stream().filter(test).toArray();
+    return kept.length == 0 ? null : kept.length == nodes.length ? this : new NodeSet(kept);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other
+        || (other instanceof NodeSet that && hash == that.hash && Arrays.equals(nodes, that.nodes));
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(nodes);
+  }
+}

@@ -1,0 +1,107 @@
+package obligo.monitor.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import obligo.monitor.logic.Reach;
+import obligo.monitor.logic.Term;
+
+/**
+ * Works out what a term must ask of each join. Windows are rounded outwards to a few lengths, so
+ * that thousands of rules with their own deadlines come to a few dozen templates, and naming a
+ * template costs a few bits.
+ */
+final class Requests {
+  /** Longer windows are not rounded, since journals would have to keep so much more. */
+  private static final long LONGEST_ROUNDED = 256;
+
+  /** A higher count is rarely reached, so a limit would only make templates differ. */
+  private static final int HIGHEST_LIMIT = 4;
+
+  /**
+   * A long window gets watermarks from here on, so that its residual moves on, and a stall shows.
+   */
+  private static final long LATEST_DUE = 32;
+
+  private final int version;
+  private final List<? extends Probe> probes;
+  private final Comparator<Index> order;
+
+  /** For each join and index, the furthest that any rule reads. Rounding goes no further. */
+  private final Map<List<Object>, AtomProbe.Use> hulls = new HashMap<>();
+
+  private final Map<Template, Template> interned = new HashMap<>();
+
+  Requests(int version, List<AtomProbe> probes, List<Index> indexes) {
+    this.version = version;
+    this.probes = probes;
+    this.order = Comparator.comparingInt(indexes::indexOf);
+    probes.forEach(probe -> hulls.merge(hullName(probe), probe.use(), AtomProbe.Use::merge));
+  }
+
+  /** {@code triggered} is false for a rule of {@code on epoch} or {@code on start}. */
+  synchronized RulePlan compile(Term term, boolean triggered, List<Subformula> subformulas) {
+    Reach reach = Reach.of(term);
+    Map<Join, Template> byJoin = new LinkedHashMap<>();
+    List<Reads.Read> reads = Reads.of(term);
+    for (Reads.Read read : reads) {
+      if (read.probe() < probes.size()) {
+        AtomProbe probe = (AtomProbe) probes.get(read.probe());
+        Template one = template(read, probe, reach, triggered);
+        byJoin.merge(probe.join(), one, (before, next) -> before.merge(next, order));
+      } else {
+        subformulas.stream()
+            .filter(part -> part.id() == read.probe())
+            .forEach(part -> byJoin.put(part.join(), part.template()));
+      }
+    }
+    return new RulePlan(
+        term,
+        reach,
+        reads.stream().mapToInt(Reads.Read::probe).distinct().toArray(),
+        byJoin.entrySet().stream()
+            .map(
+                entry ->
+                    new RulePlan.Request(
+                        entry.getKey(), interned.computeIfAbsent(entry.getValue(), same -> same)))
+            .toArray(RulePlan.Request[]::new),
+        subformulas.toArray(Subformula[]::new));
+  }
+
+  private Template template(Reads.Read read, AtomProbe probe, Reach reach, boolean triggered) {
+    AtomProbe.Use hull = requireNonNull(hulls.get(hullName(probe)));
+    long first =
+        read.first() < 0 ? Math.max(-roundedUp(-read.first()), hull.first()) : read.first();
+    long last = read.last() > 0 ? Math.min(roundedUp(read.last()), hull.last()) : read.last();
+    // The settler does not run the other tests, so it can only count matches if there are none.
+    boolean canCount =
+        triggered
+            && read.outermost()
+            && probe.fields() == 0
+            && !probe.index().ofState()
+            && !(read.first() < 0 && read.last() > 0);
+    long enough = read.byNode() ? 1 : read.least();
+    int limit = canCount && enough <= HIGHEST_LIMIT ? (int) enough : 0;
+    NodeSet named = probe.join().named();
+    boolean atGroup = named != null && named.size() > 1;
+    var selector =
+        new Selector(probe.index(), first, last, limit, probe.fields(), read.byNode() && atGroup);
+    // A rule with no deadline may be removed in any epoch, and then needs to know of silence.
+    long due = reach.bounded() ? Math.min(read.due(), read.first() + LATEST_DUE) : read.first();
+    long rounded = due > 0 ? Long.highestOneBit(due) : due < 0 ? first : 0;
+    return new Template(version, List.of(selector), Math.max(first, rounded), triggered && atGroup);
+  }
+
+  private static long roundedUp(long epochs) {
+    return epochs > LONGEST_ROUNDED ? epochs : Math.max(4, HashCommon.nextPowerOfTwo(epochs));
+  }
+
+  private static List<Object> hullName(AtomProbe probe) {
+    return List.of(probe.join(), probe.index());
+  }
+}

@@ -1,0 +1,88 @@
+package obligo.monitor.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import obligo.model.EventType;
+import obligo.model.Field;
+import obligo.monitor.logic.Term;
+
+/**
+ * A part of a rule that reads one place only. It can travel there by its number, with the trigger's
+ * values, and be progressed there; what comes back is its truth. That is cheaper than asking for
+ * its atoms if they match often.
+ */
+public final class Subformula implements Probe {
+  private final int id;
+  private final RulePlan body;
+  private final EventType trigger;
+  private final List<Field> boundFields;
+  private final Join join;
+  private final Template template;
+  private final boolean likelyDense;
+  private final List<Integer> rules = new ArrayList<>();
+
+  Subformula(
+      int id,
+      int version,
+      RulePlan body,
+      EventType trigger,
+      List<Field> boundFields,
+      Join join,
+      boolean likelyDense) {
+    this.id = id;
+    this.body = body;
+    this.trigger = trigger;
+    this.boundFields = boundFields;
+    this.join = join;
+    this.likelyDense = likelyDense;
+    this.template = new Template(version, this, body.reach());
+  }
+
+  @Override
+  public int id() {
+    return id;
+  }
+
+  /** The formula, as the settler progresses it. */
+  public RulePlan body() {
+    return body;
+  }
+
+  public EventType trigger() {
+    return trigger;
+  }
+
+  /** The fields of the trigger that travel with it. */
+  public List<Field> boundFields() {
+    return boundFields;
+  }
+
+  /** One of its own, whose key only chooses the rendezvous. */
+  @Override
+  public Join join() {
+    return join;
+  }
+
+  public Template template() {
+    return template;
+  }
+
+  /** Whether it counts so high that its atoms must be expected to match often. */
+  public boolean likelyDense() {
+    return likelyDense;
+  }
+
+  /** The numbers of the rules that it is a part of. */
+  public List<Integer> rules() {
+    return rules;
+  }
+
+  /**
+   * What stands for it in the owner's term. The answer "true" is given as one sighting in the
+   * instance's epoch, "false" as none, and "unknown" as a gap. The window begins where the
+   * subformula's does, so that journals keep what it reads.
+   */
+  Term.Count placeholder() {
+    return new Term.Count(id, template.first(), 0, 1);
+  }
+}

@@ -1,0 +1,170 @@
+package obligo.monitor.plan;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import obligo.monitor.logic.Reach;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An obligation without its key, its epoch and its nodes. It asks either for the matches of some
+ * atoms, or for the truth of a subformula.
+ */
+public final class Template {
+  /** Asks for nothing but a watermark: its obligation ends when a node has reached its epoch. */
+  public static final Template WATERMARK = new Template(1, List.of(), 0, false);
+
+  private final int version;
+  private final Selector[] selectors;
+  private final @Nullable Subformula formula;
+  private final long due;
+  private final boolean filterable;
+  private final long first;
+  private final long last;
+  private final int rowWidth;
+  private final boolean byNode;
+  private final int hash;
+
+  /**
+   * A template of atoms.
+   *
+   * @param selectors one for each index, in the order of the plan's
+   * @param due see {@link #due}
+   * @param filterable whether its obligations go to the rendezvous of their key
+   */
+  public Template(int version, List<Selector> selectors, long due, boolean filterable) {
+    this.version = version;
+    this.selectors = selectors.toArray(Selector[]::new);
+    this.formula = null;
+    this.due = due;
+    this.filterable = filterable;
+    long from = selectors.isEmpty() ? 0 : FOREVER;
+    long to = -from;
+    int width = 0;
+    boolean named = false;
+    for (Selector each : selectors) {
+      from = Math.min(from, each.first());
+      to = Math.max(to, each.last());
+      width = Math.max(width, each.fields() == 0 ? 0 : each.index().rowWidth());
+      named |= each.byNode();
+    }
+    first = from;
+    last = to;
+    rowWidth = width;
+    byNode = named;
+    hash = 31 * (31 * selectors.hashCode() + Long.hashCode(due)) + version;
+  }
+
+  /** A template of a subformula. Only its answer ends such an obligation, never a watermark. */
+  Template(int version, Subformula formula, Reach reach) {
+    this.version = version;
+    this.selectors = new Selector[0];
+    this.formula = formula;
+    this.due = Math.max(0, reach.last());
+    this.filterable = false;
+    first = Math.min(0, reach.first());
+    last = FOREVER;
+    rowWidth = 0;
+    byNode = false;
+    hash = 31 * formula.id() + version;
+  }
+
+  public int version() {
+    return version;
+  }
+
+  public int selectors() {
+    return selectors.length;
+  }
+
+  public Selector selector(int slot) {
+    return selectors[slot];
+  }
+
+  /** The place of an index among the selectors, or -1. */
+  public int slotOf(Index index) {
+    for (int slot = 0; slot < selectors.length; slot++) {
+      if (selectors[slot].index().equals(index)) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  public @Nullable Subformula formula() {
+    return formula;
+  }
+
+  /**
+   * The first epoch whose watermark is of any use: silence up to an earlier one decides nothing. So
+   * nobody sends a watermark for this obligation's sake before then.
+   */
+  public long due() {
+    return due;
+  }
+
+  public boolean filterable() {
+    return filterable;
+  }
+
+  public long first() {
+    return first;
+  }
+
+  public long last() {
+    return last;
+  }
+
+  /** The words that each of its matches needs room for. */
+  public int rowWidth() {
+    return rowWidth;
+  }
+
+  public boolean readsState() {
+    return Arrays.stream(selectors).anyMatch(each -> each.index().ofState());
+  }
+
+  public boolean byNode() {
+    return byNode;
+  }
+
+  /** A template that serves both. If either does already, it is returned itself. */
+  Template merge(Template other, Comparator<Index> order) {
+    Map<Index, Selector> merged = new TreeMap<>(order);
+    Stream.concat(Arrays.stream(selectors), Arrays.stream(other.selectors))
+        .forEach(each -> merged.merge(each.index(), each, Selector::merge));
+    Template both =
+        new Template(version, List.copyOf(merged.values()), Math.min(due, other.due), filterable);
+    return both.equals(this) ? this : both.equals(other) ? other : both;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other
+        || (other instanceof Template that
+            && hash == that.hash
+            && version == that.version
+            && due == that.due
+            && filterable == that.filterable
+            && Objects.equals(formula, that.formula)
+            && Arrays.equals(selectors, that.selectors));
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return formula != null
+        ? "subformula " + formula.id()
+        : Arrays.toString(selectors) + " due " + due;
+  }
+}

@@ -1,0 +1,30 @@
+package obligo.monitor.plan;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers merges of templates, of which every triggering event needs a few. For one thread. */
+public final class TemplateCache {
+  private static final int ROWS = 1 << 12;
+
+  private final @Nullable Template[] rows = new Template[3 * ROWS];
+
+  /** A template that serves both. It is {@code one} itself if that already does. */
+  @SuppressWarnings("ReferenceEquality") // An equal object only costs working it out again.
+  public Template merge(Template one, Template other, Plan plan) {
+    if (one == other) {
+      return one;
+    }
+    int row = 3 * (HashCommon.mix(31 * one.hashCode() + other.hashCode()) & (ROWS - 1));
+    Template known = rows[row + 2];
+    if (known != null && one.equals(rows[row]) && other.equals(rows[row + 1])) {
+      return known.equals(one) ? one : known;
+    }
+    Template merged = one.merge(other, Comparator.comparingInt(plan::numberOf));
+    rows[row] = one;
+    rows[row + 1] = other;
+    rows[row + 2] = merged;
+    return merged;
+  }
+}

@@ -1,0 +1,265 @@
+package obligo.monitor.protocol;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import obligo.model.BadInput;
+import obligo.monitor.obligation.Feed;
+import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.Matches;
+import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.obligation.Status;
+import obligo.monitor.obligation.Watermarks;
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.Template;
+import obligo.monitor.protocol.MessageModel.Field;
+import obligo.monitor.time.FlushPolicy;
+
+/** The half of a session that takes obligations and sends their answers and watermarks. */
+public final class Answerer implements IncomingObligation.Outbox {
+  private static final class OpenFeed {
+    final Feed feed;
+    final boolean ofState;
+    int bits;
+
+    OpenFeed(Feed feed, boolean ofState) {
+      this.feed = feed;
+      this.ofState = ofState;
+    }
+  }
+
+  private final Session session;
+  private final FlushPolicy policy;
+  private final ObligationHandler handler;
+  private final ObligationTable<IncomingObligation> open = new ObligationTable<>();
+  private final List<IncomingObligation> answered = new ArrayList<>();
+  private final SortedMap<Integer, OpenFeed> feeds = new TreeMap<>();
+  private Watermarks told = Watermarks.NONE;
+  private long nextId;
+  private long consumed;
+
+  /** No open obligation is due before this epoch. */
+  private long earliestDue = Long.MAX_VALUE;
+
+  private long originMs = Long.MAX_VALUE;
+  private long feedOriginMs = Long.MAX_VALUE;
+
+  Answerer(Session session, FlushPolicy policy, ObligationHandler handler) {
+    this.session = session;
+    this.policy = policy;
+    this.handler = handler;
+  }
+
+  @Override
+  public void hasAnswer(IncomingObligation obligation) {
+    if (obligation.markQueued()) {
+      answered.add(obligation);
+    }
+    schedule();
+  }
+
+  /** Says that an epoch has been taken, which any feeds must pass on. */
+  public void reviewFeeds() {
+    if (!feeds.isEmpty()) {
+      feedOriginMs = Math.min(feedOriginMs, policy.originMs());
+      session.sendBy(policy.deadlineMs(FlushPolicy.Leg.ASK, feedOriginMs));
+    }
+  }
+
+  public boolean hasObligations() {
+    return open.size() > 0;
+  }
+
+  /**
+   * Says that the handler's watermarks may have moved. They are sent if an obligation is due, and
+   * otherwise only ride along.
+   */
+  public void review() {
+    if (!hasObligations()) {
+      return;
+    }
+    Watermarks now = handler.watermarks(consumed);
+    if (now.saysTheSameAs(told)) {
+      return;
+    }
+    long highest = now.highest();
+    if (earliestDue <= highest && policy.originMs() < originMs) {
+      long found = open.earliestDue(highest, this::endIfTold);
+      if (found <= highest) {
+        schedule();
+      } else {
+        earliestDue = found;
+      }
+    }
+  }
+
+  /** The watermarks that the asker has been sent. */
+  public Watermarks told() {
+    return told;
+  }
+
+  /** How many messages it has read. */
+  public long consumed() {
+    return consumed;
+  }
+
+  long feedOriginMs() {
+    return feedOriginMs;
+  }
+
+  /** Reads what {@link Asker#write} wrote, and acts on it. Returns its work. */
+  int read(MessageCodec in) {
+    consumed++;
+    List<IncomingObligation> asked = in.asks.read(this::create);
+    long id = nextId;
+    long count = in.model.number(Field.CANCELLED, 0, 0);
+    for (long i = 0; i < count; i++) {
+      id -= in.model.number(Field.CANCELLED, i == 0 ? 1 : 2, 0);
+      IncomingObligation cancelled = open.get(id);
+      if (cancelled != null) {
+        cancelled.cancel();
+        open.put(id, null);
+      }
+      session.sendLazily(); // The asker remembers it until it hears that this message was read.
+    }
+    in.feeds.readChanges(this::change);
+    handler.admit(asked, consumed);
+    if (open.hasGrown()) {
+      sweep();
+    }
+    return asked.size() * Work.ASK;
+  }
+
+  /** A watermark vouches for the feeds too, so nothing is said while one of them is not ready. */
+  boolean mayWrite() {
+    for (OpenFeed each : feeds.values()) {
+      if (!each.feed.isReady()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether its half of a message would say anything that the asker can use. */
+  boolean hasAnythingOpen() {
+    return open.size() > 0 || !answered.isEmpty() || !feeds.isEmpty() || originMs != Long.MAX_VALUE;
+  }
+
+  /** Returns its work. */
+  int write(MessageCodec out) {
+    // The asker may already have forgotten an obligation that the last watermarks finished.
+    answered.forEach(this::endIfTold);
+    out.codeOrigin(Field.ANSWER_AGE, originMs, policy);
+    told = handler.watermarks(consumed);
+    out.watermarks.code(told, consumed);
+    if (session.selfIsNode()) {
+      out.codeOrigin(Field.EPOCH_AGE, policy.endOf(policy.epoch()), policy);
+      out.watermarks.code(handler.density());
+    }
+    out.watermarks.writeGaps(handler.gaps());
+    long now = out.codeNow(told, policy.epoch());
+    int work = 0;
+    for (var entry : feeds.entrySet()) {
+      OpenFeed each = entry.getValue();
+      Feed.Keys keys = each.feed.take();
+      out.feeds.write(entry.getKey(), each.ofState, keys, each.bits, now);
+      work += keys.digests().size() * Work.SMALL_ITEM;
+    }
+    originMs = Long.MAX_VALUE;
+    feedOriginMs = Long.MAX_VALUE;
+    return work + writeAnswers(out, now);
+  }
+
+  /** The asker has forgotten all that it asked. */
+  void close() {
+    open.forEach(IncomingObligation::cancel);
+    feeds.values().forEach(each -> handler.close(each.feed));
+  }
+
+  void sweep() {
+    open.sweep(told.epoch(), this::endIfTold);
+  }
+
+  int size() {
+    return open.size() + feeds.size();
+  }
+
+  private IncomingObligation create(
+      Template template, long anchor, int span, long from, NodeSet nodes) {
+    var obligation =
+        new IncomingObligation(this, nextId, consumed, template, anchor, span, from, nodes);
+    open.add(nextId++, obligation);
+    earliestDue = Math.min(earliestDue, obligation.due());
+    return obligation;
+  }
+
+  private void change(FeedCodec.Change change) {
+    Feed.Terms terms = change.terms();
+    if (terms != null) {
+      feeds.put(change.id(), new OpenFeed(handler.open(terms), terms.index().ofState()));
+    }
+    OpenFeed known = feeds.get(change.id());
+    if (known == null) {
+      throw new BadInput("In a message, a feed is unknown");
+    }
+    known.bits = change.bits();
+    if (change.bits() == 0) {
+      feeds.remove(change.id());
+      handler.close(known.feed);
+    } else if (terms != null) {
+      reviewFeeds();
+    }
+  }
+
+  private void schedule() {
+    if (policy.originMs() < originMs) {
+      originMs = policy.originMs();
+      session.sendBy(policy.deadlineMs(FlushPolicy.Leg.ANSWER, originMs));
+    }
+  }
+
+  /**
+   * Ends an obligation if the asker has been told watermarks that finish it, and says whether it
+   * can be forgotten. One with an answer yet to send must stay, in case it is cancelled first.
+   */
+  private boolean endIfTold(IncomingObligation obligation) {
+    if (!obligation.isOver()
+        && !obligation.isFormula()
+        && !obligation.wasToldDeferred()
+        && told.lowest(obligation.nodes(), obligation.message()) >= obligation.last()) {
+      obligation.cancel();
+    }
+    return obligation.isOver() && !obligation.hasAnswer();
+  }
+
+  private int writeAnswers(MessageCodec out, long now) {
+    answered.removeIf(each -> !each.hasAnswer() && each.takeStatus() == Status.UNCHANGED);
+    answered.sort(Comparator.comparingLong(IncomingObligation::id));
+    out.model.number(Field.ANSWERS, answered.size());
+    int work = 0;
+    long id = -1;
+    long check = 0;
+    boolean anyChecked = false;
+    for (IncomingObligation each : answered) {
+      id = out.answers.id(id, each.id());
+      Matches matches = each.takeMatches();
+      work += Work.ANSWER + (matches == null ? 0 : matches.size() * Work.SMALL_ITEM);
+      out.answers.write(each, matches, each.takeStatus(), now);
+      if (each.isOver()) {
+        open.put(id, null);
+      }
+      if (matches != null && each.takeUnchecked()) {
+        check = AnswerCodec.check(check, each);
+        anyChecked = true;
+      }
+    }
+    if (anyChecked) {
+      out.model.raw(Long.SIZE, check);
+    }
+
+    answered.clear();
+    return work;
+  }
+}

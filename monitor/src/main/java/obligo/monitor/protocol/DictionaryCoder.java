@@ -1,0 +1,102 @@
+package obligo.monitor.protocol;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Codes a value that has come before by its rank, and a new one in full. Frequent values rise to
+ * the low ranks. When the dictionary is full, a new value replaces the rarest.
+ */
+final class DictionaryCoder<T> {
+  /** One value, with a note that the caller may keep beside it at both ends. */
+  static final class Entry<T> {
+    final T value;
+    int note;
+    private int rank;
+    private int uses;
+
+    private Entry(T value) {
+      this.value = value;
+    }
+
+    int rank() {
+      return rank;
+    }
+  }
+
+  /** Codes a value in full. It is given null when it is to read one. */
+  interface Spelling<T> {
+    T code(@Nullable T value);
+  }
+
+  private static final int MOST_USES = 1 << 14;
+
+  private final MessageModel model;
+  private final MessageModel.Field field;
+  private final int capacity;
+  private final Consumer<Entry<T>> onEvict;
+  private final List<Entry<T>> byRank = new ArrayList<>();
+  private final Map<T, Entry<T>> byValue = new HashMap<>();
+
+  DictionaryCoder(MessageModel model, MessageModel.Field field, int capacity) {
+    this(model, field, capacity, _ -> {});
+  }
+
+  DictionaryCoder(
+      MessageModel model, MessageModel.Field field, int capacity, Consumer<Entry<T>> onEvict) {
+    this.onEvict = onEvict;
+    this.model = model;
+    this.field = field;
+    this.capacity = capacity;
+  }
+
+  Entry<T> code(int context, @Nullable T value, Spelling<T> spelling) {
+    Entry<T> known = value == null ? null : byValue.get(value);
+    int code = model.atMost(field, context, byRank.size(), known == null ? 0 : known.rank + 1);
+    Entry<T> entry = code > 0 ? byRank.get(code - 1) : add(spelling.code(value));
+    promote(entry);
+    return entry;
+  }
+
+  private Entry<T> add(T value) {
+    if (byRank.size() == capacity) {
+      Entry<T> rarest = byRank.removeLast();
+      byValue.remove(rarest.value);
+      onEvict.accept(rarest);
+    }
+    Entry<T> entry = new Entry<>(value);
+    entry.rank = byRank.size();
+    byRank.add(entry);
+    if (!model.reading()) {
+      byValue.put(value, entry);
+    }
+    return entry;
+  }
+
+  /** Swaps it with the first of those that have been used less, which keeps the order by use. */
+  private void promote(Entry<T> entry) {
+    int low = entry.rank;
+    if (low > 0 && byRank.get(low - 1).uses <= entry.uses) {
+      low = 0;
+      for (int high = entry.rank; low < high; ) {
+        int middle = (low + high) >>> 1;
+        if (byRank.get(middle).uses > entry.uses) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      Entry<T> passed = byRank.set(low, entry);
+      byRank.set(entry.rank, passed);
+      passed.rank = entry.rank;
+      entry.rank = low;
+    }
+    if (++entry.uses == MOST_USES) {
+      byRank.forEach(each -> each.uses /= 2);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package obligo.monitor.protocol;
+
+import static obligo.model.Epochs.FOREVER;
+
+import obligo.formats.Zigzag;
+import obligo.model.BadInput;
+import obligo.verdicts.coding.Coder;
+import obligo.verdicts.coding.Odds;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The odds of one direction of a session, and the coder of the message at hand. As with {@link
+ * Coder}, each method writes the value that it is given or ignores it and reads one, so one piece
+ * of code can describe a field for both ends.
+ */
+final class MessageModel {
+  /** How many contexts a field can tell apart. A higher one shares the odds of a lower. */
+  static final int CONTEXTS = 16;
+
+  /** Each has odds of its own. */
+  enum Field {
+    RARE,
+    LEASE,
+    FLOOR,
+    CONSUMED,
+    ASK_AGE,
+    ANSWER_AGE,
+    EPOCH_AGE,
+    ENDED,
+    ENDED_AGE,
+    ASKS,
+    FORMULAS,
+    NEWEST_ANCHOR,
+    ANCHOR,
+    SPAN,
+    TEMPLATE,
+    GROUP,
+    MEMBER_STEP,
+    STRUCTURED,
+    SHAPE,
+    NUMBER_STEP,
+    KEY_STEP,
+    KEY_BITS,
+    CANCELLED,
+    ANSWERS,
+    FIRST_ID,
+    ID_STEP,
+    STATUS,
+    SLOT,
+    MATCH_EPOCH,
+    AMOUNT,
+    NUMBER_VALUE,
+    WIDE_VALUE,
+    FED_KEYS,
+    FED_EPOCH,
+    WATERMARK,
+    COVERED,
+    EXCEPTIONS,
+    EXCEPTION_STEP,
+    EXCEPTION_EPOCH,
+    EXCEPTION_COVERED
+  }
+
+  enum Flag {
+    HAS_NOTICES,
+
+    HAS_SUBSCRIPTIONS,
+    HAS_ANSWERS,
+    HAS_GAPS,
+    HAS_DENSITY,
+    UNUSUAL_WINDOW,
+    AT_GROUP,
+    WHOLE_KEY,
+    SAME_KEY,
+    SAME_STRUCTURED_KEY,
+    SAME_BITS,
+    HAS_MATCH,
+    ANOTHER_MATCH,
+    IS_CONSTANT,
+    FEED_RESTARTS,
+    FEED_IS_EXACT
+  }
+
+  private final int nodes;
+  private final @Nullable Odds[] numbers = new Odds[Field.values().length * CONTEXTS];
+  private final Odds flags = new Odds(Flag.values().length * CONTEXTS);
+  private final @Nullable Odds[] nodeOdds = new Odds[2];
+  private Coder coder = Coder.writer();
+
+  MessageModel(int nodes) {
+    this.nodes = nodes;
+  }
+
+  void begin(Coder next) {
+    coder = next;
+  }
+
+  boolean reading() {
+    return coder.reading();
+  }
+
+  int nodes() {
+    return nodes;
+  }
+
+  /** A number from 0 to {@code FOREVER}. */
+  long number(Field field, long value) {
+    return number(field, 0, value);
+  }
+
+  long number(Field field, int context, long value) {
+    return coder.number(oddsOf(field, context), 0, 4 * FOREVER, value);
+  }
+
+  int atMost(Field field, int context, int max, int value) {
+    return (int) coder.number(oddsOf(field, context), 0, max, value);
+  }
+
+  /** Any 64 bits. It is short if the number is near zero. */
+  long signed(Field field, int context, long value) {
+    return Zigzag.decode(coder.number(oddsOf(field, context), 0, Zigzag.encode(value)));
+  }
+
+  /** An epoch from -1 to {@code FOREVER}, as a step from one that both ends know. */
+  long epoch(Field field, long reference, long value) {
+    long epoch = reference + signed(field, 0, value - reference);
+    require(epoch >= -FOREVER && epoch <= FOREVER, "an epoch is out of range");
+    return epoch;
+  }
+
+  boolean flag(Flag flag, int context, boolean value) {
+    return coder.flag(flags, flag.ordinal() * CONTEXTS + Math.min(context, CONTEXTS - 1), value);
+  }
+
+  /** The number of a node. {@code kind} is 0 or 1, and keeps two uses apart. */
+  int node(int kind, int node) {
+    Odds odds = nodeOdds[kind];
+    if (odds == null) {
+      odds = new Odds(Coder.symbolContexts(nodes));
+      nodeOdds[kind] = odds;
+    }
+    return coder.symbol(odds, 0, nodes, node);
+  }
+
+  long raw(int bits, long value) {
+    return coder.raw(bits, value);
+  }
+
+  void require(boolean holds, String fault) {
+    if (!holds) {
+      throw new BadInput("In a message, " + fault);
+    }
+  }
+
+  /** The bits that it takes to number so many things. */
+  static int bitsFor(long count) {
+    return Long.SIZE - Long.numberOfLeadingZeros(Math.max(count, 1) - 1);
+  }
+
+  private Odds oddsOf(Field field, int context) {
+    int at = field.ordinal() * CONTEXTS + Math.min(context, CONTEXTS - 1);
+    Odds odds = numbers[at];
+    if (odds == null) {
+      odds = new Odds(Coder.NUMBER_CONTEXTS);
+      numbers[at] = odds;
+    }
+    return odds;
+  }
+}

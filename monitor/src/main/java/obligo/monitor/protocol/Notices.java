@@ -1,0 +1,50 @@
+package obligo.monitor.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import obligo.monitor.Address;
+import obligo.monitor.protocol.MessageModel.Field;
+import obligo.monitor.protocol.MessageModel.Flag;
+
+/**
+ * What passes between nodes and hubs besides obligations.
+ *
+ * @param floor the first epoch that the owners whom the sender speaks for can still ask about, or
+ *     {@link #NO_FLOOR}
+ * @param ended the last epoch that any of the sender's nodes has ended, or -1
+ * @param anyClosed whether any of them has closed
+ */
+public record Notices(List<Lease> leases, long floor, long ended, boolean anyClosed) {
+  public static final long NO_FLOOR = -1;
+
+  static final Notices NONE = new Notices(List.of(), NO_FLOOR, -1, false);
+
+  /** Which monitor serves a participant now. */
+  public record Lease(int participant, int incarnation, int seat) {}
+
+  /** Writes these, or reads some. {@code last} are those that the session carried before. */
+  Notices code(MessageModel model, Notices last, int participants) {
+    long nowEnded = model.epoch(Field.ENDED, last.ended, ended);
+    if (!model.flag(
+        Flag.HAS_NOTICES,
+        0,
+        !leases.isEmpty() || floor != NO_FLOOR || anyClosed != last.anyClosed)) {
+      return new Notices(List.of(), NO_FLOOR, nowEnded, last.anyClosed);
+    }
+    List<Lease> coded = new ArrayList<>();
+    int count = model.atMost(Field.RARE, 0, Integer.MAX_VALUE, leases.size());
+    for (int i = 0; i < count; i++) {
+      Lease lease = model.reading() ? new Lease(0, 1, 0) : leases.get(i);
+      coded.add(
+          new Lease(
+              model.atMost(Field.LEASE, 0, participants - 1, lease.participant),
+              1 + model.atMost(Field.LEASE, 1, Integer.MAX_VALUE - 1, lease.incarnation - 1),
+              model.atMost(Field.LEASE, 2, Address.SEATS - 1, lease.seat)));
+    }
+    return new Notices(
+        coded,
+        model.epoch(Field.FLOOR, nowEnded, floor),
+        nowEnded,
+        model.flag(Flag.HAS_NOTICES, 1, anyClosed));
+  }
+}

@@ -1,0 +1,184 @@
+package obligo.monitor.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import obligo.monitor.protocol.MessageModel.Field;
+import obligo.monitor.protocol.MessageModel.Flag;
+import obligo.monitor.time.FlushPolicy;
+import obligo.verdicts.coding.Coder;
+
+/** All that two monitors have to say to each other. It starts afresh when either restarts. */
+public final class Session {
+  /** How long news that no verdict waits for may wait for a message to ride in. */
+  private static final int LAZY_MS = 900;
+
+  private final Sessions all;
+  private final int peer;
+  private final FlushPolicy policy;
+  private final Asker asker;
+  private Answerer answerer;
+  private MessageCodec out;
+  private MessageCodec in;
+  private long written;
+  private long toldConsumed;
+  private long heardConsumed;
+  private int toldVersion = 1;
+  private long dueMs = Long.MAX_VALUE;
+
+  private final List<Notices.Lease> leases = new ArrayList<>();
+  private long floor = Notices.NO_FLOOR;
+  private long ended = -1;
+  private boolean anyClosed;
+  private long endedOriginMs = Long.MAX_VALUE;
+  private Notices toldNotices = Notices.NONE;
+  private Notices heardNotices = Notices.NONE;
+
+  Session(Sessions all, int peer) {
+    this.all = all;
+    this.peer = peer;
+    policy = all.policy();
+    asker = new Asker(this, policy, all.gaps(), all.fingerprintBits());
+    answerer = all.newAnswerer(this);
+    out = all.newCodec(peer);
+    in = all.newCodec(all.self());
+  }
+
+  public int peer() {
+    return peer;
+  }
+
+  public Asker asker() {
+    return asker;
+  }
+
+  /** It is replaced when the session restarts. */
+  public Answerer answerer() {
+    return answerer;
+  }
+
+  public void tell(Notices.Lease lease) {
+    leases.add(lease);
+    sendBy(policy.soonMs());
+  }
+
+  public void tellFloor(long epoch) {
+    floor = epoch;
+    sendLazily();
+  }
+
+  /** See {@link Notices#ended}. */
+  public void tellEnded(long epoch, boolean closed) {
+    if (epoch > ended || closed != anyClosed) {
+      ended = Math.max(ended, epoch);
+      anyClosed = closed;
+      endedOriginMs = Math.min(endedOriginMs, policy.originMs());
+      sendBy(policy.deadlineMs(FlushPolicy.Leg.ANSWER, endedOriginMs));
+    }
+  }
+
+  void sendBy(long timeMs) {
+    if (timeMs < dueMs) {
+      dueMs = timeMs;
+      all.sendBy(peer, timeMs);
+    }
+  }
+
+  void sendLazily() {
+    sendBy(policy.nowMs() + LAZY_MS);
+  }
+
+  long messagesWritten() {
+    return written;
+  }
+
+  boolean peerIsNode() {
+    return all.isNode(peer);
+  }
+
+  boolean selfIsNode() {
+    return all.isNode(all.self());
+  }
+
+  boolean hasMessage() {
+    return dueMs != Long.MAX_VALUE;
+  }
+
+  byte[] write() {
+    dueMs = Long.MAX_VALUE;
+    Coder coder = Coder.writer();
+    out.model.begin(coder);
+    // No odds, so that the reader can look at it without learning anything.
+    if (coder.raw(1, asker.version() > toldVersion ? 1 : 0) == 1) {
+      toldVersion = (int) coder.raw(Integer.SIZE - 1, asker.version());
+    }
+    out.model.number(Field.CONSUMED, answerer.consumed() - toldConsumed);
+    toldConsumed = answerer.consumed();
+    var notices = new Notices(List.copyOf(leases), floor, ended, anyClosed);
+    Notices before = toldNotices;
+    toldNotices = notices.code(out.model, before, all.participants());
+    if (toldNotices.ended() != before.ended()) {
+      out.codeOrigin(Field.ENDED_AGE, endedOriginMs, policy);
+    }
+    endedOriginMs = Long.MAX_VALUE;
+    out.codeOrigin(Field.ASK_AGE, Math.min(asker.originMs(), answerer.feedOriginMs()), policy);
+    leases.clear();
+    floor = Notices.NO_FLOOR;
+    int work = asker.write(out);
+    boolean answers = answerer.hasAnythingOpen();
+    if (out.model.flag(Flag.HAS_ANSWERS, 0, answers && answerer.mayWrite())) {
+      work += answerer.write(out);
+    } else if (answers) {
+      sendBy(policy.nowMs() + policy.epochMs() / 4);
+    }
+    written++;
+    all.countWork(work);
+    return coder.finish();
+  }
+
+  /** Acts on a message. Returns false if it needs a version of the rules that is not yet known. */
+  boolean read(byte[] message) {
+    Coder coder = Coder.reader(message);
+    if (coder.raw(1, 0) == 1 && coder.raw(Integer.SIZE - 1, 0) > all.latestVersion()) {
+      return false;
+    }
+    in.model.begin(coder);
+    heardConsumed += in.model.number(Field.CONSUMED, 0);
+    in.model.require(heardConsumed <= written, "more is acknowledged than was sent");
+    asker.consumed(heardConsumed);
+    Notices before = heardNotices;
+    heardNotices = Notices.NONE.code(in.model, before, all.participants());
+    if (heardNotices.ended() != before.ended()) {
+      policy.setOrigin(in.codeOrigin(Field.ENDED_AGE, 0, policy));
+    }
+    all.noticed(peer, heardNotices);
+    long askOriginMs = in.codeOrigin(Field.ASK_AGE, 0, policy);
+    policy.setOrigin(askOriginMs);
+    int work = answerer.read(in);
+    all.admitted(answerer);
+    if (in.model.flag(Flag.HAS_ANSWERS, 0, false)) {
+      work += asker.read(in, heardConsumed, askOriginMs);
+    }
+    coder.expectEnd();
+    all.countWork(work);
+    return true;
+  }
+
+  void restart() {
+    answerer.close();
+    answerer = all.newAnswerer(this);
+    out = all.newCodec(peer);
+    in = all.newCodec(all.self());
+    written = 0;
+    toldConsumed = 0;
+    heardConsumed = 0;
+    toldVersion = 1;
+    toldNotices = Notices.NONE;
+    heardNotices = Notices.NONE;
+    dueMs = Long.MAX_VALUE;
+    policy.setUrgent();
+    if (!leases.isEmpty() || floor != Notices.NO_FLOOR || ended >= 0 || anyClosed) {
+      sendBy(policy.soonMs());
+    }
+    asker.restart();
+  }
+}

@@ -1,0 +1,248 @@
+package obligo.monitor.router;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import obligo.model.Epochs;
+import obligo.monitor.obligation.Matches;
+import obligo.monitor.obligation.OutgoingObligation;
+import obligo.monitor.obligation.Status;
+import obligo.monitor.obligation.Subscription;
+import obligo.monitor.obligation.Watermarks;
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.Template;
+import obligo.monitor.protocol.Asker;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router's dealings with one node, and how much it may claim of that node. Its claims count
+ * <b>ticks</b>, the messages that the router has had from all its askers together.
+ */
+final class NodeLink {
+  /** In place of a tick, for a hold that lets any be covered. */
+  static final long NO_TICK = Long.MAX_VALUE;
+
+  /**
+   * Limits what is claimed of the node until it has answered for one message. What was queued for
+   * that message on account of one tick shares a hold.
+   */
+  private static final class Hold {
+    long message;
+
+    /** A watermark of {@link #due} or later must not cover this tick or a later one. */
+    final long tick;
+
+    long due = FOREVER;
+
+    /** No watermark may go beyond this epoch. */
+    long cap = FOREVER;
+
+    Hold(long message, long tick) {
+      this.message = message;
+      this.tick = tick;
+    }
+  }
+
+  /**
+   * A node that has restarted may be behind what was said of it before. Until it has answered this,
+   * nothing more is said of it, so that watermarks never go back.
+   */
+  private final class CatchingUp extends OutgoingObligation {
+    CatchingUp() {
+      super(Template.WATERMARK, Math.min(watermark, Epochs.MAX + 1), 0, 0, alone);
+    }
+
+    @Override
+    protected void onMatches(Matches matches) {}
+
+    @Override
+    protected void onStatus(Status status) {}
+
+    @Override
+    public void onLost() {
+      asker.ask(this);
+    }
+  }
+
+  private final int node;
+  private final NodeSet alone;
+  private final Asker asker;
+  private final List<Hold> holds = new ArrayList<>();
+
+  /** Forwards that were deferred, and have been asked again. */
+  private final List<ForwardedObligation> repeated = new ArrayList<>();
+
+  private @Nullable CatchingUp catchingUp;
+  private final Set<Subscription> feeds = new LinkedHashSet<>();
+  private long watermark = -1;
+  private long watermarkOriginMs;
+
+  /** No forward that the node has acknowledged, and that is still open, is due before this. */
+  private long earliestDue = Long.MAX_VALUE;
+
+  private boolean earliestDueMayRise;
+  private long publishedTick;
+
+  /** The highest watermark that has been published and that the node had really reached. */
+  private long publishedEpoch = -1;
+
+  NodeLink(int node, NodeSet alone, Asker asker) {
+    this.node = node;
+    this.alone = alone;
+    this.asker = asker;
+  }
+
+  int node() {
+    return node;
+  }
+
+  NodeSet alone() {
+    return alone;
+  }
+
+  Asker asker() {
+    return asker;
+  }
+
+  /** The highest that the node has sent, before the message that is being read. */
+  long watermark() {
+    return watermark;
+  }
+
+  long publishedEpoch() {
+    return publishedEpoch;
+  }
+
+  long publishedTick() {
+    return publishedTick;
+  }
+
+  /** Passes an obligation on. The caller says what that holds back. */
+  ForwardedObligation forward(RoutedObligation routed, long from) {
+    var forward = new ForwardedObligation(routed, this, Math.max(from, routed.asked.from()));
+    asker.ask(forward);
+    return forward;
+  }
+
+  /**
+   * Holds back watermarks until the node has answered for all that is queued for it. See {@link
+   * Hold}.
+   */
+  void hold(long tick, long due, long cap) {
+    Hold last = holds.isEmpty() ? null : holds.getLast();
+    if (last == null || last.message != asker.nextMessage() || last.tick != tick) {
+      last = new Hold(asker.nextMessage(), tick);
+      holds.add(last);
+    }
+    last.due = Math.min(last.due, due);
+    last.cap = Math.min(last.cap, cap);
+  }
+
+  /** Whether the node has restarted, and may be behind what was published of it. */
+  boolean isCatchingUp() {
+    return catchingUp != null;
+  }
+
+  void awaitRepeated(ForwardedObligation forward) {
+    repeated.add(forward);
+  }
+
+  void subscribe(Subscription feed, long tick) {
+    if (feeds.add(feed)) {
+      hold(tick, -FOREVER, FOREVER);
+    }
+    asker.subscribe(feed);
+  }
+
+  void unsubscribe(Subscription feed) {
+    feeds.remove(feed);
+    asker.unsubscribe(feed);
+  }
+
+  /** The node's message has been read. */
+  void advance() {
+    Watermarks told = asker.watermarks();
+    catchingUp = catchingUp == null || catchingUp.finishIfAnswered() ? null : catchingUp;
+    for (Hold each : holds) {
+      earliestDue = each.message <= told.messages() ? Math.min(earliestDue, each.due) : earliestDue;
+    }
+    holds.removeIf(each -> each.message <= told.messages());
+    if (catchingUp == null) {
+      repeated.removeIf(each -> each.settleDeferral(told.messages()));
+    }
+    earliestDueMayRise = true;
+    if (told.epoch() > watermark) {
+      watermark = told.epoch();
+      watermarkOriginMs = asker.epochEndMs();
+    }
+  }
+
+  /** The session has started afresh, and the open forwards have been asked again. */
+  void restarted() {
+    holds.forEach(each -> each.message = asker.nextMessage());
+    feeds.forEach(asker::subscribe);
+    if (watermark >= 0 && catchingUp == null) {
+      catchingUp = new CatchingUp();
+      asker.ask(catchingUp);
+    }
+  }
+
+  /** An obligation has been cancelled, so the node may no longer owe a watermark. */
+  void mayOweLess() {
+    earliestDueMayRise = true;
+  }
+
+  /**
+   * The highest epoch that may be published for the node. It can be beyond the node's own
+   * watermark, since a watermark says nothing about obligations that are not yet due.
+   *
+   * @param enough an epoch beyond which the answer does not matter
+   */
+  long highestEpoch(long enough) {
+    long highest = watermark;
+    if (feeds.isEmpty() && catchingUp == null && watermark < FOREVER) {
+      if (earliestDueMayRise && earliestDue <= enough && watermark < enough) {
+        earliestDue = asker.earliestDue();
+        earliestDueMayRise = false;
+      }
+      highest = Math.clamp(earliestDue - 1, watermark, FOREVER);
+    }
+    for (Hold each : holds) {
+      highest = Math.min(highest, each.cap);
+      if (each.tick <= publishedTick) {
+        highest = Math.min(highest, Math.max(publishedEpoch, each.due - 1));
+      }
+    }
+    return catchingUp == null ? highest : Math.min(highest, publishedEpoch);
+  }
+
+  /** The epoch that must be published by now, if verdicts that wait for it are to be on time. */
+  long requiredEpoch(long highest, long dueByMs, int epochMs) {
+    long notYetDue =
+        watermark == FOREVER ? 0 : Math.max(0, Math.ceilDiv(watermarkOriginMs - dueByMs, epochMs));
+    return Math.min(highest, Math.max(publishedEpoch, watermark - notYetDue));
+  }
+
+  /** When more of its watermark will be required, as an origin, or {@code Long.MAX_VALUE}. */
+  long nextRequirementMs(long dueByMs, int epochMs) {
+    long notYetDue = Math.ceilDiv(watermarkOriginMs - dueByMs, epochMs);
+    return notYetDue <= 0 ? Long.MAX_VALUE : watermarkOriginMs - (notYetDue - 1) * epochMs;
+  }
+
+  /** The last tick that a watermark of this epoch may cover. */
+  long highestTick(long epoch, long now) {
+    long highest = catchingUp == null ? now : publishedTick;
+    for (Hold each : holds) {
+      highest = each.due <= epoch ? Math.min(highest, each.tick - 1) : highest;
+    }
+    return Math.max(highest, publishedTick);
+  }
+
+  void published(long epoch, long tick) {
+    publishedEpoch = Math.max(publishedEpoch, Math.min(epoch, watermark));
+    publishedTick = tick;
+  }
+}

@@ -1,0 +1,115 @@
+package obligo.monitor.settler;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import obligo.model.Batch;
+import obligo.model.SavedEpochs;
+import obligo.monitor.plan.Digests;
+import obligo.monitor.plan.Index;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent past of every index that is being asked about. One is read from the journal when it is
+ * first needed, and dropped when it has not been for a while, so an index costs a node nothing
+ * unless somebody asks that node.
+ */
+final class Histories {
+  private static final long IDLE_EPOCHS = 1_200;
+
+  /** Obligations arrive up to so many epochs after their own even when nothing is wrong. */
+  private static final long USUAL_DELAY_EPOCHS = 16;
+
+  private final SavedEpochs journal;
+  private final Digests digests;
+  private final long spareEpochs;
+  private final int mostEntries;
+  private final List<History> active = new ArrayList<>();
+  private @Nullable History[] byIndex = new History[0];
+
+  /**
+   * Makes none yet.
+   *
+   * @param spareEpochs how late an obligation can be and still find its past in memory
+   * @param mostEntries for each index; what does not fit is read from the journal when asked for
+   */
+  Histories(SavedEpochs journal, Digests digests, long spareEpochs, int mostEntries) {
+    this.journal = journal;
+    this.digests = digests;
+    this.spareEpochs = spareEpochs;
+    this.mostEntries = mostEntries;
+  }
+
+  List<History> active() {
+    return active;
+  }
+
+  /** The first epoch that is worth keeping in memory, once the settler is at {@code next}. */
+  long horizon(Index index, long next) {
+    return Math.max(0, next - index.lookBack() - spareEpochs);
+  }
+
+  /** The history of an index, which is begun if need be. These epochs are wanted from it. */
+  History of(Index index, long from, long through, long next) {
+    if (index.id() >= byIndex.length) {
+      byIndex = Arrays.copyOf(byIndex, 2 * index.id() + 1);
+    }
+    History history = byIndex[index.id()];
+    if (history == null) {
+      long first =
+          Math.max(
+              horizon(index, next), Math.min(from, next - index.lookBack() - USUAL_DELAY_EPOCHS));
+      history = new History(index, digests, Math.min(next, Math.max(first, journal.first())));
+      byIndex[index.id()] = history;
+      active.add(history);
+    }
+    history.wantedThrough = Math.max(history.wantedThrough, Math.max(through, next));
+    return history;
+  }
+
+  /** Reads some epochs into the histories that are behind {@code next}. Returns its work, or 0. */
+  long load(long next, long budget) {
+    long work = 0;
+    while (work < budget) {
+      long epoch = next;
+      for (History each : active) {
+        if (each.next() < Math.min(next, journal.first())) {
+          each.skipTo(Math.min(next, journal.first()));
+        }
+        // The one that is nearest to being of use goes first.
+        epoch = each.next() < next && (epoch == next || each.next() > epoch) ? each.next() : epoch;
+      }
+      if (epoch == next) {
+        break;
+      }
+      Batch batch = journal.read(epoch);
+      work += 1 + batch.events().size();
+      for (History each : active) {
+        if (each.next() == epoch) {
+          each.append(batch, _ -> {});
+          each.forgetBefore(each.firstWithin(mostEntries));
+        }
+      }
+    }
+    return work;
+  }
+
+  /** Forgets what has become too old now that the settler is at {@code next}. */
+  void trim(long next) {
+    for (History each : active) {
+      long needed = next - each.index().lookBack() - USUAL_DELAY_EPOCHS;
+      long spare =
+          Math.max(
+              horizon(each.index(), next), Math.min(needed, each.firstWithin(mostEntries / 4)));
+      each.forgetBefore(Math.max(spare, each.firstWithin(mostEntries)));
+      if (isIdle(each, next)) {
+        byIndex[each.index().id()] = null;
+      }
+    }
+    active.removeIf(each -> isIdle(each, next));
+  }
+
+  private static boolean isIdle(History history, long next) {
+    return history.wantedThrough < next - IDLE_EPOCHS;
+  }
+}

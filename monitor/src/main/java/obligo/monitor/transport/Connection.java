@@ -1,0 +1,220 @@
+package obligo.monitor.transport;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import obligo.monitor.Address;
+import org.jspecify.annotations.Nullable;
+
+/** All that a monitor knows of one other participant's monitor: who it is, and their stream. */
+final class Connection {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** An acknowledgement waits this long for a packet to ride on. */
+  private static final int ACKNOWLEDGE_MS = 650;
+
+  private static final int FIRST_PROBE_MS = 1_000;
+  private static final int LONGEST_PROBE_MS = 2_500;
+  private static final int GREETING_MS = 200;
+  private static final int REQUEST_PAUSE_MS = 150;
+  private static final int LOG_BYTES_A_PACKET = 1 << 20;
+
+  private final Transport transport;
+  private final int peer;
+  private final List<byte[]> logMessages = new ArrayList<>();
+  private ReliableStream stream = new ReliableStream();
+  private int incarnation;
+  private int generation;
+  private int seat = Address.EVERY_SEAT;
+  private Packet.Request request = Packet.Request.NOTHING;
+  private long sendAtMs = NEVER;
+  private long probeAtMs = NEVER;
+  private long probeAfterMs = GREETING_MS;
+  private long requestedMs = Long.MIN_VALUE / 2;
+  private long silentSinceMs = NEVER;
+
+  /** Whether a packet must leave even if it has no segment. */
+  private boolean owesPacket;
+
+  /** Whether a message was due while there was no room for it. */
+  private boolean blocked;
+
+  Connection(Transport transport, int peer) {
+    this.transport = transport;
+    this.peer = peer;
+  }
+
+  int peer() {
+    return peer;
+  }
+
+  /** The peer's seat, or {@link Address#EVERY_SEAT} while it is not known. */
+  int seat() {
+    return seat;
+  }
+
+  long dueMs() {
+    return Math.min(sendAtMs, probeAtMs);
+  }
+
+  /** For how long it has owed a reply and sent nothing at all. */
+  long silenceMs(long nowMs) {
+    return silentSinceMs == NEVER ? 0 : nowMs - silentSinceMs;
+  }
+
+  boolean isBlocked() {
+    return blocked;
+  }
+
+  void sendBy(long timeMs) {
+    sendAtMs = Math.min(sendAtMs, timeMs);
+    transport.wakeBy(timeMs);
+  }
+
+  void enclose(byte[] logMessage, long byMs) {
+    logMessages.add(logMessage);
+    sendBy(byMs);
+  }
+
+  /** Learns which monitor serves the peer. A later one than was known starts a new stream. */
+  void meet(int newIncarnation, int newSeat, long nowMs) {
+    if (newIncarnation > incarnation) {
+      boolean replaces = incarnation != 0;
+      incarnation = newIncarnation;
+      seat = newSeat;
+      silentSinceMs = NEVER;
+      restart(0, replaces, nowMs);
+    }
+  }
+
+  /** Gives up on the stream. The peer does the same when it hears of the next generation. */
+  void abandon(long nowMs) {
+    restart(incarnation == 0 ? 0 : generation + 1, true, nowMs);
+    probeAtMs = nowMs;
+    transport.wakeBy(nowMs);
+  }
+
+  void receive(int fromSeat, Packet.Header header, Packet.@Nullable Segment segment, long nowMs) {
+    meet(header.from(), fromSeat, nowMs);
+    if (header.from() < incarnation || header.to() > transport.incarnation()) {
+      return; // One of the two has been replaced.
+    }
+    silentSinceMs = NEVER;
+    if (header.to() < transport.incarnation() || header.generation() < generation) {
+      ask(Packet.Request.NOTHING, nowMs); // Any packet tells it of the stream that is current.
+      return;
+    }
+    if (header.generation() > generation) {
+      restart(header.generation(), true, nowMs);
+    }
+    boolean advanced = stream.acknowledge(header.acknowledged());
+    if (advanced || !stream.awaitsAcknowledgement()) {
+      probeAfterMs = FIRST_PROBE_MS;
+      probeAtMs = stream.awaitsAcknowledgement() ? nowMs + probeAfterMs : NEVER;
+    }
+    if (segment != null) {
+      stream.receive(segment);
+    }
+    if (header.request() == Packet.Request.RESEND) {
+      stream.rewind();
+    }
+    if (header.request() == Packet.Request.REPLY || stream.hasHole()) {
+      ask(stream.hasNext() ? Packet.Request.NOTHING : Packet.Request.RESEND, nowMs);
+    }
+    if (stream.hasSegmentToSend() || (blocked && stream.hasRoom())) {
+      sendBy(nowMs);
+    }
+  }
+
+  /** Returns whether a message is left that its receiver was not ready for. */
+  boolean deliver(Predicate<byte[]> receiver, long nowMs) {
+    stream.deliver(receiver);
+    if (stream.owesAcknowledgement()) {
+      sendBy(stream.owesMuch() ? nowMs : nowMs + ACKNOWLEDGE_MS);
+    }
+    return stream.hasNext();
+  }
+
+  /** Sends what is due by the horizon. Everything else that is waiting goes with it. */
+  void flush(long nowMs, long horizonMs) {
+    if (sendAtMs <= horizonMs) {
+      sendAtMs = NEVER;
+      send(nowMs);
+    }
+    if (probeAtMs <= nowMs) {
+      probeAtMs = nowMs + probeAfterMs;
+      probeAfterMs = Math.min(2 * probeAfterMs, LONGEST_PROBE_MS);
+      silentSinceMs = Math.min(silentSinceMs, nowMs);
+      // The peer may have moved to another seat, whose monitor will then introduce itself.
+      transport.send(
+          new Address(peer, Address.EVERY_SEAT),
+          new Packet(List.of(), header(Packet.Request.REPLY), null));
+    }
+  }
+
+  private void restart(int newGeneration, boolean losesState, long nowMs) {
+    generation = newGeneration;
+    stream = new ReliableStream();
+    request = Packet.Request.NOTHING;
+    probeAtMs = NEVER;
+    probeAfterMs = FIRST_PROBE_MS;
+    if (losesState) {
+      transport.restarted(peer);
+    }
+    if (blocked) {
+      sendBy(nowMs);
+    }
+  }
+
+  /** Sends a packet soon, though not so often that two confused ends keep each other busy. */
+  private void ask(Packet.Request what, long nowMs) {
+    request = what;
+    owesPacket = true;
+    if (requestedMs <= nowMs) {
+      requestedMs = Math.max(nowMs, requestedMs + REQUEST_PAUSE_MS);
+    }
+    sendBy(requestedMs);
+  }
+
+  private void send(long nowMs) {
+    boolean isOpen = transport.incarnation() != 0 && incarnation != 0;
+    transport.listener().enclose(peer, logMessages::add);
+    blocked = !(isOpen && stream.hasRoom()) && transport.listener().hasMessage(peer);
+    if (isOpen && stream.hasRoom() && transport.listener().hasMessage(peer)) {
+      stream.write(transport.listener().takeMessage(peer));
+    } else if (blocked && incarnation == 0 && transport.incarnation() != 0) {
+      probeAtMs = Math.min(probeAtMs, nowMs);
+    }
+    if (request == Packet.Request.RESEND && stream.hasNext()) {
+      request = Packet.Request.NOTHING;
+    }
+    owesPacket |= stream.owesAcknowledgement();
+    while (!logMessages.isEmpty() || (isOpen && (owesPacket || stream.hasSegmentToSend()))) {
+      Packet.Segment segment = isOpen ? stream.nextSegment() : null;
+      boolean hasStream = isOpen && (owesPacket || segment != null);
+      transport.send(
+          new Address(peer, seat),
+          new Packet(takeLogMessages(), hasStream ? header(request) : null, segment));
+      request = Packet.Request.NOTHING;
+      owesPacket &= !hasStream;
+    }
+    if (stream.awaitsAcknowledgement() && probeAtMs == NEVER) {
+      probeAtMs = nowMs + probeAfterMs;
+    }
+  }
+
+  private Packet.Header header(Packet.Request what) {
+    return new Packet.Header(
+        transport.incarnation(), incarnation, generation, stream.tellTaken(), what);
+  }
+
+  private List<byte[]> takeLogMessages() {
+    int count = 0;
+    for (long bytes = 0; count < logMessages.size() && bytes < LOG_BYTES_A_PACKET; count++) {
+      bytes += logMessages.get(count).length;
+    }
+    List<byte[]> taken = List.copyOf(logMessages.subList(0, count));
+    logMessages.subList(0, count).clear();
+    return taken;
+  }
+}

@@ -1,0 +1,114 @@
+package obligo.monitor.transport;
+
+import java.util.ArrayList;
+import java.util.List;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What goes on the wire.
+ *
+ * <pre>
+ * packet = flags [log] [stream [segment]]
+ * log    = count bytes...             messages to and from the verdict log, which resends for itself
+ * stream = from to [generation] acknowledged
+ * segment = number payload            the rest of the packet
+ * </pre>
+ *
+ * @param stream null in a packet that has only messages of the log
+ */
+record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segment segment) {
+  /**
+   * Names the stream, and says how far its sender has come.
+   *
+   * @param from the sender's incarnation
+   * @param to the receiver's, or 0 if the sender has yet to learn it
+   * @param generation rises when either end gives up on the stream and starts anew
+   * @param acknowledged how many segments the sender has taken in, which is also its credit
+   */
+  record Header(int from, int to, int generation, long acknowledged, Request request) {}
+
+  /** What a packet asks its receiver to do at once. */
+  enum Request {
+    NOTHING,
+    /** Say how far you have come. */
+    REPLY,
+    /** Send again what I have not acknowledged, since I do not have it. */
+    RESEND
+  }
+
+  /** A message, or a part of a long one. */
+  record Segment(long number, boolean endsMessage, byte[] payload) {}
+
+  private static final int HAS_LOG = 1;
+  private static final int HAS_STREAM = 2;
+  private static final int HAS_GENERATION = 4;
+  private static final int HAS_SEGMENT = 8;
+  private static final int ENDS_MESSAGE = 16;
+  private static final int REQUEST_SHIFT = 5;
+  private static final Request[] REQUESTS = Request.values();
+
+  byte[] toBytes() {
+    var out = new ByteWriter(32 + (segment == null ? 0 : segment.payload.length));
+    int flags = logMessages.isEmpty() ? 0 : HAS_LOG;
+    if (stream != null) {
+      flags |= HAS_STREAM | stream.request.ordinal() << REQUEST_SHIFT;
+      flags |= stream.generation == 0 ? 0 : HAS_GENERATION;
+      flags |= segment == null ? 0 : HAS_SEGMENT | (segment.endsMessage ? ENDS_MESSAGE : 0);
+    }
+    out.writeByte(flags);
+    if (!logMessages.isEmpty()) {
+      out.writeVarint(logMessages.size());
+      logMessages.forEach(out::writeBytes);
+    }
+    if (stream != null) {
+      out.writeVarint(stream.from);
+      out.writeVarint(stream.to);
+      if (stream.generation != 0) {
+        out.writeVarint(stream.generation);
+      }
+      out.writeVarint(stream.acknowledged);
+      if (segment != null) {
+        out.writeZigzag(segment.number - stream.acknowledged);
+        out.writeRaw(segment.payload, 0, segment.payload.length);
+      }
+    }
+    return out.toByteArray();
+  }
+
+  /**
+   * Reads one.
+   *
+   * @throws BadInput if it is malformed
+   */
+  static Packet parse(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    int flags = in.readByte() & 0xFF;
+    if (flags >>> REQUEST_SHIFT >= REQUESTS.length) {
+      throw in.bad("a packet has unknown flags");
+    }
+    List<byte[]> log = new ArrayList<>(0);
+    for (int left = (flags & HAS_LOG) == 0 ? 0 : in.readCount(); left > 0; left--) {
+      log.add(in.readBytes());
+    }
+    Header stream = null;
+    Segment segment = null;
+    if ((flags & HAS_STREAM) != 0) {
+      stream =
+          new Header(
+              in.readInt(),
+              in.readInt(),
+              (flags & HAS_GENERATION) == 0 ? 0 : in.readInt(),
+              in.readAtMost(Epochs.FOREVER),
+              REQUESTS[flags >>> REQUEST_SHIFT]);
+      if ((flags & HAS_SEGMENT) != 0) {
+        long number = stream.acknowledged + in.readZigzag();
+        segment = new Segment(number, (flags & ENDS_MESSAGE) != 0, in.readRaw(in.remaining()));
+      }
+    }
+    in.expectEnd();
+    return new Packet(log, stream, segment);
+  }
+}

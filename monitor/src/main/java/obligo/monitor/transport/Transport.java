@@ -1,0 +1,234 @@
+package obligo.monitor.transport;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import obligo.model.BadInput;
+import obligo.monitor.Address;
+import obligo.monitor.Wire;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One monitor's connections to all others. It sends nothing but log messages until it is opened.
+ */
+public final class Transport {
+  /** How soon a message is offered again that could not be taken. */
+  private static final int RETRY_MS = 50;
+
+  /** Packets wait while this monitor has no incarnation. Any beyond this many are sent again. */
+  private static final int MOST_EARLY_PACKETS = 256;
+
+  /** The layer above. It writes a message only when one can leave, so that each holds the most. */
+  public interface Listener {
+    /** Takes the next message of a peer. Returns false to be offered it again later. */
+    boolean deliver(int peer, byte[] message);
+
+    boolean hasMessage(int peer);
+
+    byte[] takeMessage(int peer);
+
+    /** Both ends have lost all that they told each other. */
+    void restarted(int peer);
+
+    void logMessage(Address from, byte[] message);
+
+    /** A packet is leaving for this peer, and can take messages for the verdict log along. */
+    void enclose(int peer, Consumer<byte[]> logMessages);
+  }
+
+  private record Arrival(Address from, Packet packet) {}
+
+  private final int self;
+  private final Wire wire;
+  private final Listener listener;
+  private final @Nullable Connection[] byPeer;
+  private final List<Connection> connections = new ArrayList<>();
+  private final Queue<Arrival> arrivals = new ArrayDeque<>();
+  private final List<Arrival> early = new ArrayList<>();
+  private final Set<Connection> undelivered = new LinkedHashSet<>();
+  private final Map<Integer, String> spoiled = new TreeMap<>();
+  private final Map<Integer, String> malformedLogMessages = new TreeMap<>();
+  private int incarnation;
+  private long dueMs = Long.MAX_VALUE;
+
+  public Transport(int self, int participants, Wire wire, Listener listener) {
+    this.self = self;
+    this.wire = wire;
+    this.listener = listener;
+    this.byPeer = new Connection[participants];
+  }
+
+  /** Begins to take part, under the number that the verdict log gave this monitor. */
+  public void open(int ownIncarnation, long nowMs) {
+    incarnation = ownIncarnation;
+    arrivals.addAll(early);
+    early.clear();
+    connections.stream().filter(Connection::isBlocked).forEach(each -> each.sendBy(nowMs));
+  }
+
+  /**
+   * Takes a packet, which is acted on in the next {@link #deliver}.
+   *
+   * @throws BadInput if it is malformed
+   */
+  public void receive(Address from, byte[] packet) {
+    if (from.participant() < 0
+        || from.participant() >= byPeer.length
+        || from.participant() == self) {
+      throw new BadInput("A packet comes from no other participant");
+    }
+    arrivals.add(new Arrival(from, Packet.parse(packet)));
+  }
+
+  /** Hands the listener all that has arrived. */
+  public void deliver(long nowMs) {
+    for (Arrival next = arrivals.poll(); next != null; next = arrivals.poll()) {
+      accept(next, nowMs);
+    }
+    undelivered.removeIf(each -> !deliverFrom(each, nowMs));
+    if (!undelivered.isEmpty()) {
+      wakeBy(nowMs + RETRY_MS);
+    }
+  }
+
+  /** Notes which monitor serves a participant, so that a restart is noticed without a packet. */
+  public void meet(int peer, int itsIncarnation, int seat, long nowMs) {
+    if (peer != self) {
+      to(peer).meet(itsIncarnation, seat, nowMs);
+    }
+  }
+
+  /** Has a packet leave for this peer by then. */
+  public void sendBy(int peer, long timeMs) {
+    to(peer).sendBy(timeMs);
+  }
+
+  /** Sends a message of the verdict log, in a packet that leaves anyway if one does in time. */
+  public void sendLogMessage(Address to, byte[] message, long byMs) {
+    Connection connection = to(to.participant());
+    if (to.seat() == connection.seat()) {
+      connection.enclose(message, byMs);
+    } else {
+      send(to, new Packet(List.of(message), null, null));
+    }
+  }
+
+  /** Whether a message for this peer would not have to wait for a connection to be made. */
+  public boolean prepare(int peer) {
+    int seat = to(peer).seat();
+    return seat != Address.EVERY_SEAT && wire.prepare(new Address(peer, seat));
+  }
+
+  /** For how long a peer has not answered the probes that follow an unacknowledged message. */
+  public long silenceMs(int peer, long nowMs) {
+    Connection connection = byPeer[peer];
+    return connection == null ? 0 : connection.silenceMs(nowMs);
+  }
+
+  /** Whether a peer that is in touch cannot take messages as fast as they come. */
+  public boolean lacksCredit(long nowMs) {
+    for (Connection each : connections) {
+      if (each.isBlocked() && each.seat() != Address.EVERY_SEAT && each.silenceMs(nowMs) == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Makes both ends forget their stream, as if one had restarted. */
+  public void abandon(int peer, long nowMs) {
+    to(peer).abandon(nowMs);
+  }
+
+  /** Sends what is due by the horizon, and returns when to call again. */
+  public long flush(long nowMs, long horizonMs) {
+    if (dueMs <= horizonMs) {
+      dueMs = Long.MAX_VALUE;
+      for (int i = 0; i < connections.size(); i++) {
+        Connection each = connections.get(i);
+        each.flush(nowMs, horizonMs);
+        wakeBy(each.dueMs());
+      }
+    }
+    return dueMs;
+  }
+
+  /** When something must next be sent. */
+  public long dueMs() {
+    return dueMs;
+  }
+
+  /** The peers that sent a malformed message, each with what was wrong. */
+  public Map<Integer, String> spoiled() {
+    Map<Integer, String> all = new TreeMap<>(malformedLogMessages);
+    all.putAll(spoiled);
+    return all;
+  }
+
+  void restarted(int peer) {
+    spoiled.remove(peer);
+    malformedLogMessages.remove(peer);
+    listener.restarted(peer);
+  }
+
+  int incarnation() {
+    return incarnation;
+  }
+
+  Listener listener() {
+    return listener;
+  }
+
+  void wakeBy(long timeMs) {
+    dueMs = Math.min(dueMs, timeMs);
+  }
+
+  void send(Address to, Packet packet) {
+    wire.send(to, packet.toBytes());
+  }
+
+  private void accept(Arrival arrival, long nowMs) {
+    Packet packet = arrival.packet;
+    int peer = arrival.from.participant();
+    try {
+      packet.logMessages().forEach(message -> listener.logMessage(arrival.from, message));
+    } catch (BadInput malformed) {
+      // The log's messages stand alone, so the stream can still be read.
+      malformedLogMessages.put(peer, "a message for the log: " + malformed.getMessage());
+    }
+    Packet.Header header = packet.stream();
+    if (header != null && incarnation != 0) {
+      to(peer).receive(arrival.from.seat(), header, packet.segment(), nowMs);
+      undelivered.add(to(peer));
+    } else if (header != null && early.size() < MOST_EARLY_PACKETS) {
+      early.add(new Arrival(arrival.from, new Packet(List.of(), header, packet.segment())));
+    }
+  }
+
+  private boolean deliverFrom(Connection connection, long nowMs) {
+    int peer = connection.peer();
+    try {
+      return !spoiled.containsKey(peer)
+          && connection.deliver(message -> listener.deliver(peer, message), nowMs);
+    } catch (BadInput malformed) {
+      spoiled.put(peer, String.valueOf(malformed.getMessage()));
+      return false;
+    }
+  }
+
+  private Connection to(int peer) {
+    Connection known = byPeer[peer];
+    if (known == null) {
+      known = new Connection(this, peer);
+      byPeer[peer] = known;
+      connections.add(known);
+    }
+    return known;
+  }
+}
