@@ -26,9 +26,6 @@ public final class Routes {
   private static final int MEASURED_EPOCHS = 4;
   private static final double SMOOTHING = 0.25;
 
-  /** A hub that has ignored probes for this long is gone round. It is never so for being slow. */
-  private static final int UNREACHABLE_MS = 1_500;
-
   private final Layout layout;
   private final int self;
   private final boolean relay;
@@ -38,6 +35,7 @@ public final class Routes {
   private final float[] rates;
   private final boolean[] direct;
   private final boolean[] unreachable;
+  private final FailureDetector detector;
   private final Map<NodeSet, List<NodeSet>> byPartition = new HashMap<>();
   private long measuredFrom = -1;
   private int measurements;
@@ -54,6 +52,7 @@ public final class Routes {
     rates = new float[layout.nodes()];
     direct = new boolean[layout.nodes()];
     unreachable = new boolean[layout.partitions()];
+    detector = new FailureDetector(layout.partitions());
   }
 
   /** Whether these nodes are just this one. */
@@ -115,7 +114,9 @@ public final class Routes {
     Transport transport = sessions.transport();
     for (int partition = 0; partition < unreachable.length; partition++) {
       boolean was = unreachable[partition];
-      unreachable[partition] = transport.silenceMs(layout.hub(partition), nowMs) > UNREACHABLE_MS;
+      long silenceMs = transport.silenceMs(layout.hub(partition), nowMs);
+      unreachable[partition] =
+          detector.isGone(partition, silenceMs, nowMs) || (was && silenceMs > 0);
       if (unreachable[partition] && !was && reachableFrom(partition) != partition) {
         transport.abandon(layout.hub(partition), nowMs);
       } else if (was && !unreachable[partition]) {
