@@ -1,5 +1,7 @@
 package obligo.monitor;
 
+import static obligo.model.Epochs.FOREVER;
+
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -46,6 +48,9 @@ public final class NodeMonitor implements Monitor {
    */
   private static final int LONGEST_RECORD_WAIT = 190;
 
+  /** Starting so many instances counts as much towards a step as taking one event. */
+  private static final int INSTANCES_AN_EVENT = 4;
+
   private static final int REVIEW_EVERY_MS = 250;
 
   private final Seating seating;
@@ -83,7 +88,7 @@ public final class NodeMonitor implements Monitor {
     this.seating = seating;
     this.journal = journal;
     budget = seating.budget();
-    pressure = new Pressure(false, 0, budget.ingestLimitBytes(), 0, seating.rulebook());
+    pressure = new Pressure(false, 0, budget.ingestLimitBytes(), FOREVER, seating.rulebook());
     hub = layout.hubOf(self);
     shelfBytes =
         budget.heapBytes() / Math.clamp(layout.nodesOf(hub).length, 2, LEAST_SHARE_OF_THE_LOG);
@@ -113,11 +118,11 @@ public final class NodeMonitor implements Monitor {
    *     a node that is late: then new epochs wait in the journal, until its disk is full
    * @param openBytes an estimate of what open instances take of the heap
    * @param roomBytes what they may take
-   * @param lagEpochs how many saved epochs it has yet to start on
+   * @param nextEpoch the first whose instances it has yet to start
    * @param rulebook the versions that it has heard of, which may declare more events
    */
   public record Pressure(
-      boolean full, long openBytes, long roomBytes, long lagEpochs, Rulebook rulebook) {
+      boolean full, long openBytes, long roomBytes, long nextEpoch, Rulebook rulebook) {
     /** Empty epochs can always be sealed, so that deadlines pass and make room. */
     public boolean admits(Batch batch) {
       return !full || batch.events().isEmpty();
@@ -226,9 +231,10 @@ public final class NodeMonitor implements Monitor {
     report(owner);
     long openBytes = evaluator.bytes();
     boolean full = openBytes > budget.ingestLimitBytes() && !evaluator.awaitsALateNode();
-    long lagEpochs = journal.next() - reporter.docket().next();
+
     pressure =
-        new Pressure(full, openBytes, budget.ingestLimitBytes(), lagEpochs, plans.rulebook());
+        new Pressure(
+            full, openBytes, budget.ingestLimitBytes(), reporter.docket().next(), plans.rulebook());
     return isLeft;
   }
 
@@ -273,10 +279,10 @@ public final class NodeMonitor implements Monitor {
     if (mayDeclare && docket.next() < settler.next()) {
       Batch epoch = read(docket.next());
       policy.setOrigin(policy.endOf(epoch.epoch()));
-      owner.declare(epoch, end);
+      long instances = owner.declare(epoch, end);
       routes.measure(epoch.epoch());
       eventsDeclared += epoch.events().size();
-      work += 1 + epoch.events().size();
+      work += 1 + Math.max(epoch.events().size(), instances / INSTANCES_AN_EVENT);
     }
     if (work > 0) {
       progress();

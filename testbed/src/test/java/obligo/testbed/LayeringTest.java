@@ -105,7 +105,18 @@ class LayeringTest {
         .resideOutsideOfPackage("obligo.verdicts..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("obligo.verdicts.records", "obligo.verdicts.coding")
+        .resideInAnyPackage("obligo.verdicts.records")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyRecordsAndMessagesUseTheArithmeticCoder() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("obligo.verdicts..", "obligo.monitor.protocol")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("obligo.verdicts.coding")
         .check(CLASSES);
   }
 

@@ -140,7 +140,7 @@ public final class EventOwner {
    * Starts the instances of the next epoch that is not yet declared, and passes over the empty ones
    * after it that are before {@code end}.
    */
-  public void declare(Batch epoch, long end) {
+  public long declare(Batch epoch, long end) {
     Page page = docket.declare(epoch.epoch(), epoch.events());
     long through = Math.min(epoch.through(), end - 1);
     if (through > epoch.epoch()) {
@@ -155,6 +155,7 @@ public final class EventOwner {
       }
     }
     evaluator.advanceTo(through);
+    return page == null ? 0 : page.instances();
   }
 
   /**

@@ -1,5 +1,6 @@
 package obligo.monitor.plan;
 
+import java.util.Arrays;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.logic.Term;
 
@@ -22,6 +23,6 @@ public record RulePlan(
 
   @Override
   public int hashCode() {
-    return System.identityHashCode(this);
+    return Arrays.hashCode(probes) + Long.hashCode(reach.span());
   }
 }

@@ -82,7 +82,8 @@ public final class JournalReplica extends Replica {
                 .formatted(pressure.openBytes() >> 20, pressure.roomBytes() >> 20));
       }
       // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
-      if (pressure.lagEpochs() > MAX_LAG_EPOCHS && monitors.workingFor().toSeconds() >= 1) {
+      long lagEpochs = saved().map(SavedEpochs::next).orElse(0L) - pressure.nextEpoch();
+      if (lagEpochs > MAX_LAG_EPOCHS && monitors.workingFor().toSeconds() >= 1) {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
       }
     }

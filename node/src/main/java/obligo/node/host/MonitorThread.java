@@ -54,11 +54,24 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   private volatile boolean closed;
   private volatile @Nullable Running running;
-  private volatile long restedMs = nowMs();
-  private volatile boolean working;
+  private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
   private long inspectedMs = -INSPECT_MS;
   private long complainedMs = -MAX_PAUSE_MS;
+
+  /** The time at work less the time at rest, as it stood when the last step began or ended. */
+  private record Effort(long surplusMs, long sinceMs, boolean isWorking) {
+    private static final int MOST_SURPLUS_MS = 2_000;
+
+    long surplusAt(long timeMs) {
+      long passedMs = timeMs - sinceMs;
+      return Math.clamp(surplusMs + (isWorking ? passedMs : -passedMs), 0, MOST_SURPLUS_MS);
+    }
+
+    Effort change(long timeMs, boolean toWorking) {
+      return new Effort(surplusAt(timeMs), timeMs, toWorking);
+    }
+  }
 
   MonitorThread(int participant, IntFunction<String> names) {
     this.name = names.apply(participant);
@@ -122,9 +135,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return current().map(Running::monitor);
   }
 
-  /** How long the monitor has had work left without a break. */
+  /** How much longer the monitor has lately worked than rested. Short breaks do not reset it. */
   Duration workingFor() {
-    return Duration.ofMillis(working ? nowMs() - restedMs : 0);
+    return Duration.ofMillis(effort.surplusAt(nowMs()));
   }
 
   /** Completes if a monitor finds saved data that this build cannot read. */
@@ -223,7 +236,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       }
     } finally {
       running = null;
-      working = false;
+      effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
       inbox.close();
     }
@@ -231,11 +244,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   private void step(Monitor monitor, Inbox inbox) throws InterruptedException {
     long startMs = nowMs();
+    effort = effort.change(startMs, true);
     long dueMs = monitor.step(startMs);
-    working = dueMs <= startMs;
-    if (!working) {
-      restedMs = startMs;
-    }
+    effort = effort.change(nowMs(), false);
     if (startMs - inspectedMs >= INSPECT_MS) {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());
