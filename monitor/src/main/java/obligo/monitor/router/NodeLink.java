@@ -47,12 +47,11 @@ final class NodeLink {
   }
 
   /**
-   * A node that has restarted may be behind what was said of it before. Until it has answered this,
-   * nothing more is said of it, so that watermarks never go back.
+   * Is answered once the node has read it, and has reached the highest watermark that it has sent.
    */
-  private final class CatchingUp extends OutgoingObligation {
-    CatchingUp() {
-      super(Template.WATERMARK, Math.min(watermark, Epochs.MAX + 1), 0, 0, alone);
+  private final class WatermarkRequest extends OutgoingObligation {
+    WatermarkRequest() {
+      super(Template.WATERMARK, Math.clamp(watermark, 0, Epochs.MAX + 1), 0, 0, alone);
     }
 
     @Override
@@ -75,7 +74,14 @@ final class NodeLink {
   /** Forwards that were deferred, and have been asked again. */
   private final List<ForwardedObligation> repeated = new ArrayList<>();
 
-  private @Nullable CatchingUp catchingUp;
+  /**
+   * A node that has restarted may be behind what was said of it before. Until it has answered this,
+   * nothing more is said of it, so that watermarks never go back.
+   */
+  private @Nullable WatermarkRequest catchingUp;
+
+  private @Nullable WatermarkRequest reminder;
+  private @Nullable Hold oldestAtReview;
   private final Set<Subscription> feeds = new LinkedHashSet<>();
   private long watermark = -1;
   private long watermarkOriginMs;
@@ -185,14 +191,25 @@ final class NodeLink {
     holds.forEach(each -> each.message = asker.nextMessage());
     feeds.forEach(asker::subscribe);
     if (watermark >= 0 && catchingUp == null) {
-      catchingUp = new CatchingUp();
+      catchingUp = new WatermarkRequest();
       asker.ask(catchingUp);
     }
   }
 
-  /** An obligation has been cancelled, so the node may no longer owe a watermark. */
-  void mayOweLess() {
+  /**
+   * Allows for forwards that have been cancelled. The node may no longer owe a watermark, and it
+   * has no reason to answer a message from which they were left out, though a hold waits for that.
+   */
+  void review() {
     earliestDueMayRise = true;
+    Hold oldest = holds.isEmpty() ? null : holds.getFirst();
+    if (oldest != null
+        && oldest.equals(oldestAtReview)
+        && (reminder == null || reminder.finishIfAnswered())) {
+      reminder = new WatermarkRequest();
+      asker.ask(reminder);
+    }
+    oldestAtReview = oldest;
   }
 
   /**

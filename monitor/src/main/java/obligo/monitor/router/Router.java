@@ -117,7 +117,7 @@ public final class Router {
     if (nowMs >= reviewAtMs) {
       reviewAtMs = nowMs + (long) RendezvousPlanner.WINDOW_EPOCHS * policy.epochMs();
       planners.values().forEach(planner -> planner.review(merged.watermarks().epoch()));
-      links.forEach(NodeLink::mayOweLess);
+      links.forEach(NodeLink::review);
       mergeBy(nowMs);
     }
     if (nowMs >= mergeAtMs

@@ -57,6 +57,17 @@ class SimulatorTest {
     assertThat(campaign.verdicts()).isPositive();
   }
 
+  /** In these runs a router waited for ever for a closed node to answer a message with no asks. */
+  @Test
+  void aCancelledForwardHoldsNoWatermarkBack() {
+    List<Campaign.Failure> failures = new ArrayList<>();
+    var campaign = new Campaign(Optional.of(Mode.FAULTY), failures::add);
+
+    LongStream.of(-9_973, -19_733).forEach(seed -> campaign.run(seed, 1));
+
+    assertThat(failures).isEmpty();
+  }
+
   @Test
   void faultsUnderLoadCostNoVerdictEither() {
     assertEveryInvariantHolds(Mode.LOADED, 2);
