@@ -204,7 +204,7 @@ class RouterTest {
         run.ask(0, captures(0, 0, 0, false), 49, NodeSet.of(node));
       }
       run.pass(12);
-      run.cluster.journal(0).stallsAt = 40 + random.nextInt(10);
+      run.cluster.journal(0).stallsAt = 40L + random.nextInt(10);
       run.cluster.restart(0);
       run.pass(random.nextInt(8));
       for (int key = 0; key < KEYS; key++) {
