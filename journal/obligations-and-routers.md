@@ -81,8 +81,9 @@ Other wrong guesses:
 1. **The hubs' processor time.** Every ask about a group passes through one of 8 threads, twice. More partitions, or routers on the nodes, are untried.
 2. **Bytes through the router.** An owner sends it a whole 96-bit digest, and it asks the member afresh. A dictionary of keys at the router, and asks that point
    at a fed key, are untried. A hub sends its nodes 131,000 packets a second where rendezvous are open, which is what breaks the tenth in messages.
-3. **Recovery.** Two tests in `RecoveryTest` fail and are disabled. Its hubs run at 0.8 of a core, so a surge is still not worked off 30 s later, and after the loss of a
-   hub verdicts stray over 500 ms for 34 s.
+3. **Recovery.** All three tests in `RecoveryTest` fail, and are disabled with their limits unchanged. Its hubs run at 0.8 of a core, so a surge is still not worked
+   off 30 s later. A pause is worked off in 4 s and a lost hub in about as long, but hubs so busy let single verdicts take up to 543 ms at any time, so the last late
+   one comes 34 to 41 s after the fault.
 4. **The chance of a false match** is above the 1e-9 a year that we aimed for. See the derivation in the internals.
 5. **Settlers and routers have no heap budget**, and a feed that is still loading holds back all of its node's answers to that hub.
 6. **Evidence** can say "no X" of an atom that the instance had stopped reading before X came.
