@@ -82,9 +82,19 @@ Other wrong guesses:
 2. **Bytes through the router.** An owner sends it a whole 96-bit digest, and it asks the member afresh. A dictionary of keys at the router, and asks that point
    at a fed key, are untried. A hub sends its nodes 131,000 packets a second where rendezvous are open, which is what breaks the tenth in messages.
 3. **Recovery.** All three tests in `RecoveryTest` fail, and are disabled with their limits unchanged. Its hubs run at 0.8 of a core, so a surge is still not worked
-   off 30 s later. A pause is worked off in 4 s and a lost hub in about as long, but hubs so busy let single verdicts take up to 543 ms at any time, so the last late
+   off 30 s later. A pause or a lost hub is worked off in about 4 s, but hubs so busy let single verdicts take up to 543 ms at any time, so the last late
    one comes 34 to 41 s after the fault.
 4. **The chance of a false match** is above the 1e-9 a year that we aimed for. See the derivation in the internals.
 5. **Settlers and routers have no heap budget**, and a feed that is still loading holds back all of its node's answers to that hub.
 6. **Evidence** can say "no X" of an atom that the instance had stopped reading before X came.
 7. `check --plan` predicts no bytes, and `explain` does not show a subformula that travelled.
+
+## The fault check
+
+The whole suite ran once on 4507756, with seed 2, on one overloaded machine. No verdict was wrong, and the storm that had failed held, though with 7 changes of rules
+where it had made 15. Two of 35 scenarios failed, and neither is mended:
+
+- `closing`: a version began at an epoch in which the last open node saved events and closed without sealing. Its three `on start` rules were owed `undecided`, and got
+  no verdict. We do not know whether the first engine did the same.
+- `dense-windows`: another rule on the same nodes had a median delay of 0.63 s, and at worst 1.71 s, at a load average of 97 on 32 cores. `hot-key` failed likewise
+  on an earlier build. Both held once on a quieter machine.
