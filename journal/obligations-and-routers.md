@@ -86,8 +86,7 @@ Other wrong guesses:
    one comes 34 to 41 s after the fault.
 4. **The chance of a false match** is above the 1e-9 a year that we aimed for. See the derivation in the internals.
 5. **Settlers and routers have no heap budget**, and a feed that is still loading holds back all of its node's answers to that hub.
-6. **Evidence** can say "no X" of an atom that the instance had stopped reading before X came.
-7. `check --plan` predicts no bytes, and `explain` does not show a subformula that travelled.
+6. `check --plan` predicts no bytes, and `explain` does not show a subformula that travelled.
 
 ## The fault check
 

@@ -20,6 +20,7 @@ import obligo.monitor.obligation.StateValues;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.AtomProbe;
+import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Subformula;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,27 @@ final class Answers implements Knowledge {
     return known;
   }
 
+  /** The epochs of which the group has all the matches of a join, from all its nodes. */
+  EpochSet answeredEpochs(Join join) {
+    long first = firstRead;
+    long last = byJoin.first(join) == null ? -1 : FOREVER;
+    for (Dependency each = byJoin.first(join); each != null; each = each.nextOfJoin) {
+      first = Math.max(first, each.obligation.keptFrom);
+      last = Math.min(last, Math.min(each.answeredAtRelease, each.obligation.through()));
+    }
+    return EpochSet.of(first, plus(last, 1));
+  }
+
+  /** How a subformula that travelled has ended, or {@code UNCHANGED} if no answer says so. */
+  Status statusOf(Subformula part) {
+    for (Dependency each = byJoin.first(part.join()); each != null; each = each.nextOfJoin) {
+      if (each.obligation.truth.isTruth()) {
+        return each.obligation.truth;
+      }
+    }
+    return Status.UNCHANGED;
+  }
+
   /** A count of events does not care which node had them, and needs the silence of all. */
   private Witness[] together(InstanceGroup of, AtomProbe probe) {
     Testimony all = take(Testimony.SEVERAL, FOREVER, EpochSet.NONE);
@@ -170,14 +192,12 @@ final class Answers implements Knowledge {
   /** See {@link Subformula} for how a truth is given. */
   private Witness[] truthOf(InstanceGroup of, Subformula part) {
     Testimony answer = take(Testimony.SEVERAL, -1, EpochSet.NONE);
-    for (Dependency each = byJoin.first(part.join()); each != null; each = each.nextOfJoin) {
-      Status truth = each.obligation.truth;
-      if (truth.isTruth()) {
-        answer.through = FOREVER;
-        answer.gaps = truth == Status.TRUE || truth == Status.FALSE ? EpochSet.NONE : EpochSet.ALL;
-        if (truth == Status.TRUE) {
-          answer.sightings.addEvents(of.anchor, part.id(), 1);
-        }
+    Status truth = statusOf(part);
+    if (truth.isTruth()) {
+      answer.through = FOREVER;
+      answer.gaps = truth == Status.TRUE || truth == Status.FALSE ? EpochSet.NONE : EpochSet.ALL;
+      if (truth == Status.TRUE) {
+        answer.sightings.addEvents(of.anchor, part.id(), 1);
       }
     }
     return answer.alone;

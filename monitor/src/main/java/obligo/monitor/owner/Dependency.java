@@ -1,5 +1,6 @@
 package obligo.monitor.owner;
 
+import obligo.model.Epochs;
 import obligo.monitor.plan.Join;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,12 @@ final class Dependency {
 
   /** Whether no open instance reads it any more. It stays only as evidence. */
   boolean isReleased;
+
+  /**
+   * How far it had been answered when its group went on without it. Watermarks advance after that,
+   * but the matches may no longer come.
+   */
+  long answeredAtRelease = Epochs.FOREVER;
 
   Dependency(InstanceGroup group, Join join, OwnedObligation obligation) {
     this.group = group;

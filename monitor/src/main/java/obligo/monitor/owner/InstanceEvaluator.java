@@ -583,7 +583,8 @@ public final class InstanceEvaluator {
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       if (each.awaited != Dependency.NOT_AWAITED) {
         awaitWatermark(each, isWhole);
-      } else if (isWhole) {
+      } else if (isWhole && !each.isReleased) {
+        each.answeredAtRelease = each.obligation.through();
         obligations.release(each);
       }
     }

@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import obligo.model.Verdict;
-import obligo.monitor.logic.Knowledge;
+import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Sightings;
 import obligo.monitor.logic.Term;
 import obligo.monitor.logic.Witness;
+import obligo.monitor.obligation.Status;
 import obligo.monitor.plan.AtomProbe;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
@@ -40,17 +42,19 @@ final class Reasons {
     };
   }
 
-  static String of(Plan plan, RulePlan rule, Knowledge knowledge, long anchor, boolean undecided) {
+  static String of(Plan plan, RulePlan rule, Answers answers, long anchor, boolean undecided) {
     long first = anchor + rule.reach().first();
     long last = plus(anchor, rule.reach().last());
     List<String> nodes = plan.version().ruleSet().topology().nodes();
     Set<String> parts = new LinkedHashSet<>();
-    for (int id : rule.probes()) {
-      Witness[] witnesses = knowledge.witnesses(id);
+    for (int i = 0; i < rule.probes().length; i++) {
+      int id = rule.probes()[i];
       if (!(plan.probe(id) instanceof AtomProbe probe)) {
-        parts.add(describe(plan, (Subformula) plan.probe(id), witnesses[0]));
+        Subformula part = (Subformula) plan.probe(id);
+        describe(plan, part, answers.statusOf(part)).ifPresent(parts::add);
         continue;
       }
+      Witness[] witnesses = answers.witnesses(id);
       List<String> found = new ArrayList<>();
       for (Witness witness : witnesses) {
         int node = ((Answers.Testimony) witness).node;
@@ -62,31 +66,58 @@ final class Reasons {
           parts.add(name + " has a gap or is closed");
         }
         for (long epoch : epochs(witness.sightings(), probe, first, last)) {
-          found.add(
-              (witnesses.length > 1 ? name + " " : "")
-                  + (epoch < anchor ? "" : "+")
-                  + (epoch - anchor));
+          found.add((witnesses.length > 1 ? name + " " : "") + offset(epoch, anchor));
         }
       }
-      parts.add(
-          found.isEmpty() ? "no " + probe.name() : probe.name() + " at " + listed(found, ", "));
+      if (found.isEmpty()) {
+        absence(probe, rule.windows()[i], answers, anchor).ifPresent(parts::add);
+      } else {
+        parts.add(probe.name() + " at " + listed(found, ", "));
+      }
     }
     return listed(new ArrayList<>(parts), "; ");
   }
 
-  private static String describe(Plan plan, Subformula part, Witness answer) {
+  /** Says that an atom was absent, but only of the epochs in its window that were answered for. */
+  private static Optional<String> absence(
+      AtomProbe probe, RulePlan.Window read, Answers answers, long anchor) {
+    EpochSet window =
+        EpochSet.of(Math.max(0, anchor + read.first()), plus(plus(anchor, read.last()), 1));
+    EpochSet answered = window.intersection(answers.answeredEpochs(probe.join()));
+    if (answered.isEmpty() && !window.isEmpty()) {
+      return Optional.empty();
+    }
+    String text = "no " + probe.name();
+    if (!window.isEmpty() && answered.start(0) > window.start(0)) {
+      text += " from " + offset(answered.start(0), anchor);
+    }
+    if (!window.isEmpty() && answered.end(0) < window.end(0)) {
+      text += " up to " + offset(answered.end(0) - 1, anchor);
+    }
+    return Optional.of(text);
+  }
+
+  private static Optional<String> describe(Plan plan, Subformula part, Status status) {
+    if (!status.isTruth()) {
+      return Optional.empty();
+    }
     String names =
         Arrays.stream(part.body().probes())
             .mapToObj(id -> ((AtomProbe) plan.probe(id)).name())
             .distinct()
             .collect(joining(", "));
-    String truth =
-        answer.through() < FOREVER
-            ? "open"
-            : answer.sightings().size() > 0
-                ? "true"
-                : answer.gaps().isEmpty() ? "false" : "unknown, for a gap or a close";
-    return "the part about " + names + " is " + truth;
+    String outcome =
+        switch (status) {
+          case TRUE -> "is true";
+          case FALSE -> "is false";
+          case ABANDONED -> "was not judged, since " + ABANDONED;
+          default -> "is unknown, for a gap or a close";
+        };
+    return Optional.of("the part about " + names + " " + outcome);
+  }
+
+  private static String offset(long epoch, long anchor) {
+    return (epoch < anchor ? "" : "+") + (epoch - anchor);
   }
 
   /** The epochs of the probe's events, or those from which its state was on. */

@@ -48,8 +48,10 @@ final class Requests {
   synchronized RulePlan compile(Term term, boolean triggered, List<Subformula> subformulas) {
     Reach reach = Reach.of(term);
     Map<Join, Template> byJoin = new LinkedHashMap<>();
-    List<Reads.Read> reads = Reads.of(term);
-    for (Reads.Read read : reads) {
+    Map<Integer, RulePlan.Window> windows = new LinkedHashMap<>();
+    for (Reads.Read read : Reads.of(term)) {
+      windows.merge(
+          read.probe(), new RulePlan.Window(read.first(), read.last()), RulePlan.Window::hull);
       if (read.probe() < probes.size()) {
         AtomProbe probe = (AtomProbe) probes.get(read.probe());
         Template one = template(read, probe, reach, triggered);
@@ -63,7 +65,8 @@ final class Requests {
     return new RulePlan(
         term,
         reach,
-        reads.stream().mapToInt(Reads.Read::probe).distinct().toArray(),
+        windows.keySet().stream().mapToInt(Integer::intValue).toArray(),
+        windows.values().toArray(RulePlan.Window[]::new),
         byJoin.entrySet().stream()
             .map(
                 entry ->

@@ -8,11 +8,24 @@ import obligo.monitor.logic.Term;
  * A formula, compiled. All rules with one formula and one type of trigger share it.
  *
  * @param probes the numbers of the probes that the term reads
+ * @param windows for each of those, the epochs in which it is read
  * @param requests what must be asked for the term to be judged, one for each join
  * @param subformulas the parts of the term that may travel whole instead
  */
 public record RulePlan(
-    Term term, Reach reach, int[] probes, Request[] requests, Subformula[] subformulas) {
+    Term term,
+    Reach reach,
+    int[] probes,
+    Window[] windows,
+    Request[] requests,
+    Subformula[] subformulas) {
+  /** From the first epoch to the last, both counted from the instance's own. */
+  public record Window(long first, long last) {
+    Window hull(Window other) {
+      return new Window(Math.min(first, other.first), Math.max(last, other.last));
+    }
+  }
+
   /** What one formula needs of one join. */
   public record Request(Join join, Template template) {}
 

@@ -20,6 +20,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
@@ -33,6 +34,7 @@ import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.simulator.Attack.Harm;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an {@link Attack} beside two canaries: ordinary rules on the same nodes, which must stay on
@@ -114,8 +116,8 @@ final class HostileRun {
             new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, seed, /* parallel= */ false),
             time,
             new Network(new Sites(sites), Weather.CALM, budget, CAPACITY, dice),
-            (rule, node, epoch, index, verdict, _) ->
-                audit(new Instance(rule, node, epoch, index), verdict));
+            (rule, node, epoch, index, verdict, evidence) ->
+                audit(new Instance(rule, node, epoch, index), verdict, evidence));
   }
 
   Run.Result run() {
@@ -277,13 +279,15 @@ final class HostileRun {
     }
   }
 
-  private void audit(Instance instance, Verdict verdict) {
+  private void audit(Instance instance, Verdict verdict, @Nullable Evidence evidence) {
     boolean isCanary = instance.rule() < CANARY_RULES;
     canaryVerdicts += instance.rule() == 0 ? 1 : 0;
     if (!decided.add(instance)) {
       report(Invariant.EXACTLY_ONE_VERDICT, instance + " has two");
     } else if (!isRight(instance, verdict)) {
       report(Invariant.VERDICTS_ARE_RIGHT, instance + " is " + verdict);
+    } else if (removed && evidence != null && !evidence.reason().contains("too costly")) {
+      report(Invariant.EVIDENCE_IS_TRUE, instance + " ended because " + evidence.reason());
     } else if (isCanary) {
       long decidable = instance.epoch() + (instance.rule() == 0 ? CANARY_EPOCHS : 0);
       long delayMs = time.nowMs() + Sites.SUBSCRIBER_MS - START_MS - (decidable + 1) * EPOCH_MS;

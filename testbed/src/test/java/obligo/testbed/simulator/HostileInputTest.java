@@ -28,6 +28,12 @@ class HostileInputTest {
             });
   }
 
+  /** With this seed the owner learns from a settler's answer that the rule was given up. */
+  @Test
+  void aSubformulaThatWasGivenUpIsNotBlamedOnAGap() {
+    assertThat(new HostileRun(Attack.DENSE_MATCHES.ordinal()).run().violations()).isEmpty();
+  }
+
   @Test
   void workThatIsPutOffCostsNoVerdict() {
     assertEveryInvariantHolds(Mode.STARVED, 12);

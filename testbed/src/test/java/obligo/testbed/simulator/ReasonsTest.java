@@ -1,0 +1,76 @@
+package obligo.testbed.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import obligo.backtest.Conditions;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualTime;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.monitor.Tuning;
+import org.junit.jupiter.api.Test;
+
+/** The reason of a verdict says that an event was absent only where the owner knows that it was. */
+class ReasonsTest {
+  private static final List<String> EVENTS = List.of("hold", "capture", "release", "refund");
+  private static final String CAPTURE = "capture(id == h.id) at b";
+  private static final String RELEASE = "release(id == h.id) at c";
+  private static final String REFUND = "refund(id == h.id) at d";
+
+  @Test
+  void anAtomThatWasReadToTheEndOfItsWindowIsAbsent() {
+    String formula = "eventually[0,2] " + CAPTURE + " or eventually[0,20] " + RELEASE;
+
+    assertThat(reasonOf(formula, Map.of("capture", 9))).isEqualTo("no capture; no release");
+  }
+
+  @Test
+  void anAtomIsNotAbsentFromEpochsAfterTheInstanceStoppedReadingIt() {
+    String formula =
+        "(eventually[0,60] %s or eventually[0,60] %s) and eventually[0,90] %s"
+            .formatted(CAPTURE, RELEASE, REFUND);
+
+    assertThat(reasonOf(formula, Map.of("capture", 40, "release", 55)))
+        .matches("capture at \\+40; no release up to \\+4[0-9]; no refund");
+  }
+
+  @Test
+  void anAtomIsNotAbsentFromEpochsThatItsNodeHasYetToAnswerFor() {
+    String formula = "always[0,30] not " + CAPTURE + " and eventually[0,30] " + RELEASE;
+
+    assertThat(reasonOf(formula, Map.of("capture", 3, "release", 20))).isEqualTo("capture at +3");
+  }
+
+  /** A hold comes in epoch 0, and each other event in the given epoch, at a node of its own. */
+  private static String reasonOf(String formula, Map<String, Integer> epochs) {
+    var text = new StringBuilder("rule r on h: hold at a expect " + formula);
+    EVENTS.forEach(name -> text.append(" event ").append(name).append("(id: int)"));
+    var rules = Rules.compile(text.toString(), new Topology(List.of("a", "b", "c", "d"), Map.of()));
+    var layout = new Layout(List.of(0, 0, 0, 0), 1);
+    List<String> reasons = new ArrayList<>();
+    var cluster =
+        new VirtualCluster(
+            new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, false),
+            new VirtualTime(),
+            new Conditions() {},
+            (_, _, _, _, _, evidence) -> reasons.add(requireNonNull(evidence).reason()));
+    cluster.start();
+    for (int epoch = 0; epoch < 100; epoch++) {
+      for (int node = 0; node < EVENTS.size(); node++) {
+        boolean happens = epoch == epochs.getOrDefault(EVENTS.get(node), node == 0 ? 0 : -1);
+        var event = new Event(node, new long[] {7}, Event.NO_TEXTS);
+        cluster.save(node, Batch.sealed(epoch, happens ? List.of(event) : List.of()));
+      }
+      cluster.runFor(Ledger.EPOCH_MS);
+    }
+    assertThat(reasons).hasSize(1);
+    return reasons.getFirst();
+  }
+}
