@@ -9,24 +9,25 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import obligo.model.VerdictSink;
-import obligo.verdicts.Register;
+import obligo.verdicts.VerdictStateMachine;
 
 /** A partition of the verdict log: a register, and the commands on their way to it, in order. */
 public final class MemoryPartition {
   private record Proposal(byte[] command, long commitAtMs, Consumer<byte[]> onReply) {}
 
   private final VirtualTime time;
-  private final Supplier<Register> emptyRegister;
+  private final Supplier<VerdictStateMachine> emptyStateMachine;
   private final VerdictSink sink;
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
-  private Register register;
+  private VerdictStateMachine stateMachine;
   private long busyNanos;
 
-  MemoryPartition(VirtualTime time, Supplier<Register> emptyRegister, VerdictSink sink) {
+  MemoryPartition(
+      VirtualTime time, Supplier<VerdictStateMachine> emptyStateMachine, VerdictSink sink) {
     this.time = time;
-    this.emptyRegister = emptyRegister;
+    this.emptyStateMachine = emptyStateMachine;
     this.sink = sink;
-    this.register = emptyRegister.get();
+    this.stateMachine = emptyStateMachine.get();
   }
 
   /** The processor time that the register and its sink have taken. */
@@ -34,8 +35,8 @@ public final class MemoryPartition {
     return busyNanos;
   }
 
-  public Register register() {
-    return register;
+  public VerdictStateMachine stateMachine() {
+    return stateMachine;
   }
 
   public int commandsInFlight() {
@@ -54,9 +55,9 @@ public final class MemoryPartition {
   public void reload() {
     try {
       var snapshot = new ByteArrayOutputStream();
-      register.save(snapshot);
-      register = emptyRegister.get();
-      register.load(new ByteArrayInputStream(snapshot.toByteArray()));
+      stateMachine.save(snapshot);
+      stateMachine = emptyStateMachine.get();
+      stateMachine.load(new ByteArrayInputStream(snapshot.toByteArray()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -69,7 +70,7 @@ public final class MemoryPartition {
 
   /** No bytes are damaged here, so whatever the register cannot read shows a defect. */
   private byte[] apply(byte[] command) {
-    return register.apply(
+    return stateMachine.apply(
         command,
         sink,
         what -> {

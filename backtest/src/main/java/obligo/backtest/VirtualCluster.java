@@ -17,18 +17,18 @@ import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.model.VerdictSink;
 import obligo.monitor.Address;
-import obligo.monitor.Deposed;
+import obligo.monitor.Fenced;
 import obligo.monitor.HubMonitor;
 import obligo.monitor.Monitor;
+import obligo.monitor.MonitorContext;
 import obligo.monitor.NodeMonitor;
-import obligo.monitor.Seating;
 import obligo.monitor.Throttle;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
-import obligo.monitor.plan.Plannings;
+import obligo.monitor.plan.PlanCache;
 import obligo.storage.journal.Admission;
 import obligo.verdicts.Proposal;
-import obligo.verdicts.Register;
+import obligo.verdicts.VerdictStateMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,7 @@ public final class VirtualCluster {
   private final List<MemoryPartition> partitions = new ArrayList<>();
   private final @Nullable VirtualMonitor[][] seats;
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
-  private @Nullable Plannings sharedPlannings;
+  private @Nullable PlanCache sharedPlannings;
   private boolean localJournals;
   private long checkpoints;
 
@@ -83,7 +83,7 @@ public final class VirtualCluster {
     for (int partition : IntStream.range(0, layout.partitions()).toArray()) {
       partitions.add(
           new MemoryPartition(
-              time, () -> new Register(layout, partition, first), offset.feeding(sink)));
+              time, () -> new VerdictStateMachine(layout, partition, first), offset.feeding(sink)));
     }
   }
 
@@ -121,7 +121,7 @@ public final class VirtualCluster {
    * Says, before the start, that the rules are compiled once, and not by each monitor for itself.
    */
   public void sharePlans() {
-    sharedPlannings = new Plannings(plan.seed());
+    sharedPlannings = new PlanCache(plan.seed());
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -182,7 +182,7 @@ public final class VirtualCluster {
 
   /** The versions that a partition has logged. */
   public Rulebook rulebook(int partition) {
-    return partitions.get(partition).register().rulebook();
+    return partitions.get(partition).stateMachine().rulebook();
   }
 
   /** Puts a proposal to the hub of partition 0, if it has one. There may be no answer. */
@@ -229,7 +229,7 @@ public final class VirtualCluster {
     if (thrown == null) {
       return;
     }
-    if (!(thrown instanceof Deposed)) {
+    if (!(thrown instanceof Fenced)) {
       throw new IllegalStateException(
           "the monitor of %s%s failed at %d ms: %s"
               .formatted(
@@ -264,29 +264,29 @@ public final class VirtualCluster {
     // A hub has its register at hand; a node knows only what it was deployed with.
     Rulebook known =
         layout.isHub(participant)
-            ? partitionOf(participant).register().rulebook()
+            ? partitionOf(participant).stateMachine().rulebook()
             : Rulebook.of(plan.ruleSet());
-    var seating =
-        new Seating(
+    var context =
+        new MonitorContext(
             layout,
             self,
             localJournals && !layout.isHub(participant),
             replica.term(),
             nonces.nextLong(),
             known,
-            sharedPlannings == null ? new Plannings(plan.seed()) : sharedPlannings,
+            sharedPlannings == null ? new PlanCache(plan.seed()) : sharedPlannings,
             plan.tuning(),
             conditions.budget(),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
             Throttle.NONE);
     if (layout.isHub(participant)) {
       return new HubMonitor(
-          seating,
+          context,
           (command, onReply) -> replica.afterTurn(() -> propose(replica, command, onReply)),
           wire);
     }
     return new NodeMonitor(
-        seating,
+        context,
         offset.internal(
             journal(participant)
                 .epochs(

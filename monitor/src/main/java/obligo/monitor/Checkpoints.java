@@ -7,7 +7,7 @@ import java.util.function.ToLongFunction;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.monitor.time.FlushPolicy;
-import obligo.verdicts.Reporter;
+import obligo.verdicts.VerdictProducer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class Checkpoints {
 
   private final Tuning tuning;
   private final FlushPolicy policy;
-  private final Reporter reporter;
+  private final VerdictProducer producer;
   private @Nullable Taken taken;
   private long lastEpoch;
   private long lastMs;
@@ -40,10 +40,10 @@ final class Checkpoints {
   private long lastBytes;
   private double eventsAnEpoch;
 
-  Checkpoints(Tuning tuning, FlushPolicy policy, Reporter reporter) {
+  Checkpoints(Tuning tuning, FlushPolicy policy, VerdictProducer producer) {
     this.tuning = tuning;
     this.policy = policy;
-    this.reporter = reporter;
+    this.producer = producer;
   }
 
   /**
@@ -73,14 +73,14 @@ final class Checkpoints {
       Format.CHECKPOINT.writeHeader(out);
       long floor = take.applyAsLong(out);
       if (floor != lastFloor || policy.epoch() != lastEpoch) {
-        taken = new Taken(out.toByteArray(), floor, reporter.newsStamp());
+        taken = new Taken(out.toByteArray(), floor, producer.newsStamp());
       }
       lastEpoch = policy.epoch();
       lastMs = policy.nowMs();
       lastFloor = floor;
     }
     if (taken instanceof Taken(byte[] bytes, long floor, long newsStamp)
-        && reporter.logged(newsStamp)) {
+        && producer.logged(newsStamp)) {
       taken = null;
       save.accept(bytes, () -> announceFloor.accept(floor));
     }

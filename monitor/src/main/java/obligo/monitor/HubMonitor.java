@@ -21,8 +21,8 @@ import obligo.monitor.time.FlushPolicy;
 import obligo.monitor.transport.Transport;
 import obligo.verdicts.Partition;
 import obligo.verdicts.Proposal;
-import obligo.verdicts.Registrar;
-import obligo.verdicts.Reporter;
+import obligo.verdicts.VerdictLogServer;
+import obligo.verdicts.VerdictProducer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +46,12 @@ public final class HubMonitor implements Monitor {
 
   private record Saving(long newsStamp, Runnable whenSaved) {}
 
-  private final Seating seating;
+  private final MonitorContext context;
   private final int self;
   private final FlushPolicy policy;
   private final Plans plans;
-  private final Reporter reporter;
-  private final Registrar registrar;
+  private final VerdictProducer producer;
+  private final VerdictLogServer logServer;
   private final Sessions sessions;
   private final Transport transport;
   private final Router router;
@@ -60,8 +60,8 @@ public final class HubMonitor implements Monitor {
   private final Membership membership;
   private final Checkpoints checkpoints;
 
-  /** The registrar speaks when the log replies, between steps, when the time is not known. */
-  private final Queue<Runnable> fromRegistrar = new ArrayDeque<>();
+  /** The log server speaks when the log replies, between steps, when the time is not known. */
+  private final Queue<Runnable> fromLogServer = new ArrayDeque<>();
 
   private @Nullable GlobalOwner owner;
   private @Nullable Saving saving;
@@ -69,32 +69,33 @@ public final class HubMonitor implements Monitor {
   private long recordedMs = Long.MIN_VALUE / 2;
   private long reviewAtMs = Long.MIN_VALUE;
 
-  public HubMonitor(Seating seating, Partition partition, Wire wire) {
-    Tuning tuning = seating.tuning();
-    Layout layout = seating.layout();
+  public HubMonitor(MonitorContext context, Partition partition, Wire wire) {
+    Tuning tuning = context.tuning();
+    Layout layout = context.layout();
     var host = new Host();
     var gaps = new GapTable();
-    this.seating = seating;
-    self = seating.self().participant();
+    this.context = context;
+    self = context.self().participant();
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), true);
-    plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
-    reporter = Reports.open(seating);
-    registrar = new Registrar(layout, layout.partitionOf(self), tuning.epochMs(), partition, host);
+    plans = new Plans(context.rulebook(), context.planCache(), context.spare());
+    producer = Reports.open(context);
+    logServer =
+        new VerdictLogServer(layout, layout.partitionOf(self), tuning.epochMs(), partition, host);
     sessions =
         new Sessions(layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, host);
     transport = sessions.transport();
     routes = new Routes(layout, self, tuning.relay(), sessions, null);
     evaluator =
         new InstanceEvaluator(
-            layout.nodes(), plans, tuning, seating.budget(), policy, routes, gaps);
+            layout.nodes(), plans, tuning, context.budget(), policy, routes, gaps);
     router = new Router(layout, plans, tuning, policy, gaps, sessions::with, evaluator::admit);
     membership = new Membership(layout, self, sessions::with, this::ownsNothing);
-    checkpoints = new Checkpoints(tuning, policy, reporter);
+    checkpoints = new Checkpoints(tuning, policy, producer);
   }
 
-  /** See {@link Registrar#amend}. Call {@link #step} afterwards. */
+  /** See {@link VerdictLogServer#amend}. Call {@link #step} afterwards. */
   public void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {
-    fromRegistrar.add(() -> registrar.amend(proposal, policy.nowMs(), done));
+    fromLogServer.add(() -> logServer.amend(proposal, policy.nowMs(), done));
   }
 
   @Override
@@ -105,28 +106,28 @@ public final class HubMonitor implements Monitor {
   @Override
   public long step(long nowMs) {
     policy.tick(nowMs);
-    while (!fromRegistrar.isEmpty()) {
-      fromRegistrar.remove().run();
+    while (!fromLogServer.isEmpty()) {
+      fromLogServer.remove().run();
     }
-    Reports.requireStanding(reporter);
-    plans.follow(reporter.rulebook());
-    if (owner == null && reporter.leased()) {
+    Reports.requireStanding(producer);
+    plans.follow(producer.rulebook());
+    if (owner == null && producer.leased()) {
       owner = recover();
     }
     transport.deliver(nowMs);
     long nextMs = owner == null ? Long.MAX_VALUE : work(owner);
-    if (reporter.hasNews() && nowMs < recordedMs + RECORD_EVERY_MS) {
+    if (producer.hasNews() && nowMs < recordedMs + RECORD_EVERY_MS) {
       nextMs = Math.min(nextMs, recordedMs + RECORD_EVERY_MS);
     }
-    if ((reporter.hasNews() && nowMs >= recordedMs + RECORD_EVERY_MS)
-        || reporter.retryAtMs() <= nowMs) {
+    if ((producer.hasNews() && nowMs >= recordedMs + RECORD_EVERY_MS)
+        || producer.retryAtMs() <= nowMs) {
       recordedMs = nowMs;
-      reporter.drain(
-          nowMs, message -> registrar.receive(self, seating.self().seat(), message, nowMs));
+      producer.drain(
+          nowMs, message -> logServer.receive(self, context.self().seat(), message, nowMs));
     }
-    nextMs = Math.min(nextMs, Math.min(registrar.step(nowMs), reporter.retryAtMs()));
+    nextMs = Math.min(nextMs, Math.min(logServer.step(nowMs), producer.retryAtMs()));
     nextMs = Math.min(nextMs, transport.flush(nowMs, nowMs));
-    return fromRegistrar.isEmpty() ? Math.min(nextMs, nowMs + 10L * policy.epochMs()) : nowMs;
+    return fromLogServer.isEmpty() ? Math.min(nextMs, nowMs + 10L * policy.epochMs()) : nowMs;
   }
 
   @Override
@@ -141,18 +142,18 @@ public final class HubMonitor implements Monitor {
 
   @Override
   public MonitorStatus status() {
-    return owner == null ? Reports.recovering() : Reports.status(reporter, evaluator);
+    return owner == null ? Reports.recovering() : Reports.status(producer, evaluator);
   }
 
   private GlobalOwner recover() {
-    transport.open(reporter.incarnation(), policy.nowMs());
+    transport.open(producer.fencingToken(), policy.nowMs());
     return new GlobalOwner(
         plans,
-        reporter.docket(),
-        rule -> seating.layout().ownerOfGlobalRule(rule.name()) == self,
+        producer.pending(),
+        rule -> context.layout().ownerOfGlobalRule(rule.name()) == self,
         evaluator,
-        seating.tuning().lagEpochs(),
-        reporter.checkpoint().map(Format.CHECKPOINT::open).orElse(null));
+        context.tuning().lagEpochs(),
+        producer.checkpoint().map(Format.CHECKPOINT::open).orElse(null));
   }
 
   /** Returns when to call again. */
@@ -182,19 +183,19 @@ public final class HubMonitor implements Monitor {
   /** Returns whether work is left. */
   private boolean progress(GlobalOwner owner) {
     policy.setUrgent();
-    boolean isLeft = reporter.congested();
+    boolean isLeft = producer.congested();
     if (!isLeft) {
-      long end = seating.throttle().allow(reporter.docket().next(), membership.ended() + 1);
+      long end = context.throttle().allow(producer.pending().next(), membership.ended() + 1);
       isLeft = owner.declare(end - 1, membership.hasBegun());
-      policy.epochEnded(reporter.docket().next() - 1);
+      policy.epochEnded(producer.pending().next() - 1);
     }
     if (!transport.lacksCredit(policy.nowMs())) {
       isLeft |= owner.openSome(GROUPS_OPENED_A_STEP);
-      isLeft |= evaluator.resumeShelved(GROUPS_OPENED_A_STEP, /* hasRoom= */ true) > 0;
+      isLeft |= evaluator.resumeSpilled(GROUPS_OPENED_A_STEP, /* hasRoom= */ true) > 0;
     }
     evaluator.followVersions();
     isLeft |= evaluator.progress(GROUPS_A_STEP);
-    Budget budget = seating.budget();
+    Budget budget = context.budget();
     long workAnEpoch =
         membership.anyClosed()
             ? Math.max(budget.workAnEpoch(), Budget.DEFAULT.workAnEpoch())
@@ -205,7 +206,7 @@ public final class HubMonitor implements Monitor {
           () -> true, owner::save, this::saveCheckpoint, floor -> membership.setFloor(self, floor));
     }
     if (saving instanceof Saving(long newsStamp, Runnable whenSaved)
-        && reporter.logged(newsStamp)) {
+        && producer.logged(newsStamp)) {
       saving = null;
       whenSaved.run();
     }
@@ -213,16 +214,16 @@ public final class HubMonitor implements Monitor {
   }
 
   private void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
-    reporter.saveCheckpoint(checkpoint);
-    saving = new Saving(reporter.newsStamp(), whenSaved);
+    producer.saveCheckpoint(checkpoint);
+    saving = new Saving(producer.newsStamp(), whenSaved);
   }
 
   /** Whether a hub has no rules, and cannot be given any without this partition's word. */
   private boolean ownsNothing(int hub) {
-    return registrar.isSettledAt(plans.latestVersion())
+    return logServer.isSettledAt(plans.latestVersion())
         && plans.areReady()
         && plans.globalRules().stream()
-            .noneMatch(name -> seating.layout().ownerOfGlobalRule(name) == hub);
+            .noneMatch(name -> context.layout().ownerOfGlobalRule(name) == hub);
   }
 
   private void learn(Notices.Lease lease) {
@@ -230,8 +231,8 @@ public final class HubMonitor implements Monitor {
     membership.add(lease);
   }
 
-  /** Where the sessions and the registrar reach this monitor. */
-  private final class Host implements Sessions.Host, Registrar.Listener {
+  /** Where the sessions and the log server reach this monitor. */
+  private final class Host implements Sessions.Host, VerdictLogServer.Listener {
     @Override
     public ObligationHandler newHandler(Session session) {
       return router.handlerFor(session);
@@ -243,7 +244,7 @@ public final class HubMonitor implements Monitor {
 
     @Override
     public void noticed(int peer, Notices notices) {
-      if (seating.layout().isHub(peer)) {
+      if (context.layout().isHub(peer)) {
         notices.leases().forEach(HubMonitor.this::learn);
       }
       membership.noticed(peer, notices);
@@ -258,8 +259,8 @@ public final class HubMonitor implements Monitor {
     @Override
     public void logMessage(Address from, byte[] message) {
       int sender = from.participant();
-      if (membership.isOwn(sender) || seating.layout().isHub(sender)) {
-        registrar.receive(sender, from.seat(), message, policy.nowMs());
+      if (membership.isOwn(sender) || context.layout().isHub(sender)) {
+        logServer.receive(sender, from.seat(), message, policy.nowMs());
       }
     }
 
@@ -268,9 +269,9 @@ public final class HubMonitor implements Monitor {
 
     @Override
     public void send(int to, int seat, byte[] message, boolean urgent) {
-      fromRegistrar.add(
+      fromLogServer.add(
           to == self
-              ? () -> reporter.receive(message, policy.nowMs())
+              ? () -> producer.receive(message, policy.nowMs())
               : () ->
                   transport.sendLogMessage(
                       new Address(to, seat),
@@ -285,7 +286,7 @@ public final class HubMonitor implements Monitor {
 
     @Override
     public void leased(int participant, int seat, int incarnation) {
-      fromRegistrar.add(() -> learn(new Notices.Lease(participant, incarnation, seat)));
+      fromLogServer.add(() -> learn(new Notices.Lease(participant, incarnation, seat)));
     }
   }
 }

@@ -3,7 +3,7 @@ package obligo.monitor;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.monitor.owner.EventOwner;
-import obligo.verdicts.Reporter;
+import obligo.verdicts.VerdictProducer;
 
 /**
  * Keeps the instances of a node's checkpoint in the verdict log, if its journal has a single
@@ -18,16 +18,16 @@ final class LoggedInstances {
 
   private static final int MOST_SKIPPED = 120;
 
-  private final Reporter reporter;
+  private final VerdictProducer producer;
   private long floor;
   private long toSkip;
 
-  LoggedInstances(Reporter reporter) {
-    this.reporter = reporter;
+  LoggedInstances(VerdictProducer producer) {
+    this.producer = producer;
   }
 
   void load(EventOwner owner) {
-    reporter.checkpoint().map(Format.CHECKPOINT::open).ifPresent(owner::load);
+    producer.checkpoint().map(Format.CHECKPOINT::open).ifPresent(owner::load);
   }
 
   /** Whether the next checkpoint goes without them. */
@@ -36,7 +36,7 @@ final class LoggedInstances {
   }
 
   /**
-   * Returns the floor that holds once the reporter's news is logged.
+   * Returns the floor that holds once the producer's news is logged.
    *
    * @param events how many there are between two checkpoints
    */
@@ -52,7 +52,7 @@ final class LoggedInstances {
     // An instance stays in every checkpoint until it is decided, so an empty one would say nothing
     // new.
     if (instances.size() > header + 1) {
-      reporter.saveCheckpoint(instances.toByteArray());
+      producer.saveCheckpoint(instances.toByteArray());
       toSkip = (long) Math.min(MOST_SKIPPED, instances.size() / (1_000 + BYTES_AN_EVENT * events));
     }
     return floor;

@@ -27,8 +27,8 @@ import obligo.monitor.protocol.Sessions;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.time.FlushPolicy;
 import obligo.monitor.transport.Transport;
-import obligo.verdicts.Reporter;
-import obligo.verdicts.docket.Docket;
+import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +53,14 @@ public final class NodeMonitor implements Monitor {
 
   private static final int REVIEW_EVERY_MS = 250;
 
-  private final Seating seating;
+  private final MonitorContext context;
   private final Budget budget;
-  private final long shelfBytes;
+  private final long spillStoreBytes;
   private final SavedEpochs journal;
   private final int hub;
   private final FlushPolicy policy;
   private final Plans plans;
-  private final Reporter reporter;
+  private final VerdictProducer producer;
   private final Settler settler;
   private final LocalSource local;
   private final Sessions sessions;
@@ -80,21 +80,21 @@ public final class NodeMonitor implements Monitor {
   private long sharedFloor;
   private volatile Pressure pressure;
 
-  public NodeMonitor(Seating seating, SavedEpochs journal, Wire wire) {
-    Tuning tuning = seating.tuning();
-    Layout layout = seating.layout();
-    int self = seating.self().participant();
+  public NodeMonitor(MonitorContext context, SavedEpochs journal, Wire wire) {
+    Tuning tuning = context.tuning();
+    Layout layout = context.layout();
+    int self = context.self().participant();
     var gaps = new GapTable();
-    this.seating = seating;
+    this.context = context;
     this.journal = journal;
-    budget = seating.budget();
-    pressure = new Pressure(false, 0, budget.ingestLimitBytes(), FOREVER, seating.rulebook());
+    budget = context.budget();
+    pressure = new Pressure(false, 0, budget.ingestLimitBytes(), FOREVER, context.rulebook());
     hub = layout.hubOf(self);
-    shelfBytes =
+    spillStoreBytes =
         budget.heapBytes() / Math.clamp(layout.nodesOf(hub).length, 2, LEAST_SHARE_OF_THE_LOG);
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
-    plans = new Plans(seating.rulebook(), seating.plannings(), seating.spare());
-    reporter = Reports.open(seating);
+    plans = new Plans(context.rulebook(), context.planCache(), context.spare());
+    producer = Reports.open(context);
     settler = new Settler(self, journal, plans, tuning, this::judge);
     local = new LocalSource(settler, gaps);
     sessions =
@@ -103,11 +103,11 @@ public final class NodeMonitor implements Monitor {
     transport = sessions.transport();
     routes = new Routes(layout, self, tuning.relay(), sessions, local);
     evaluator = new InstanceEvaluator(layout.nodes(), plans, tuning, budget, policy, routes, gaps);
-    checkpoints = new Checkpoints(tuning, policy, reporter);
-    loggedInstances = seating.alone() ? new LoggedInstances(reporter) : null;
+    checkpoints = new Checkpoints(tuning, policy, producer);
+    loggedInstances = context.alone() ? new LoggedInstances(producer) : null;
     checkpoint = journal.checkpoint().map(Format.CHECKPOINT::open).orElse(null);
     if (checkpoint != null) {
-      settler.load(seating.rulebook().versions().getFirst().ruleSet().states(), checkpoint);
+      settler.load(context.rulebook().versions().getFirst().ruleSet().states(), checkpoint);
     }
   }
 
@@ -143,16 +143,16 @@ public final class NodeMonitor implements Monitor {
   public long step(long nowMs) {
     policy.tick(nowMs);
     transport.deliver(nowMs);
-    Reports.requireStanding(reporter);
-    if (owner == null && reporter.leased()) {
+    Reports.requireStanding(producer);
+    if (owner == null && producer.leased()) {
       owner = recover();
       transport.deliver(nowMs);
     }
     boolean workIsLeft = owner != null && work(owner);
-    if (reporter.retryAtMs() <= nowMs && reporter.seeksHub(nowMs)) {
+    if (producer.retryAtMs() <= nowMs && producer.seeksHub(nowMs)) {
       var everySeat = new Address(hub, Address.EVERY_SEAT);
-      reporter.drain(nowMs, message -> transport.sendLogMessage(everySeat, message, nowMs));
-    } else if (reporter.retryAtMs() <= nowMs) {
+      producer.drain(nowMs, message -> transport.sendLogMessage(everySeat, message, nowMs));
+    } else if (producer.retryAtMs() <= nowMs) {
       transport.sendBy(hub, nowMs);
     }
     long sendAtMs = transport.flush(nowMs, policy.horizonMs());
@@ -160,7 +160,7 @@ public final class NodeMonitor implements Monitor {
       return nowMs;
     }
     return Math.min(
-        Math.min(sendAtMs, reporter.retryAtMs()),
+        Math.min(sendAtMs, producer.retryAtMs()),
         owner == null ? Long.MAX_VALUE : Math.min(reviewAtMs, costlyAtMs));
   }
 
@@ -176,7 +176,7 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public MonitorStatus status() {
-    return owner == null ? Reports.recovering() : Reports.status(reporter, evaluator);
+    return owner == null ? Reports.recovering() : Reports.status(producer, evaluator);
   }
 
   private void judge(IncomingObligation subformula) {
@@ -184,11 +184,11 @@ public final class NodeMonitor implements Monitor {
   }
 
   private EventOwner recover() {
-    plans.follow(reporter.rulebook());
-    transport.open(reporter.incarnation(), policy.nowMs());
+    plans.follow(producer.rulebook());
+    transport.open(producer.fencingToken(), policy.nowMs());
     var recovered =
         new EventOwner(
-            seating.self().participant(), journal, plans, reporter.docket(), evaluator, policy);
+            context.self().participant(), journal, plans, producer.pending(), evaluator, policy);
     if (loggedInstances != null) {
       loggedInstances.load(recovered);
     } else if (checkpoint != null) {
@@ -220,7 +220,7 @@ public final class NodeMonitor implements Monitor {
       sessions.tidy();
       isLeft |= progress();
     }
-    checkpoints.noteRate(seating.alone() ? 0 : settler.eventsAnEpoch());
+    checkpoints.noteRate(context.alone() ? 0 : settler.eventsAnEpoch());
     isLeft |=
         plans.areReady()
             && checkpoints.step(
@@ -234,14 +234,18 @@ public final class NodeMonitor implements Monitor {
 
     pressure =
         new Pressure(
-            full, openBytes, budget.ingestLimitBytes(), reporter.docket().next(), plans.rulebook());
+            full,
+            openBytes,
+            budget.ingestLimitBytes(),
+            producer.pending().next(),
+            plans.rulebook());
     return isLeft;
   }
 
   private void progressCostly() {
     // Once the node has closed, no new epochs need the time.
     long workAnEpoch = settler.closed() ? Long.MAX_VALUE : budget.workAnEpoch();
-    if (reporter.congested()) {
+    if (producer.congested()) {
       costlyAtMs = Long.MAX_VALUE;
     } else if (evaluator.hasCostlyWork()
         && transport.dueMs() <= policy.horizonMs()
@@ -264,20 +268,20 @@ public final class NodeMonitor implements Monitor {
    * Takes one step forward through the journal. Returns its work, or 0 if there is none to take.
    */
   private long takeEpoch(EventOwner owner) {
-    Docket docket = reporter.docket();
-    long end = seating.throttle().allow(docket.next(), journal.next());
-    boolean isLive = journal.next() - docket.next() <= seating.tuning().lagEpochs();
+    PendingInstances pending = producer.pending();
+    long end = context.throttle().allow(pending.next(), journal.next());
+    boolean isLive = journal.next() - pending.next() <= context.tuning().lagEpochs();
     boolean mayDeclare =
-        docket.next() < end
-            && owner.shelvedBytes() <= shelfBytes
+        pending.next() < end
+            && owner.spilledBytes() <= spillStoreBytes
             && hasRoom()
             && (isLive || mayAskAboutThePast());
     long work = 0;
-    if (!(mayDeclare && docket.next() < settler.next())) {
+    if (!(mayDeclare && pending.next() < settler.next())) {
       work = settleNext();
     }
-    if (mayDeclare && docket.next() < settler.next()) {
-      Batch epoch = read(docket.next());
+    if (mayDeclare && pending.next() < settler.next()) {
+      Batch epoch = read(pending.next());
       policy.setOrigin(policy.endOf(epoch.epoch()));
       long instances = owner.declare(epoch, end);
       routes.measure(epoch.epoch());
@@ -335,7 +339,7 @@ public final class NodeMonitor implements Monitor {
   private long catchUp(EventOwner owner) {
     policy.setUrgent();
     long work = hasRoom() ? owner.recoverSome(settler.through()) : 0;
-    work += work > 0 ? 0 : evaluator.resumeShelved(budget.eventsAStep() / 4 + 1, hasRoom());
+    work += work > 0 ? 0 : evaluator.resumeSpilled(budget.eventsAStep() / 4 + 1, hasRoom());
     if (work > 0) {
       progress();
     }
@@ -343,7 +347,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private boolean hasRoom() {
-    return !reporter.congested() && evaluator.bytes() < budget.heapBytes();
+    return !producer.congested() && evaluator.bytes() < budget.heapBytes();
   }
 
   /**
@@ -371,7 +375,7 @@ public final class NodeMonitor implements Monitor {
 
   private void report(EventOwner owner) {
     long originMs = Math.min(policy.nowMs(), owner.takeEarliestOrigin());
-    if (reporter.hasNews()) {
+    if (producer.hasNews()) {
       long latestMs =
           Math.max(policy.soonMs(), policy.nowMs() + policy.patientMs(LONGEST_RECORD_WAIT));
       transport.sendBy(
@@ -387,12 +391,12 @@ public final class NodeMonitor implements Monitor {
   private boolean prepareCheckpoint(EventOwner owner) {
     return (loggedInstances != null && loggedInstances.skips())
         || owner.prepareToSave(
-            policy.epoch() - seating.tuning().checkpointEpochs(), budget.heapBytes() / 512);
+            policy.epoch() - context.tuning().checkpointEpochs(), budget.heapBytes() / 512);
   }
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.save(out);
-    double events = seating.tuning().checkpointEpochs() * settler.eventsAnEpoch();
+    double events = context.tuning().checkpointEpochs() * settler.eventsAnEpoch();
     long floor =
         loggedInstances == null
             ? owner.save(out, settler.closed())
@@ -443,7 +447,7 @@ public final class NodeMonitor implements Monitor {
     @Override
     public void restarted(Session session) {
       if (session.peer() == hub) {
-        reporter.resendNow();
+        producer.resendNow();
         if (ownFloor != Notices.NO_FLOOR) {
           session.tellFloor(ownFloor);
         }
@@ -453,15 +457,15 @@ public final class NodeMonitor implements Monitor {
     @Override
     public void logMessage(Address from, byte[] message) {
       if (from.participant() == hub) {
-        reporter.receive(message, policy.nowMs());
-        plans.follow(reporter.rulebook());
+        producer.receive(message, policy.nowMs());
+        plans.follow(producer.rulebook());
       }
     }
 
     @Override
     public void enclose(int peer, Consumer<byte[]> logMessages) {
       if (peer == hub) {
-        reporter.drain(policy.nowMs(), logMessages);
+        producer.drain(policy.nowMs(), logMessages);
       }
     }
   }

@@ -4,41 +4,41 @@ import java.util.List;
 import java.util.Map;
 import obligo.model.BadInput;
 import obligo.monitor.owner.InstanceEvaluator;
-import obligo.verdicts.Reporter;
+import obligo.verdicts.VerdictProducer;
 
-/** What the two kinds of monitor do alike with their reporter. */
+/** What the two kinds of monitor do alike with their producer. */
 final class Reports {
   private Reports() {}
 
-  static Reporter open(Seating seating) {
-    return new Reporter(
-        seating.layout(),
-        seating.self().participant(),
-        seating.term(),
-        seating.nonce(),
-        seating.rulebook());
+  static VerdictProducer open(MonitorContext context) {
+    return new VerdictProducer(
+        context.layout(),
+        context.self().participant(),
+        context.term(),
+        context.nonce(),
+        context.rulebook());
   }
 
   /** Ends a monitor that the log will take nothing more from. */
-  static void requireStanding(Reporter reporter) {
-    if (reporter.refusal().isPresent()) {
-      throw new BadInput(reporter.refusal().get());
+  static void requireStanding(VerdictProducer producer) {
+    if (producer.refusal().isPresent()) {
+      throw new BadInput(producer.refusal().get());
     }
-    if (reporter.deposedBecause().isPresent()) {
-      throw new Deposed(reporter.deposedBecause().get());
+    if (producer.deposedBecause().isPresent()) {
+      throw new Fenced(producer.deposedBecause().get());
     }
   }
 
-  static MonitorStatus status(Reporter reporter, InstanceEvaluator evaluator) {
+  static MonitorStatus status(VerdictProducer producer, InstanceEvaluator evaluator) {
     List<MonitorStatus.Wait> behind =
         evaluator.waits().all().stream()
             .map(each -> new MonitorStatus.Wait(each.node(), each.watermark(), each.instances()))
             .toList();
     return new MonitorStatus(
         true,
-        reporter.docket().next() - 1,
-        reporter.docket().openInstances(),
-        reporter.logged(reporter.newsStamp()),
+        producer.pending().next() - 1,
+        producer.pending().openInstances(),
+        producer.logged(producer.newsStamp()),
         behind,
         evaluator.costlyRules());
   }

@@ -10,7 +10,7 @@ import obligo.language.Rules;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.monitor.time.FlushPolicy;
-import obligo.verdicts.Reporter;
+import obligo.verdicts.VerdictProducer;
 import org.junit.jupiter.api.Test;
 
 class CheckpointsTest {
@@ -31,9 +31,9 @@ class CheckpointsTest {
 
   private static List<Long> epochsOfCheckpoints(int eventsAnEpoch, int bytes) {
     var rules = Rules.compile("event tick()", new Topology(List.of("a"), Map.of()));
-    var reporter = new Reporter(new Layout(List.of(0), 1), 0, 0, 0, Rulebook.of(rules));
+    var producer = new VerdictProducer(new Layout(List.of(0), 1), 0, 0, 0, Rulebook.of(rules));
     var policy = new FlushPolicy(100, 100, false);
-    var checkpoints = new Checkpoints(Tuning.DEFAULT, policy, reporter);
+    var checkpoints = new Checkpoints(Tuning.DEFAULT, policy, producer);
     checkpoints.noteRate(eventsAnEpoch);
     List<Long> epochs = new ArrayList<>();
     for (long epoch = 0; epoch <= 400; epoch++) {

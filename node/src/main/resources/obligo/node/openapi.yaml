@@ -143,7 +143,7 @@ paths:
         content:
           application/json:
             schema: {type: object, required: [node, lookups, from, to]}
-            example: {node: b, from: 0, to: 2, lookups: [{probe: 0, name: reply, from: 0, to: 2, tests: [{field: id, comparison: EQUAL, values: ["1"]}]}]}
+            example: {node: b, from: 0, to: 2, lookups: [{query: 0, name: reply, from: 0, to: 2, tests: [{field: id, comparison: EQUAL, values: ["1"]}]}]}
       responses:
         "200": {description: The answer., content: {application/json: {schema: {type: object, required: [first_kept, through, rest, gaps, sightings]}}}}
         "429": {$ref: "#/components/responses/Later"}

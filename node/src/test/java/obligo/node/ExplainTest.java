@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import obligo.monitor.Tuning;
-import obligo.monitor.explain.Story;
+import obligo.monitor.explain.InstanceHistory;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
@@ -96,19 +96,20 @@ class ExplainTest {
     assertThat(met.decidedAt()).isEqualTo(3);
     assertThat(met.obligations())
         .containsExactly(
-            new Story.Obligation(
+            new InstanceHistory.Obligation(
                 "b",
                 "reply(id == 1)",
                 0,
                 5L,
                 3L,
                 List.of(),
-                List.of(new Story.Sighting(3, 1, 0, Map.of("type", "reply", "id", 1), null))));
+                List.of(
+                    new InstanceHistory.Match(3, 1, 0, Map.of("type", "reply", "id", 1), null))));
     assertThat(met.steps())
         .containsExactly(
-            new Story.Step(0, 0, List.of(), "eventually[1,5] reply(id == q.id) at b"),
-            new Story.Step(1, 2, List.of(), "eventually[3,5] reply(id == q.id) at b"),
-            new Story.Step(3, 3, List.of("b: reply"), "true"));
+            new InstanceHistory.Step(0, 0, List.of(), "eventually[1,5] reply(id == q.id) at b"),
+            new InstanceHistory.Step(1, 2, List.of(), "eventually[3,5] reply(id == q.id) at b"),
+            new InstanceHistory.Step(3, 3, List.of("b: reply"), "true"));
     assertThat(met.notes()).isEmpty();
   }
 

@@ -32,7 +32,7 @@ import obligo.storage.raft.Machine;
 import obligo.storage.raft.Member;
 import obligo.storage.raft.Peers;
 import obligo.storage.raft.Replica;
-import obligo.verdicts.Register;
+import obligo.verdicts.VerdictStateMachine;
 
 /** All the replicas of one process. */
 public final class Store implements AutoCloseable {
@@ -78,18 +78,24 @@ public final class Store implements AutoCloseable {
   /**
    * Starts this process's replica of a partition. Does not wait for the others.
    *
-   * @param emptyRegister makes the register as it is before any command
+   * @param emptyStateMachine makes the register as it is before any command
    */
   public LogPartition openPartition(
-      Group group, Supplier<Register> emptyRegister, EpochOffset offset, Leadership leadership) {
-    AtomicReference<Rulebook> newest = new AtomicReference<>(emptyRegister.get().rulebook());
+      Group group,
+      Supplier<VerdictStateMachine> emptyStateMachine,
+      EpochOffset offset,
+      Leadership leadership) {
+    AtomicReference<Rulebook> newest = new AtomicReference<>(emptyStateMachine.get().rulebook());
     // A restart replays from the snapshot, and must not take back versions meanwhile.
     Consumer<Rulebook> keepNewest =
         book ->
             newest.updateAndGet(
                 old -> book.versions().size() >= old.versions().size() ? book : old);
     return openPartition(
-        group, () -> Clerk.of(emptyRegister.get(), offset, keepNewest), newest::get, leadership);
+        group,
+        () -> Clerk.of(emptyStateMachine.get(), offset, keepNewest),
+        newest::get,
+        leadership);
   }
 
   LogPartition openPartition(

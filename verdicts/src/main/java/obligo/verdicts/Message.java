@@ -10,20 +10,20 @@ sealed interface Message {
   sealed interface FromOwner extends Message {}
 
   /** Asks for the lease, and for the docket's bytes from {@code offset} on. */
-  record Request(long term, long nonce, long fingerprint, int offset) implements FromOwner {}
+  record Request(long term, long nonce, long rulesHash, int offset) implements FromOwner {}
 
   /** A piece of a lease's stream, in which each record follows its length. */
-  record Segment(int incarnation, long offset, byte[] bytes) implements FromOwner {}
+  record Segment(int fencingToken, long offset, byte[] bytes) implements FromOwner {}
 
   /** The lease, with a piece of the docket: {@code total} bytes, to be read under this version. */
-  record Grant(long nonce, int incarnation, int version, int total, int offset, byte[] bytes)
+  record Grant(long nonce, int fencingToken, int version, int total, int offset, byte[] bytes)
       implements Message {}
 
   /** The stream is committed up to here. */
-  record Ack(int incarnation, long offset) implements Message {}
+  record Ack(int fencingToken, long offset) implements Message {}
 
   /** The leases up to this incarnation are over. */
-  record Deposed(int incarnation, String reason) implements Message {}
+  record Fenced(int fencingToken, String reason) implements Message {}
 
   /** A later monitor has the lease. */
   record Denied(long nonce) implements Message {}
@@ -32,21 +32,24 @@ sealed interface Message {
   record Refused(long nonce, String reason) implements Message {}
 
   /** A new registrar's question, which gets a {@link Holder} for each lease. */
-  record RollCall() implements Message {}
+  record ListLeases() implements Message {}
 
-  record Holder(int incarnation) implements Message {}
+  record Holder(int fencingToken) implements Message {}
 
   /** Asks an owner which versions it has. */
-  record Inquiry() implements Message {}
+  record VersionQuery() implements Message {}
 
   /** The holder of this lease has the versions up to this one. */
-  record Knows(int incarnation, int version) implements FromOwner {}
+  record VersionAck(int fencingToken, int version) implements FromOwner {}
 
   /** A version that is in the log, with the bytes of its {@code Amendment}. */
   record Version(int number, long notice, long start, byte[] text) implements Message {}
 
-  /** What the {@link Coordinator} asks of a partition, which answers with its {@link Stance}. */
-  sealed interface Motion extends Message {
+  /**
+   * What the {@link RuleChangeCoordinator} asks of a partition, which answers with its {@link
+   * ChangeStatus}.
+   */
+  sealed interface ChangeRequest extends Message {
     int attempt();
   }
 
@@ -55,13 +58,13 @@ sealed interface Message {
    *
    * @param margin how far beyond its furthest docket; the hub of an idle partition makes it 0
    */
-  record Prepare(int attempt, int version, int margin) implements Motion {}
+  record Prepare(int attempt, int version, int margin) implements ChangeRequest {}
 
   /** The attempt has made this version. */
-  record Enact(int attempt, Version version) implements Motion {}
+  record Commit(int attempt, Version version) implements ChangeRequest {}
 
   /** The attempt is over, and the log is at this version. */
-  record Conclude(int attempt, int version) implements Motion {}
+  record Finish(int attempt, int version) implements ChangeRequest {}
 
   /**
    * Where a partition stands.
@@ -69,7 +72,7 @@ sealed interface Message {
    * @param attempt the last that it has heard of
    * @param limit while that is open, the first epoch that it will not log; else {@code FOREVER}
    */
-  record Stance(int attempt, int version, long limit) implements Message {
+  record ChangeStatus(int attempt, int version, long limit) implements Message {
     boolean isOpen() {
       return limit != Epochs.FOREVER;
     }
@@ -103,36 +106,42 @@ sealed interface Message {
 
   private void write(ByteWriter out) {
     switch (this) {
-      case Request(long term, long nonce, long fingerprint, int offset) -> {
+      case Request(long term, long nonce, long rulesHash, int offset) -> {
         out.writeByte(0);
         out.writeZigzag(term);
         out.writeLong(nonce);
-        out.writeLong(fingerprint);
+        out.writeLong(rulesHash);
         out.writeVarint(offset);
       }
-      case Segment(int incarnation, long offset, byte[] bytes) -> {
+      case Segment(int fencingToken, long offset, byte[] bytes) -> {
         out.writeByte(1);
-        out.writeVarint(incarnation);
+        out.writeVarint(fencingToken);
         out.writeVarint(offset);
         out.writeBytes(bytes);
       }
-      case Grant(long nonce, int incarnation, int version, int total, int offset, byte[] bytes) -> {
+      case Grant(
+              long nonce,
+              int fencingToken,
+              int version,
+              int total,
+              int offset,
+              byte[] bytes) -> {
         out.writeByte(2);
         out.writeLong(nonce);
-        out.writeVarint(incarnation);
+        out.writeVarint(fencingToken);
         out.writeVarint(version);
         out.writeVarint(total);
         out.writeVarint(offset);
         out.writeBytes(bytes);
       }
-      case Ack(int incarnation, long offset) -> {
+      case Ack(int fencingToken, long offset) -> {
         out.writeByte(3);
-        out.writeVarint(incarnation);
+        out.writeVarint(fencingToken);
         out.writeVarint(offset);
       }
-      case Deposed(int incarnation, String reason) -> {
+      case Fenced(int fencingToken, String reason) -> {
         out.writeByte(4);
-        out.writeVarint(incarnation);
+        out.writeVarint(fencingToken);
         out.writeText(reason);
       }
       case Denied(long nonce) -> {
@@ -144,25 +153,26 @@ sealed interface Message {
         out.writeLong(nonce);
         out.writeText(reason);
       }
-      case RollCall() -> out.writeByte(7);
-      case Holder(int incarnation) -> {
+      case ListLeases() -> out.writeByte(7);
+      case Holder(int fencingToken) -> {
         out.writeByte(8);
-        out.writeVarint(incarnation);
+        out.writeVarint(fencingToken);
       }
-      case Inquiry() -> out.writeByte(9);
-      case Knows(int incarnation, int version) -> write(out, 10, incarnation, version);
+      case VersionQuery() -> out.writeByte(9);
+      case VersionAck(int fencingToken, int version) -> write(out, 10, fencingToken, version);
       case Version(int version, long notice, long start, byte[] text) -> {
         write(out, 11, version, notice, start);
         out.writeBytes(text);
       }
       case Prepare(int attempt, int version, int margin) ->
           write(out, 12, attempt, version, margin);
-      case Enact(int attempt, Version version) -> {
+      case Commit(int attempt, Version version) -> {
         write(out, 13, attempt, version.number, version.notice, version.start);
         out.writeBytes(version.text);
       }
-      case Conclude(int attempt, int version) -> write(out, 14, attempt, version);
-      case Stance(int attempt, int version, long limit) -> write(out, 15, attempt, version, limit);
+      case Finish(int attempt, int version) -> write(out, 14, attempt, version);
+      case ChangeStatus(int attempt, int version, long limit) ->
+          write(out, 15, attempt, version, limit);
     }
   }
 
@@ -194,18 +204,18 @@ sealed interface Message {
               in.readInt(),
               in.readBytes());
       case 3 -> new Ack(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2));
-      case 4 -> new Deposed(in.readInt(), in.readText());
+      case 4 -> new Fenced(in.readInt(), in.readText());
       case 5 -> new Denied(in.readLong());
       case 6 -> new Refused(in.readLong(), in.readText());
-      case 7 -> new RollCall();
+      case 7 -> new ListLeases();
       case 8 -> new Holder(in.readInt());
-      case 9 -> new Inquiry();
-      case 10 -> new Knows(in.readInt(), in.readInt());
+      case 9 -> new VersionQuery();
+      case 10 -> new VersionAck(in.readInt(), in.readInt());
       case 11 -> readVersion(in);
       case 12 -> new Prepare(in.readInt(), in.readInt(), in.readInt());
-      case 13 -> new Enact(in.readInt(), readVersion(in));
-      case 14 -> new Conclude(in.readInt(), in.readInt());
-      case 15 -> new Stance(in.readInt(), in.readInt(), readEpoch(in));
+      case 13 -> new Commit(in.readInt(), readVersion(in));
+      case 14 -> new Finish(in.readInt(), in.readInt());
+      case 15 -> new ChangeStatus(in.readInt(), in.readInt(), readEpoch(in));
       default -> throw in.bad("no message about verdicts is of this kind");
     };
   }

@@ -81,18 +81,18 @@ final class Outbox {
     probeEnd = 0;
   }
 
-  void send(int incarnation, long nowMs, Consumer<byte[]> toHub) {
+  void send(int fencingToken, long nowMs, Consumer<byte[]> toHub) {
     if (isOverdue(nowMs) && sent > acknowledged) {
       resendAtMs = nowMs + RESEND_MS;
       byte[] probe = slice(acknowledged, (int) Math.min(PROBE_BYTES, sent - acknowledged));
       probeEnd = acknowledged + probe.length;
-      toHub.accept(new Message.Segment(incarnation, acknowledged, probe).toBytes());
+      toHub.accept(new Message.Segment(fencingToken, acknowledged, probe).toBytes());
     }
     while (maySend()) {
       if (sent == acknowledged) {
         resendAtMs = nowMs + RESEND_MS;
       }
-      var segment = new Message.Segment(incarnation, sent, slice(sent, SEGMENT_BYTES));
+      var segment = new Message.Segment(fencingToken, sent, slice(sent, SEGMENT_BYTES));
       sent += segment.bytes().length;
       toHub.accept(segment.toBytes());
     }

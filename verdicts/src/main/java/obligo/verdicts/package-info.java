@@ -8,6 +8,6 @@
  * </pre>
  *
  * This package is the protocol: leases, records in sequence, and changes of rules. It stands on
- * {@code records}, {@code docket} and {@code triggers}, in that order.
+ * {@code records}, {@code pending} and {@code triggers}, in that order.
  */
 package obligo.verdicts;

@@ -9,7 +9,7 @@ import obligo.language.Rulebook;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
 import org.junit.jupiter.api.Test;
 
 class EvidenceTest {
@@ -39,10 +39,11 @@ class EvidenceTest {
 
   private static Event loggedFor(String text) {
     var log = new Log(Rulebook.of(Samples.compile("rule r on h: hold at a expect ping at b")));
-    Reporter owner = log.lease(0, 0, 1);
+    VerdictProducer owner = log.lease(0, 0, 1);
     var hold = new Event(0, new long[6], new String[] {text});
-    Page page = Objects.requireNonNull(owner.docket().declare(0, List.of(hold)));
-    owner.docket().decide(page, 0, 0, Verdict.BROKEN, new Evidence(hold, "no ping"));
+    EpochInstances epochInstances =
+        Objects.requireNonNull(owner.pending().declare(0, List.of(hold)));
+    owner.pending().decide(epochInstances, 0, 0, Verdict.BROKEN, new Evidence(hold, "no ping"));
     log.serve(0, owner);
 
     assertThat(hold.texts()).as("the saved event").containsExactly(text);

@@ -15,8 +15,8 @@ import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Log.Instance;
 import obligo.verdicts.Log.Outcome;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -34,9 +34,9 @@ class ExactlyOnceTest {
     new World(seed).run();
   }
 
-  private record Running(int owner, int seat, Reporter reporter) {}
+  private record Running(int owner, int seat, VerdictProducer producer) {}
 
-  private static final class World implements Registrar.Listener {
+  private static final class World implements VerdictLogServer.Listener {
     private final int seed;
     private final Random random;
     private final Rulebook rulebook;
@@ -49,7 +49,7 @@ class ExactlyOnceTest {
     private final Map<Integer, Running> latest = new HashMap<>();
     private final List<Runnable> network = new ArrayList<>();
     private final Deque<Runnable> uncommitted = new ArrayDeque<>();
-    private Registrar registrar;
+    private VerdictLogServer logServer;
     private long term;
     private long nowMs;
     private boolean faulty = true;
@@ -62,7 +62,7 @@ class ExactlyOnceTest {
       rulebook = first.extend(start, start, Samples.change(first, Samples.rules(random, 20)));
       log = new Log(rulebook);
       twin = new Log(rulebook);
-      registrar = newRegistrar();
+      logServer = newLogServer();
     }
 
     void run() {
@@ -76,7 +76,7 @@ class ExactlyOnceTest {
           injectFaults();
         }
         List.copyOf(monitors).forEach(this::work);
-        registrar.step(nowMs);
+        logServer.step(nowMs);
         while (!uncommitted.isEmpty() && random.nextInt(4) > 0) {
           uncommitted.remove().run();
         }
@@ -92,16 +92,16 @@ class ExactlyOnceTest {
           () ->
               monitors.stream()
                   .filter(monitor -> monitor.owner == owner && monitor.seat == seat)
-                  .forEach(monitor -> monitor.reporter.receive(message, nowMs)));
+                  .forEach(monitor -> monitor.producer.receive(message, nowMs)));
     }
 
     @Override
     public void sendToHub(int hub, byte[] message) {}
 
     @Override
-    public void leased(int owner, int seat, int incarnation) {}
+    public void leased(int owner, int seat, int fencingToken) {}
 
-    private Registrar newRegistrar() {
+    private VerdictLogServer newLogServer() {
       Partition partition =
           (command, onReply) ->
               uncommitted.add(
@@ -110,13 +110,13 @@ class ExactlyOnceTest {
                     assertThat(twin.apply(command)).isEqualTo(reply);
                     onReply.accept(reply);
                   });
-      return new Registrar(Samples.LAYOUT, 0, 100, partition, this);
+      return new VerdictLogServer(Samples.LAYOUT, 0, 100, partition, this);
     }
 
     private void start(int owner) {
       int seat = random.nextInt(3);
-      var reporter = new Reporter(Samples.LAYOUT, owner, term, random.nextLong(), rulebook);
-      monitors.add(new Running(owner, seat, reporter));
+      var producer = new VerdictProducer(Samples.LAYOUT, owner, term, random.nextLong(), rulebook);
+      monitors.add(new Running(owner, seat, producer));
       latest.put(owner, monitors.getLast());
     }
 
@@ -128,7 +128,7 @@ class ExactlyOnceTest {
         }
         case 2 -> {
           uncommitted.clear();
-          registrar = newRegistrar();
+          logServer = newLogServer();
         }
         case 3, 4, 5 -> log.restartFromSnapshot();
         default -> {}
@@ -148,52 +148,52 @@ class ExactlyOnceTest {
     }
 
     private void work(Running monitor) {
-      Reporter reporter = monitor.reporter;
-      if (reporter.deposed()) {
-        assertThat(reporter.deposedBecause().orElseThrow()).contains("a later monitor");
+      VerdictProducer producer = monitor.producer;
+      if (producer.deposed()) {
+        assertThat(producer.deposedBecause().orElseThrow()).contains("a later monitor");
         monitors.remove(monitor);
         if (monitor.equals(latest.get(monitor.owner))) {
           start(monitor.owner);
         }
         return;
       }
-      if (reporter.leased() && random.nextInt(4) == 0) {
-        declare(monitor.owner, reporter.docket());
-        decideSome(monitor.owner, reporter.docket());
+      if (producer.leased() && random.nextInt(4) == 0) {
+        declare(monitor.owner, producer.pending());
+        decideSome(monitor.owner, producer.pending());
       }
-      if (random.nextInt(5) == 0 || nowMs >= reporter.retryAtMs()) {
-        reporter.drain(
+      if (random.nextInt(5) == 0 || nowMs >= producer.retryAtMs()) {
+        producer.drain(
             nowMs,
             bytes ->
-                network.add(() -> registrar.receive(monitor.owner, monitor.seat, bytes, nowMs)));
+                network.add(() -> logServer.receive(monitor.owner, monitor.seat, bytes, nowMs)));
       }
     }
 
-    private void declare(int owner, Docket docket) {
-      if (owner == Samples.HUB && (random.nextInt(5) == 0 || docket.next() > 3)) {
-        docket.declareStart();
+    private void declare(int owner, PendingInstances pending) {
+      if (owner == Samples.HUB && (random.nextInt(5) == 0 || pending.next() > 3)) {
+        pending.declareStart();
       }
-      declareNext(owner, docket);
+      declareNext(owner, pending);
     }
 
-    private void declareNext(int owner, Docket docket) {
-      long epoch = docket.next();
+    private void declareNext(int owner, PendingInstances pending) {
+      long epoch = pending.next();
       if (epoch < EPOCHS && owner == Samples.HUB) {
-        docket.declareGlobal(epoch);
+        pending.declareGlobal(epoch);
       } else if (epoch < EPOCHS) {
         var ledger = new Random(seed * 1_000_003L + epoch * 7919 + owner);
-        docket.declare(epoch, Samples.events(ledger, ledger.nextInt(epoch == 7 ? 700 : 8)));
+        pending.declare(epoch, Samples.events(ledger, ledger.nextInt(epoch == 7 ? 700 : 8)));
       }
     }
 
-    private void decideSome(int owner, Docket docket) {
-      for (Page page : docket.pages()) {
+    private void decideSome(int owner, PendingInstances pending) {
+      for (EpochInstances epochInstances : pending.pendingEpochs()) {
         double share = faulty ? Math.pow(random.nextDouble(), 12) : 1;
-        for (int entry = 0; entry < page.size(); entry++) {
-          for (int slot = 0; slot < page.rules(entry).length; slot++) {
-            if (page.isOpen(entry, slot) && random.nextDouble() < share) {
-              Outcome outcome = outcome(instance(owner, page, entry, slot));
-              docket.decide(page, entry, slot, outcome.verdict(), outcome.evidence());
+        for (int entry = 0; entry < epochInstances.size(); entry++) {
+          for (int slot = 0; slot < epochInstances.rules(entry).length; slot++) {
+            if (epochInstances.isOpen(entry, slot) && random.nextDouble() < share) {
+              Outcome outcome = outcome(instance(owner, epochInstances, entry, slot));
+              pending.decide(epochInstances, entry, slot, outcome.verdict(), outcome.evidence());
             }
           }
         }
@@ -201,25 +201,25 @@ class ExactlyOnceTest {
     }
 
     private boolean finished(Running monitor) {
-      Reporter reporter = monitor.reporter;
-      return reporter.leased()
-          && reporter.docket().next() == EPOCHS
-          && reporter.docket().openInstances() == 0
-          && reporter.docket().openEntries() == 0
-          && reporter.logged(reporter.newsStamp());
+      VerdictProducer producer = monitor.producer;
+      return producer.leased()
+          && producer.pending().next() == EPOCHS
+          && producer.pending().openInstances() == 0
+          && producer.pending().openEntries() == 0
+          && producer.logged(producer.newsStamp());
     }
 
     private Map<Instance, Outcome> expected() {
       Map<Instance, Outcome> expected = new HashMap<>();
       for (int owner = 0; owner <= Samples.HUB; owner++) {
-        var docket = new Docket(Samples.LAYOUT, owner, rulebook);
-        while (docket.next() < EPOCHS) {
-          declare(owner, docket);
+        var pending = new PendingInstances(Samples.LAYOUT, owner, rulebook);
+        while (pending.next() < EPOCHS) {
+          declare(owner, pending);
         }
-        for (Page page : docket.pages()) {
-          for (int entry = 0; entry < page.size(); entry++) {
-            for (int slot = 0; slot < page.rules(entry).length; slot++) {
-              Instance instance = instance(owner, page, entry, slot);
+        for (EpochInstances epochInstances : pending.pendingEpochs()) {
+          for (int entry = 0; entry < epochInstances.size(); entry++) {
+            for (int slot = 0; slot < epochInstances.rules(entry).length; slot++) {
+              Instance instance = instance(owner, epochInstances, entry, slot);
               expected.put(instance, outcome(instance));
             }
           }
@@ -228,9 +228,14 @@ class ExactlyOnceTest {
       return expected;
     }
 
-    private static Instance instance(int owner, Page page, int entry, int slot) {
+    private static Instance instance(
+        int owner, EpochInstances epochInstances, int entry, int slot) {
       int node = owner == Samples.HUB ? VerdictSink.NONE : owner;
-      return new Instance(page.rules(entry)[slot], node, page.epoch(), page.index(entry));
+      return new Instance(
+          epochInstances.rules(entry)[slot],
+          node,
+          epochInstances.epoch(),
+          epochInstances.index(entry));
     }
 
     private static Outcome outcome(Instance instance) {

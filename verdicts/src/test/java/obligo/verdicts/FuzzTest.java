@@ -15,10 +15,10 @@ import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Verdict;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.DocketImage;
-import obligo.verdicts.docket.Page;
-import obligo.verdicts.docket.Report;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.pending.PendingSnapshot;
+import obligo.verdicts.pending.Report;
 import obligo.verdicts.records.RecordCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,22 +39,22 @@ class FuzzTest {
     var log = new Log(Rulebook.of(Samples.rules(random, 30)));
     int owner = seed % 4;
     for (int round = 0; round < ROUNDS; round++) {
-      Reporter reporter = log.lease(owner, round, round);
-      work(random, reporter.docket());
-      assertThat(log.serve(owner, reporter).deposedBecause()).isEmpty();
-      byte[] before = image(reporter.docket());
+      VerdictProducer producer = log.lease(owner, round, round);
+      work(random, producer.pending());
+      assertThat(log.serve(owner, producer).deposedBecause()).isEmpty();
+      byte[] before = image(producer.pending());
       var verdicts = Map.copyOf(log.verdicts);
 
-      work(random, reporter.docket());
+      work(random, producer.pending());
       List<byte[]> sent = new ArrayList<>();
-      reporter.drain(0, sent::add);
+      producer.drain(0, sent::add);
       var segment = (Message.Segment) Message.parse(sent.getFirst());
       // The last byte has bits to spare. Any other changes what is read from there on.
       segment.bytes()[random.nextInt(segment.bytes().length - 1)] ^= (byte) 0x40;
       log.apply(command(owner, segment));
 
       assertThat(log.verdicts).isEqualTo(verdicts);
-      assertThat(image(log.lease(owner, round, -round - 1).docket())).isEqualTo(before);
+      assertThat(image(log.lease(owner, round, -round - 1).pending())).isEqualTo(before);
     }
   }
 
@@ -65,9 +65,9 @@ class FuzzTest {
     var log = new Log(Rulebook.of(Samples.rules(random, 30)));
     for (int round = 0; round < ROUNDS; round++) {
       // A damaged request may carry any term, so only the greatest is sure to get the lease.
-      Reporter reporter = log.lease(seed % 4, Long.MAX_VALUE, round);
-      work(random, reporter.docket());
-      log.serve(seed % 4, reporter, command -> damage(random, command));
+      VerdictProducer producer = log.lease(seed % 4, Long.MAX_VALUE, round);
+      work(random, producer.pending());
+      log.serve(seed % 4, producer, command -> damage(random, command));
     }
     log.restartFromSnapshot();
   }
@@ -78,11 +78,12 @@ class FuzzTest {
     var random = new Random(seed);
     Rulebook rulebook = Rulebook.of(Samples.rules(random, 30));
     for (int round = 0; round < 3 * ROUNDS; round++) {
-      var docket = new Docket(Samples.LAYOUT, seed % 4, rulebook);
-      var writer = new RecordCodec(docket);
-      work(random, docket);
-      byte[] record = writer.encode(docket.news().cut(docket.next(), docket.started()).getFirst());
-      var reader = new RecordCodec(new Docket(Samples.LAYOUT, seed % 4, rulebook));
+      var pending = new PendingInstances(Samples.LAYOUT, seed % 4, rulebook);
+      var writer = new RecordCodec(pending);
+      work(random, pending);
+      byte[] record =
+          writer.encode(pending.changes().cut(pending.next(), pending.started()).getFirst());
+      var reader = new RecordCodec(new PendingInstances(Samples.LAYOUT, seed % 4, rulebook));
       offer(damage(random, record), reader::decode);
     }
   }
@@ -92,14 +93,14 @@ class FuzzTest {
   void aReporterRefusesWithBadInputAlone(int seed) {
     var random = new Random(seed);
     Rulebook rulebook = Rulebook.of(Samples.rules(random, 30));
-    var docket = new Docket(Samples.LAYOUT, seed % 4, rulebook);
-    work(random, docket);
-    byte[] image = Arrays.copyOf(image(docket), image(docket).length + 1);
+    var pending = new PendingInstances(Samples.LAYOUT, seed % 4, rulebook);
+    work(random, pending);
+    byte[] image = Arrays.copyOf(image(pending), image(pending).length + 1);
     byte[] grant = new Message.Grant(7, 1, 1, image.length, 0, image).toBytes();
     for (int round = 0; round < 3 * ROUNDS; round++) {
-      var reporter = new Reporter(Samples.LAYOUT, seed % 4, 0, 7, rulebook);
-      offer(damage(random, grant), message -> reporter.receive(message, 0));
-      offer(noise(random), message -> reporter.receive(message, 0));
+      var producer = new VerdictProducer(Samples.LAYOUT, seed % 4, 0, 7, rulebook);
+      offer(damage(random, grant), message -> producer.receive(message, 0));
+      offer(noise(random), message -> producer.receive(message, 0));
     }
   }
 
@@ -111,7 +112,7 @@ class FuzzTest {
     log.apply(command(0, new Message.Segment(1, 0, new byte[] {3, 0, 0, 0})));
     log.apply(new byte[] {0, 0, 99});
     log.apply(new Message.Prepare(1, 1, 0));
-    log.apply(new Message.Enact(1, new Message.Version(2, 5, 5, new byte[] {1})));
+    log.apply(new Message.Commit(1, new Message.Version(2, 5, 5, new byte[] {1})));
 
     assertThat(log.rejected)
         .map(what -> what.substring(0, what.indexOf(':')))
@@ -121,32 +122,32 @@ class FuzzTest {
   @Test
   void theDocketRefusesASecondVerdictWhateverTheCodecSays() {
     var rules = Rulebook.of(Samples.compile("rule r on h: hold at all expect ping at b"));
-    var docket = new Docket(Samples.LAYOUT, 0, rules);
+    var pending = new PendingInstances(Samples.LAYOUT, 0, rules);
     var random = new Random(1);
-    Page page =
+    EpochInstances epochInstances =
         Objects.requireNonNull(
-            docket.declare(0, List.of(Samples.hold(random), Samples.hold(random))));
-    docket.decide(page, 0, 0, Verdict.MET, null);
-    Report again = docket.news().cut(1, false).getFirst();
+            pending.declare(0, List.of(Samples.hold(random), Samples.hold(random))));
+    pending.decide(epochInstances, 0, 0, Verdict.MET, null);
+    Report again = pending.changes().cut(1, false).getFirst();
 
-    assertThatThrownBy(() -> docket.check(again)).hasMessageContaining("declares an epoch again");
-    assertThatThrownBy(() -> docket.check(new Report(1, false, List.of(), again.decided(), null)))
+    assertThatThrownBy(() -> pending.check(again)).hasMessageContaining("declares an epoch again");
+    assertThatThrownBy(() -> pending.check(new Report(1, false, List.of(), again.decided(), null)))
         .hasMessageContaining("decides what is not open");
   }
 
-  private static void work(Random random, Docket docket) {
-    if (docket.isHub()) {
-      docket.declareStart();
-      docket.declareGlobal(docket.next());
+  private static void work(Random random, PendingInstances pending) {
+    if (pending.isHub()) {
+      pending.declareStart();
+      pending.declareGlobal(pending.next());
     } else {
-      docket.declare(docket.next() + random.nextInt(3), Samples.events(random, 6));
+      pending.declare(pending.next() + random.nextInt(3), Samples.events(random, 6));
     }
-    for (Page page : docket.pages()) {
-      for (int entry = 0; entry < page.size(); entry++) {
-        for (int slot = 0; slot < page.rules(entry).length; slot++) {
-          if (page.isOpen(entry, slot) && random.nextInt(3) == 0) {
+    for (EpochInstances epochInstances : pending.pendingEpochs()) {
+      for (int entry = 0; entry < epochInstances.size(); entry++) {
+        for (int slot = 0; slot < epochInstances.rules(entry).length; slot++) {
+          if (epochInstances.isOpen(entry, slot) && random.nextInt(3) == 0) {
             Verdict verdict = random.nextInt(6) == 0 ? Verdict.BROKEN : Verdict.MET;
-            docket.decide(page, entry, slot, verdict, Samples.evidence(random));
+            pending.decide(epochInstances, entry, slot, verdict, Samples.evidence(random));
           }
         }
       }
@@ -186,9 +187,9 @@ class FuzzTest {
     return out.toByteArray();
   }
 
-  private static byte[] image(Docket docket) {
+  private static byte[] image(PendingInstances pending) {
     var out = new ByteWriter();
-    DocketImage.write(docket, out);
+    PendingSnapshot.write(pending, out);
     return out.toByteArray();
   }
 }

@@ -21,8 +21,8 @@ import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -62,17 +62,18 @@ class GoldenRecordsTest {
   @Test
   void theStoredLogGivesTheSameVerdictsUnderTheSameNumbers() throws IOException {
     List<byte[]> commands = storedCommands();
-    var register = new Register(Samples.LAYOUT, 0, rulebook);
+    var stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
 
-    GOLDEN.pin("before-snapshot.txt", replay(register, commands.subList(0, COMMANDS_IN_SNAPSHOT)));
+    GOLDEN.pin(
+        "before-snapshot.txt", replay(stateMachine, commands.subList(0, COMMANDS_IN_SNAPSHOT)));
     var snapshot = new ByteArrayOutputStream();
-    register.save(snapshot);
+    stateMachine.save(snapshot);
     GOLDEN.pin("snapshot", snapshot.toByteArray());
     GOLDEN.pin(
         "after-snapshot.txt",
-        replay(register, commands.subList(COMMANDS_IN_SNAPSHOT, commands.size())));
+        replay(stateMachine, commands.subList(COMMANDS_IN_SNAPSHOT, commands.size())));
 
-    var restored = new Register(Samples.LAYOUT, 0, rulebook);
+    var restored = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
     restored.load(new ByteArrayInputStream(snapshot.toByteArray()));
     GOLDEN.pin(
         "after-snapshot.txt",
@@ -88,18 +89,18 @@ class GoldenRecordsTest {
             new Message.Segment(1, 2, new byte[] {3}),
             new Message.Grant(1, 2, 3, 4, 5, new byte[] {6}),
             new Message.Ack(1, 2),
-            new Message.Deposed(1, "why"),
+            new Message.Fenced(1, "why"),
             new Message.Denied(1),
             new Message.Refused(1, "why"),
-            new Message.RollCall(),
+            new Message.ListLeases(),
             new Message.Holder(1),
-            new Message.Inquiry(),
-            new Message.Knows(1, 2),
+            new Message.VersionQuery(),
+            new Message.VersionAck(1, 2),
             version,
             new Message.Prepare(1, 2, 3),
-            new Message.Enact(1, version),
-            new Message.Conclude(1, 2),
-            new Message.Stance(1, 2, 3));
+            new Message.Commit(1, version),
+            new Message.Finish(1, 2),
+            new Message.ChangeStatus(1, 2, 3));
     var out = new ByteWriter();
     messages.forEach(message -> out.writeBytes(Message.parse(message.toBytes()).toBytes()));
 
@@ -119,7 +120,7 @@ class GoldenRecordsTest {
   }
 
   /** A line for every 50 commands: how many verdicts so far, and a hash of them and the replies. */
-  private static String replay(Register register, List<byte[]> commands) {
+  private static String replay(VerdictStateMachine stateMachine, List<byte[]> commands) {
     var lines = new StringBuilder();
     var said = new StringBuilder();
     int[] count = {0};
@@ -129,7 +130,7 @@ class GoldenRecordsTest {
           said.append(List.of(rule, node, epoch, index, verdict, describe(evidence)));
         };
     for (int done = 1; done <= commands.size(); done++) {
-      byte[] reply = register.apply(commands.get(done - 1), sink, Assertions::fail);
+      byte[] reply = stateMachine.apply(commands.get(done - 1), sink, Assertions::fail);
       said.append(Arrays.toString(reply));
       if (done % 50 == 0 || done == commands.size()) {
         String hash = HexFormat.of().formatHex(Sha256.of(said.toString()), 0, 8);
@@ -159,66 +160,67 @@ class GoldenRecordsTest {
     var log = new Log(rulebook);
     var commands = new ByteWriter();
     log.onCommand = commands::writeBytes;
-    var reporters = new Reporter[Samples.LAYOUT.participants()];
+    var producers = new VerdictProducer[Samples.LAYOUT.participants()];
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
       if (epoch == AMENDED_AT) {
         RuleSet next = Samples.compile(rules("amended.obl", 2));
         log.amend(AMENDED_AT + 2, GOLDEN.sample("amendment", () -> Samples.change(rulebook, next)));
       }
-      for (int owner = 0; owner < reporters.length; owner++) {
+      for (int owner = 0; owner < producers.length; owner++) {
         if (epoch % AMENDED_AT == 0) {
-          reporters[owner] = new Reporter(Samples.LAYOUT, owner, epoch, epoch, log.rulebook());
-          report(log, owner, reporters[owner]);
+          producers[owner] =
+              new VerdictProducer(Samples.LAYOUT, owner, epoch, epoch, log.rulebook());
+          report(log, owner, producers[owner]);
         }
-        work(random, reporters[owner].docket(), epoch);
+        work(random, producers[owner].pending(), epoch);
         if (epoch % 50 == 10) {
-          reporters[owner].saveCheckpoint(new byte[] {1, 2, (byte) epoch});
+          producers[owner].saveCheckpoint(new byte[] {1, 2, (byte) epoch});
         }
-        report(log, owner, reporters[owner]);
+        report(log, owner, producers[owner]);
       }
     }
     return commands.toByteArray();
   }
 
-  private static void report(Log log, int owner, Reporter reporter) {
+  private static void report(Log log, int owner, VerdictProducer producer) {
     var command = new ByteWriter();
-    reporter.drain(
+    producer.drain(
         0, message -> new Message.Envelope(owner, 0, Message.parse(message)).write(command));
     for (var replies = new ByteReader(log.apply(command.toByteArray())); replies.hasMore(); ) {
-      reporter.receive(Message.Envelope.read(replies).message().toBytes(), 0);
+      producer.receive(Message.Envelope.read(replies).message().toBytes(), 0);
     }
-    assertThat(reporter.deposedBecause()).isEmpty();
+    assertThat(producer.deposedBecause()).isEmpty();
   }
 
   /**
    * Most instances end at an age that is usual for their rule, and some by chance. Those of the
    * first pages linger, and end one entry at a time.
    */
-  private static void work(Random random, Docket docket, long epoch) {
-    if (docket.isHub()) {
-      docket.declareStart();
-      docket.declareGlobal(epoch);
+  private static void work(Random random, PendingInstances pending, long epoch) {
+    if (pending.isHub()) {
+      pending.declareStart();
+      pending.declareGlobal(epoch);
     } else {
-      docket.declare(
+      pending.declare(
           epoch,
           Samples.events(random, epoch == 5 ? 1500 : epoch % 60 == 5 ? 150 : random.nextInt(4)));
     }
-    for (Page page : docket.pages()) {
-      long age = epoch - page.epoch();
-      boolean lingers = page.epoch() < 8 && age < 160;
-      for (int entry = 0; entry < page.size(); entry++) {
-        int[] rules = page.rules(entry);
+    for (EpochInstances epochInstances : pending.pendingEpochs()) {
+      long age = epoch - epochInstances.epoch();
+      boolean lingers = epochInstances.epoch() < 8 && age < 160;
+      for (int entry = 0; entry < epochInstances.size(); entry++) {
+        int[] rules = epochInstances.rules(entry);
         for (int slot = 0; slot < rules.length; slot++) {
           boolean due =
               lingers
                   ? (age < 3 || entry == age) && random.nextInt(4) == 0
                   : age >= rules[slot] % 12 || random.nextInt(30) == 0;
-          if (due && page.isOpen(entry, slot)) {
+          if (due && epochInstances.isOpen(entry, slot)) {
             Verdict verdict =
                 random.nextInt(30) > 0
                     ? Verdict.MET
                     : random.nextBoolean() ? Verdict.BROKEN : Verdict.UNDECIDED;
-            docket.decide(page, entry, slot, verdict, Samples.evidence(random));
+            pending.decide(epochInstances, entry, slot, verdict, Samples.evidence(random));
           }
         }
       }

@@ -12,8 +12,8 @@ import obligo.language.Rulebook;
 import obligo.model.Evidence;
 import obligo.model.Layout;
 import obligo.model.Verdict;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -25,24 +25,24 @@ class LeaseTest {
 
   @Test
   void aDeposedMonitorLogsNothing() {
-    Reporter first = log.lease(0, 1, 11);
-    Page page = declareOne(first);
+    VerdictProducer first = log.lease(0, 1, 11);
+    EpochInstances epochInstances = declareOne(first);
     log.serve(0, first);
-    Reporter second = log.lease(0, 2, 12);
-    first.docket().decide(page, 0, 0, Verdict.MET, null);
+    VerdictProducer second = log.lease(0, 2, 12);
+    first.pending().decide(epochInstances, 0, 0, Verdict.MET, null);
     long stamp = first.newsStamp();
 
     assertThat(log.serve(0, first).deposed()).isTrue();
     assertThat(first.logged(stamp)).isFalse();
     assertThat(log.verdicts).isEmpty();
-    assertThat(second.incarnation()).isEqualTo(2);
-    assertThat(second.docket().openInstances()).isEqualTo(1);
+    assertThat(second.fencingToken()).isEqualTo(2);
+    assertThat(second.pending().openInstances()).isEqualTo(1);
   }
 
   @Test
   void neitherAnOldTermNorAnOldRequestTakesTheLease() {
     log.lease(0, 5, 11);
-    Reporter holder = log.lease(0, 5, 12);
+    VerdictProducer holder = log.lease(0, 5, 12);
 
     assertThat(log.lease(0, 4, 13).deposed()).isTrue();
     assertThat(log.lease(0, 5, 11).deposed()).isTrue();
@@ -56,62 +56,63 @@ class LeaseTest {
     Rulebook same = Rulebook.of(Samples.compile(RULE.formatted(5)));
     var wider = new Layout(List.of(0, 0, 1), 2);
 
-    assertThat(log.serve(0, new Reporter(Samples.LAYOUT, 0, 1, 1, other)).refusal()).isPresent();
-    assertThat(log.serve(0, new Reporter(wider, 0, 1, 2, rulebook)).refusal()).isPresent();
-    assertThat(log.serve(0, new Reporter(Samples.LAYOUT, 0, 1, 3, same)).leased()).isTrue();
+    assertThat(log.serve(0, new VerdictProducer(Samples.LAYOUT, 0, 1, 1, other)).refusal())
+        .isPresent();
+    assertThat(log.serve(0, new VerdictProducer(wider, 0, 1, 2, rulebook)).refusal()).isPresent();
+    assertThat(log.serve(0, new VerdictProducer(Samples.LAYOUT, 0, 1, 3, same)).leased()).isTrue();
   }
 
   @Test
   void anEpochDeclaredUnderTheWrongVersionIsRefused() {
-    Reporter behind = log.lease(0, 1, 1);
+    VerdictProducer behind = log.lease(0, 1, 1);
     declareOne(behind);
     assertThat(log.serve(0, behind).deposed()).isFalse();
     log.amend(1, Samples.compile(RULE.formatted(6)));
-    Page wrong = declareOne(behind);
-    behind.docket().decide(wrong, 0, 0, Verdict.MET, null);
+    EpochInstances wrong = declareOne(behind);
+    behind.pending().decide(wrong, 0, 0, Verdict.MET, null);
 
     assertThat(log.serve(0, behind).deposedBecause().orElseThrow()).contains("refused", "version");
     assertThat(log.verdicts).isEmpty();
-    Reporter next = log.lease(0, 1, 2);
-    assertThat(next.docket().next()).isEqualTo(1);
+    VerdictProducer next = log.lease(0, 1, 2);
+    assertThat(next.pending().next()).isEqualTo(1);
     assertThat(next.rulebook().version()).isEqualTo(2);
   }
 
   @Test
   void anOwnerThatHearsOfAVersionInTimeKeepsItsLease() {
-    Reporter reporter = log.lease(0, 1, 1);
+    VerdictProducer producer = log.lease(0, 1, 1);
     log.amend(1, Samples.compile(RULE.formatted(6)));
-    declareOne(reporter);
-    log.serve(0, reporter);
-    declareOne(reporter);
+    declareOne(producer);
+    log.serve(0, producer);
+    declareOne(producer);
 
-    assertThat(log.serve(0, reporter).logged(reporter.newsStamp())).isTrue();
-    assertThat(reporter.rulebook().version()).isEqualTo(2);
+    assertThat(log.serve(0, producer).logged(producer.newsStamp())).isTrue();
+    assertThat(producer.rulebook().version()).isEqualTo(2);
   }
 
   @Test
   void recordsBeyondTheLimitWaitUntilTheChangeIsSettled() {
-    Reporter reporter = log.lease(0, 1, 1);
+    VerdictProducer producer = log.lease(0, 1, 1);
     log.apply(new Message.Prepare(1, 1, 1));
-    reporter.docket().decide(declareOne(reporter), 0, 0, Verdict.MET, null);
-    log.serve(0, reporter);
-    reporter.docket().decide(declareOne(reporter), 0, 0, Verdict.MET, null);
+    producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
+    log.serve(0, producer);
+    producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
 
-    assertThat(log.serve(0, reporter).logged(reporter.newsStamp())).isFalse();
+    assertThat(log.serve(0, producer).logged(producer.newsStamp())).isFalse();
     log.restartFromSnapshot();
     assertThat(log.verdicts).hasSize(1);
-    log.apply(new Message.Conclude(1, 1));
+    log.apply(new Message.Finish(1, 1));
     assertThat(log.verdicts).hasSize(2);
-    assertThat(log.serve(0, reporter).logged(reporter.newsStamp())).isTrue();
+    assertThat(log.serve(0, producer).logged(producer.newsStamp())).isTrue();
   }
 
   @Test
   void recordsAndDocketsMayBeLargerThanAMessage() {
-    Reporter first = log.lease(0, 1, 11);
+    VerdictProducer first = log.lease(0, 1, 11);
     for (int epoch = 0; epoch < 8; epoch++) {
-      Page page =
-          Objects.requireNonNull(first.docket().declare(epoch, Samples.events(random, 40_000)));
-      first.docket().decide(page, 9_000, 0, Verdict.BROKEN, new Evidence(null, "late"));
+      EpochInstances epochInstances =
+          Objects.requireNonNull(first.pending().declare(epoch, Samples.events(random, 40_000)));
+      first.pending().decide(epochInstances, 9_000, 0, Verdict.BROKEN, new Evidence(null, "late"));
     }
     byte[] checkpoint = new byte[5 << 20];
     random.nextBytes(checkpoint);
@@ -121,27 +122,27 @@ class LeaseTest {
     assertThat(first.congested()).isTrue();
     assertThat(log.serve(0, first).congested()).isFalse();
 
-    Reporter second = log.lease(0, 2, 12);
+    VerdictProducer second = log.lease(0, 2, 12);
     assertThat(log.verdicts).hasSize(8);
     assertThat(second.checkpoint()).contains(checkpoint);
-    assertThat(second.docket().openEntries()).isEqualTo(first.docket().openEntries());
+    assertThat(second.pending().openEntries()).isEqualTo(first.pending().openEntries());
   }
 
   @Test
   void aSilentHubIsOnlyProbedAndThenGetsAllThatItLacks() {
-    Reporter reporter = log.lease(0, 1, 11);
-    reporter.docket().declare(0, Samples.events(random, 100_000));
+    VerdictProducer producer = log.lease(0, 1, 11);
+    producer.pending().declare(0, Samples.events(random, 100_000));
     List<byte[]> sent = new ArrayList<>();
-    reporter.drain(0, sent::add);
+    producer.drain(0, sent::add);
     sent.clear();
     for (long nowMs = 0; nowMs < 60_000; nowMs += 100) {
-      reporter.drain(nowMs, sent::add);
+      producer.drain(nowMs, sent::add);
     }
     assertThat(sent).hasSizeGreaterThan(60).allMatch(probe -> probe.length < 1_100);
 
     var probe = (Message.Segment) Message.parse(sent.getLast());
-    reporter.receive(new Message.Ack(1, probe.bytes().length).toBytes(), 60_000);
-    assertThat(reporter.retryAtMs()).isZero();
+    producer.receive(new Message.Ack(1, probe.bytes().length).toBytes(), 60_000);
+    assertThat(producer.retryAtMs()).isZero();
   }
 
   @Test
@@ -155,16 +156,16 @@ class LeaseTest {
 
   @Test
   void anOwnerCannotDecideAnInstanceTwice() {
-    Reporter reporter = log.lease(0, 1, 11);
-    Page page = declareOne(reporter);
-    reporter.docket().decide(page, 0, 0, Verdict.MET, null);
+    VerdictProducer producer = log.lease(0, 1, 11);
+    EpochInstances epochInstances = declareOne(producer);
+    producer.pending().decide(epochInstances, 0, 0, Verdict.MET, null);
 
     assertThatIllegalStateException()
-        .isThrownBy(() -> reporter.docket().decide(page, 0, 0, Verdict.BROKEN, null));
+        .isThrownBy(() -> producer.pending().decide(epochInstances, 0, 0, Verdict.BROKEN, null));
   }
 
-  private Page declareOne(Reporter reporter) {
-    Docket docket = reporter.docket();
-    return Objects.requireNonNull(docket.declare(docket.next(), List.of(Samples.hold(random))));
+  private EpochInstances declareOne(VerdictProducer producer) {
+    PendingInstances pending = producer.pending();
+    return Objects.requireNonNull(pending.declare(pending.next(), List.of(Samples.hold(random))));
   }
 }

@@ -29,20 +29,20 @@ final class Log {
   final List<String> rejected = new ArrayList<>();
   Consumer<byte[]> onCommand = _ -> {};
   private final Rulebook rulebook;
-  private Register register;
+  private VerdictStateMachine stateMachine;
 
   Log(Rulebook rulebook) {
     this.rulebook = rulebook;
-    register = new Register(Samples.LAYOUT, 0, rulebook);
+    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
   }
 
   Rulebook rulebook() {
-    return register.rulebook();
+    return stateMachine.rulebook();
   }
 
   byte[] apply(byte[] command) {
     onCommand.accept(command);
-    return register.apply(
+    return stateMachine.apply(
         command,
         (rule, node, epoch, index, verdict, evidence) -> {
           var instance = new Instance(rule, node, epoch, index);
@@ -56,7 +56,7 @@ final class Log {
   byte[] snapshot() {
     try {
       var out = new ByteArrayOutputStream();
-      register.save(out);
+      stateMachine.save(out);
       return out.toByteArray();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -65,9 +65,9 @@ final class Log {
 
   void restartFromSnapshot() {
     byte[] snapshot = snapshot();
-    register = new Register(Samples.LAYOUT, 0, rulebook);
+    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
     try {
-      register.load(new ByteArrayInputStream(snapshot));
+      stateMachine.load(new ByteArrayInputStream(snapshot));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -75,14 +75,14 @@ final class Log {
   }
 
   /** Lets a reporter talk to a new registrar, with no faults, until it has nothing more to say. */
-  Reporter serve(int owner, Reporter reporter) {
-    return serve(owner, reporter, command -> command);
+  VerdictProducer serve(int owner, VerdictProducer producer) {
+    return serve(owner, producer, command -> command);
   }
 
-  Reporter serve(int owner, Reporter reporter, UnaryOperator<byte[]> tamper) {
+  VerdictProducer serve(int owner, VerdictProducer producer, UnaryOperator<byte[]> tamper) {
     List<byte[]> replies = new ArrayList<>();
     var listener =
-        new Registrar.Listener() {
+        new VerdictLogServer.Listener() {
           @Override
           public void send(int to, int seat, byte[] message, boolean urgent) {
             assertThat(message.length).isLessThan(1 << 20);
@@ -93,40 +93,40 @@ final class Log {
           public void sendToHub(int hub, byte[] message) {}
 
           @Override
-          public void leased(int holder, int seat, int incarnation) {}
+          public void leased(int holder, int seat, int fencingToken) {}
         };
     Partition partition = (command, onReply) -> onReply.accept(apply(tamper.apply(command)));
-    var registrar = new Registrar(Samples.LAYOUT, 0, 100, partition, listener);
-    reporter.resendNow();
+    var logServer = new VerdictLogServer(Samples.LAYOUT, 0, 100, partition, listener);
+    producer.resendNow();
     do {
-      reporter.drain(0, message -> registrar.receive(owner, 0, message, 0));
-      registrar.step(Long.MAX_VALUE);
-      replies.forEach(reply -> reporter.receive(reply, 0));
+      producer.drain(0, message -> logServer.receive(owner, 0, message, 0));
+      logServer.step(Long.MAX_VALUE);
+      replies.forEach(reply -> producer.receive(reply, 0));
       replies.clear();
-    } while (reporter.retryAtMs() == 0);
-    return reporter;
+    } while (producer.retryAtMs() == 0);
+    return producer;
   }
 
   /** Adds a version, of which no owner hears. */
   void amend(long start, RuleSet next) {
-    amend(start, Samples.change(register.rulebook(), next));
+    amend(start, Samples.change(stateMachine.rulebook(), next));
   }
 
   void amend(long start, byte[] amendment) {
-    int version = register.rulebook().version();
+    int version = stateMachine.rulebook().version();
     var enacted = new Message.Version(version + 1, start, start, amendment);
     apply(new Message.Prepare(version, version, 0));
-    apply(new Message.Enact(version, enacted));
-    assertThat(register.rulebook().version()).isEqualTo(version + 1);
+    apply(new Message.Commit(version, enacted));
+    assertThat(stateMachine.rulebook().version()).isEqualTo(version + 1);
   }
 
-  void apply(Message.Motion motion) {
+  void apply(Message.ChangeRequest changeRequest) {
     var command = new ByteWriter();
-    new Message.Envelope(Samples.HUB, 0, motion).write(command);
+    new Message.Envelope(Samples.HUB, 0, changeRequest).write(command);
     apply(command.toByteArray());
   }
 
-  Reporter lease(int owner, long term, long nonce) {
-    return serve(owner, new Reporter(Samples.LAYOUT, owner, term, nonce, rulebook));
+  VerdictProducer lease(int owner, long term, long nonce) {
+    return serve(owner, new VerdictProducer(Samples.LAYOUT, owner, term, nonce, rulebook));
   }
 }

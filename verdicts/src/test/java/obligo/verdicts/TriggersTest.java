@@ -14,8 +14,8 @@ import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Event;
 import obligo.model.Field;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.triggers.Triggers;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +26,8 @@ class TriggersTest {
       var random = new Random(seed);
       RuleSet rules = Samples.rules(random, 1 + random.nextInt(400));
       int node = random.nextInt(3);
-      Triggers triggers = new Docket(Samples.LAYOUT, node, Rulebook.of(rules)).triggersAt(0);
+      Triggers triggers =
+          new PendingInstances(Samples.LAYOUT, node, Rulebook.of(rules)).triggersAt(0);
       for (Event event : Samples.events(random, 300)) {
         assertFinds(triggers, event, tryEach(rules, node, event), "seed " + seed);
       }
@@ -41,7 +42,7 @@ class TriggersTest {
     String rule =
         "rule %s on h: hold(amount in %s, shop in %2$s, urgent == true) at all expect ping at a\n";
     RuleSet rules = Samples.compile(rule.formatted("all", all) + rule.formatted("even", even));
-    Triggers triggers = new Docket(Samples.LAYOUT, 0, Rulebook.of(rules)).triggersAt(0);
+    Triggers triggers = new PendingInstances(Samples.LAYOUT, 0, Rulebook.of(rules)).triggersAt(0);
     for (Event event : Samples.events(new Random(1), 500)) {
       assertFinds(triggers, event, tryEach(rules, 0, event), "");
     }
@@ -57,13 +58,16 @@ class TriggersTest {
         """;
     var first = Rulebook.of(Samples.compile(rules.formatted("a")));
     var book = first.extend(1, 1, Samples.change(first, Samples.compile(rules.formatted("b"))));
-    var docket = new Docket(Samples.LAYOUT, Samples.HUB, book);
+    var pending = new PendingInstances(Samples.LAYOUT, Samples.HUB, book);
     for (int epoch = 0; epoch < 3; epoch++) {
-      docket.declareGlobal(epoch);
-      docket.declareStart();
+      pending.declareGlobal(epoch);
+      pending.declareStart();
     }
-    assertThat(docket.pages()).map(Page::epoch).containsExactly(0L, 0L, 1L, 2L);
-    assertThat(docket.pages().stream().map(page -> page.rules(0)).toArray(int[][]::new))
+    assertThat(pending.pendingEpochs()).map(EpochInstances::epoch).containsExactly(0L, 0L, 1L, 2L);
+    assertThat(
+            pending.pendingEpochs().stream()
+                .map(epochInstances -> epochInstances.rules(0))
+                .toArray(int[][]::new))
         .isDeepEqualTo(new int[][] {{0, 1}, {2}, {1, 2}, {2}});
   }
 
@@ -71,8 +75,8 @@ class TriggersTest {
   private static void assertFinds(Triggers triggers, Event event, int[] expected, String where) {
     assertThat(triggers.rulesOf(event)).as("%s %s", where, event).isEqualTo(expected);
     if (expected.length > 0) {
-      int axes = triggers.axes(event.type()).length;
-      int[] floors = IntStream.range(0, axes).map(triggers::floor).toArray();
+      int dimensions = triggers.dimensions(event.type()).length;
+      int[] floors = IntStream.range(0, dimensions).map(triggers::floor).toArray();
       int count = triggers.find(event.type(), floors, 0);
       assertThat(Arrays.copyOf(triggers.found(), count)).as(where).isEqualTo(expected);
     }

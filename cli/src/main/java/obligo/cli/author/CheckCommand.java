@@ -12,8 +12,8 @@ import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Layout;
-import obligo.monitor.explain.Outline;
-import obligo.monitor.plan.Plannings;
+import obligo.monitor.explain.PlanSummary;
+import obligo.monitor.plan.PlanCache;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -48,10 +48,10 @@ public final class CheckCommand implements Subcommand {
   public Integer call() {
     RuleSet rules = WorkloadFolder.load(folder).ruleSet();
     if (plan || !names.isEmpty()) {
-      System.out.print(PlanText.of(chosen(Outline.of(rules, HUBS))));
+      System.out.print(PlanText.of(chosen(PlanSummary.of(rules, HUBS))));
       return 0;
     }
-    new Plannings(0).prepare(Rulebook.of(rules).version(1)); // As every process will.
+    new PlanCache(0).prepare(Rulebook.of(rules).version(1)); // As every process will.
     System.out.printf(
         "ok: %s, %s and %s, on %s%n",
         counted(rules.rules().size(), "rule"),
@@ -61,11 +61,11 @@ public final class CheckCommand implements Subcommand {
     return 0;
   }
 
-  private List<Outline> chosen(List<Outline> all) {
+  private List<PlanSummary> chosen(List<PlanSummary> all) {
     return names.isEmpty() ? all : names.stream().map(name -> named(name, all)).toList();
   }
 
-  private static Outline named(String name, List<Outline> all) {
+  private static PlanSummary named(String name, List<PlanSummary> all) {
     return all.stream()
         .filter(each -> each.rule().rule().name().equals(name))
         .findFirst()

@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import obligo.model.Epochs;
-import obligo.monitor.explain.Outline;
+import obligo.monitor.explain.PlanSummary;
 import obligo.monitor.explain.Warning;
 
 /** What {@code check --plan} prints. Rules that are monitored alike are described once. */
@@ -19,7 +19,7 @@ final class PlanText {
   private static final int NAMES_SHOWN = 3;
 
   private record Kind(String judged, List<String> asks, List<Warning> warnings) {
-    static Kind of(Outline rule) {
+    static Kind of(PlanSummary rule) {
       List<String> asks = rule.asks().stream().map(ask -> ask.what() + ask.travels()).toList();
       return new Kind(rule.judged(), asks, rule.warnings());
     }
@@ -30,8 +30,8 @@ final class PlanText {
   private PlanText() {}
 
   /** The costly kinds come last, where a terminal leaves them in sight. */
-  static String of(List<Outline> rules) {
-    List<List<Outline>> kinds =
+  static String of(List<PlanSummary> rules) {
+    List<List<PlanSummary>> kinds =
         new ArrayList<>(
             rules.stream().collect(groupingBy(Kind::of, LinkedHashMap::new, toList())).values());
     kinds.sort(Comparator.comparing(kind -> isCostly(kind.getFirst())));
@@ -46,12 +46,12 @@ final class PlanText {
                 costly == 0 ? "all can" : costly + " cannot");
   }
 
-  private static boolean isCostly(Outline rule) {
+  private static boolean isCostly(PlanSummary rule) {
     return rule.warnings().stream().anyMatch(Warning::costly);
   }
 
-  private void describe(List<Outline> kind) {
-    Outline first = kind.getFirst();
+  private void describe(List<PlanSummary> kind) {
+    PlanSummary first = kind.getFirst();
     out.append(
             kind.stream()
                 .limit(NAMES_SHOWN)
@@ -80,7 +80,7 @@ final class PlanText {
     out.append('\n');
   }
 
-  private static String reads(List<Outline> kind) {
+  private static String reads(List<PlanSummary> kind) {
     String back = range(kind, each -> Math.max(0, -each.reach().first()));
     String ahead = range(kind, each -> Math.max(0, each.reach().last()));
     if (back.equals("0")) {
@@ -89,7 +89,7 @@ final class PlanText {
     return back + " epochs back" + (ahead.equals("0") ? "" : ", and " + ahead + " ahead");
   }
 
-  private static String range(List<Outline> kind, ToLongFunction<Outline> number) {
+  private static String range(List<PlanSummary> kind, ToLongFunction<PlanSummary> number) {
     var all = kind.stream().mapToLong(number).summaryStatistics();
     String most = all.getMax() >= Epochs.FOREVER ? "all" : String.valueOf(all.getMax());
     return all.getMin() == all.getMax() ? most : all.getMin() + " to " + most;

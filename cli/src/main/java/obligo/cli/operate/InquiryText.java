@@ -10,8 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import obligo.formats.Json;
-import obligo.monitor.explain.Story;
-import obligo.monitor.explain.Storyteller;
+import obligo.monitor.explain.InstanceExplainer;
+import obligo.monitor.explain.InstanceHistory;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
 
@@ -79,24 +79,24 @@ final class InquiryText {
     }
   }
 
-  private void obligations(List<Story.Obligation> obligations) {
+  private void obligations(List<InstanceHistory.Obligation> obligations) {
     Map<Exchange, List<String>> nodes =
         obligations.stream()
             .collect(
                 groupingBy(
                     InquiryText::exchange,
                     LinkedHashMap::new,
-                    mapping(Story.Obligation::node, toList())));
+                    mapping(InstanceHistory.Obligation::node, toList())));
     out.append(nodes.isEmpty() ? "" : "\n");
     nodes.forEach(
         (exchange, names) -> {
-          line("Asked %s about %s", Storyteller.listed(names), exchange.question);
+          line("Asked %s about %s", InstanceExplainer.listed(names), exchange.question);
           exchange.answers.forEach(answer -> line("  %s", answer));
         });
   }
 
-  private static Exchange exchange(Story.Obligation asked) {
-    List<Story.Sighting> all = asked.sightings();
+  private static Exchange exchange(InstanceHistory.Obligation asked) {
+    List<InstanceHistory.Match> all = asked.sightings();
     List<String> answers = new ArrayList<>();
     if (all.size() > SIGHTINGS_SHOWN) {
       answers.add("...");
@@ -120,7 +120,7 @@ final class InquiryText {
     return new Exchange(asked.atom() + " " + window, answers);
   }
 
-  private static String sighting(Story.Sighting seen) {
+  private static String sighting(InstanceHistory.Match seen) {
     if (seen.count() == null) {
       return "from " + seen.epoch() + ": " + seen.state();
     }
@@ -138,7 +138,7 @@ final class InquiryText {
     }
     line("\nLeft to prove after each epoch, with windows counted from %d:", told.epoch());
     long next = told.epoch();
-    for (Story.Step step : told.steps()) {
+    for (InstanceHistory.Step step : told.steps()) {
       if (step.from() > next) {
         line("  (%d steps left out)", told.stepsLeftOut());
       }

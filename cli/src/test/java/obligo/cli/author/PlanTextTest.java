@@ -7,7 +7,7 @@ import java.util.Map;
 import obligo.language.Rules;
 import obligo.model.Layout;
 import obligo.model.Topology;
-import obligo.monitor.explain.Outline;
+import obligo.monitor.explain.PlanSummary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +84,7 @@ class PlanTextTest {
   private static String plan(String rules) {
     Topology topology = new Topology(List.of("a", "b", "c"), Map.of());
     return PlanText.of(
-        Outline.of(Rules.compile(DECLARATIONS + rules, topology), new Layout(List.of(0, 1, 2), 3)));
+        PlanSummary.of(
+            Rules.compile(DECLARATIONS + rules, topology), new Layout(List.of(0, 1, 2), 3)));
   }
 }

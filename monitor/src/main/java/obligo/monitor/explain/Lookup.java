@@ -17,16 +17,16 @@ import obligo.model.Epochs;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.Topology;
-import obligo.monitor.plan.AtomProbe;
+import obligo.monitor.plan.AtomQuery;
 
 /**
  * An obligation, spelt out. It names no rule and no trigger, so a process can answer it from the
  * declarations alone, whichever versions it has heard of.
  *
- * @param probe the number under which its sightings come back
+ * @param query the number under which its matches come back
  * @param name an event's or a state's
  */
-public record Lookup(int probe, String name, List<Test> tests, long from, long to) {
+public record Lookup(int query, String name, List<Test> tests, long from, long to) {
   /** Holds if the field compares so with any of the values. */
   public record Test(String field, Comparison comparison, List<String> values) {}
 
@@ -36,12 +36,12 @@ public record Lookup(int probe, String name, List<Test> tests, long from, long t
     }
   }
 
-  static Lookup of(Inquest subject, AtomProbe probe) {
-    List<Test> tests = probe.atom().tests().stream().map(test -> spelt(test, subject)).toList();
-    return new Lookup(probe.id(), probe.name(), tests, subject.first(probe), subject.last(probe));
+  static Lookup of(ExplainedInstance subject, AtomQuery query) {
+    List<Test> tests = query.atom().tests().stream().map(test -> spelt(test, subject)).toList();
+    return new Lookup(query.id(), query.name(), tests, subject.first(query), subject.last(query));
   }
 
-  private static Test spelt(FieldTest test, Inquest subject) {
+  private static Test spelt(FieldTest test, ExplainedInstance subject) {
     return switch (test) {
       case FieldTest.Constant(var field, var comparison, var value) ->
           spelt(field, comparison, List.of(value), subject.topology());
@@ -68,8 +68,8 @@ public record Lookup(int probe, String name, List<Test> tests, long from, long t
     return from <= epoch && epoch <= to;
   }
 
-  /** A rule with just this atom, whose one probe a settler can watch. */
-  LoneRule compile(RuleSet declared) {
+  /** A rule with just this atom, whose one query a settler can watch. */
+  SingleRulePlan compile(RuleSet declared) {
     Place anywhere = new Place.Named("all", List.of(0));
     Formula atom =
         declared.states().stream()
@@ -81,7 +81,7 @@ public record Lookup(int probe, String name, List<Test> tests, long from, long t
                   EventType type = declared.schema().type(name).orElseThrow(() -> unknown(name));
                   return new Formula.EventAtom(type, testsOn(type, declared), anywhere);
                 });
-    return new LoneRule(declared, new Rule(name, "", Map.of(), new Trigger.OnStart(), atom));
+    return new SingleRulePlan(declared, new Rule(name, "", Map.of(), new Trigger.OnStart(), atom));
   }
 
   private List<FieldTest> keyOf(State state, RuleSet declared) {

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Progression;
-import obligo.monitor.logic.Term;
 
 /**
  * Progresses one instance through its testimonies, as if each epoch had been heard of the moment it
@@ -22,40 +22,41 @@ final class Replay {
   /** Progressions, times the accounts that each of them reads. */
   private static final long MOST_WORK = 500_000;
 
-  private record Step(long from, long epoch, List<String> news, Term residual) {}
+  private record Step(long from, long epoch, List<String> news, CoreFormula residual) {}
 
-  private final Inquest subject;
-  private final Recollection[][] byProbe;
-  private final List<Recollection> accounts;
+  private final ExplainedInstance subject;
+  private final RecordedAnswer[][] byQuery;
+  private final List<RecordedAnswer> accounts;
   private final Progression progression = new Progression();
   private final List<Step> steps = new ArrayList<>();
   private long stepsLeftOut;
-  private Term residual;
+  private CoreFormula residual;
   private long now;
   private boolean gaveUp;
 
   /**
    * The testimonies are by node, and begin at {@code from}. It goes no further than {@code last}.
    */
-  Replay(Inquest subject, Map<Integer, Testimony> testimonies, long from, long last) {
+  Replay(ExplainedInstance subject, Map<Integer, JournalAnswer> testimonies, long from, long last) {
     this.subject = subject;
-    byProbe =
-        subject.rule().probes().stream()
+    byQuery =
+        subject.rule().queries().stream()
             .map(
-                probe ->
-                    subject.nodesOf(probe).stream()
+                query ->
+                    subject.nodesOf(query).stream()
                         .map(
                             node ->
-                                new Recollection(subject, probe, node, from, testimonies.get(node)))
-                        .toArray(Recollection[]::new))
-            .toArray(Recollection[][]::new);
-    accounts = Arrays.stream(byProbe).flatMap(Arrays::stream).toList();
-    residual = subject.rule().compiled.term();
+                                new RecordedAnswer(
+                                    subject, query, node, from, testimonies.get(node)))
+                        .toArray(RecordedAnswer[]::new))
+            .toArray(RecordedAnswer[][]::new);
+    accounts = Arrays.stream(byQuery).flatMap(Arrays::stream).toList();
+    residual = subject.rule().compiled.formula();
     now = subject.epoch() - 1;
-    run(Math.min(last, accounts.stream().mapToLong(Recollection::end).max().orElse(-1)));
+    run(Math.min(last, accounts.stream().mapToLong(RecordedAnswer::end).max().orElse(-1)));
   }
 
-  Term residual() {
+  CoreFormula residual() {
     return residual;
   }
 
@@ -69,16 +70,16 @@ final class Replay {
     return gaveUp;
   }
 
-  Story story(String outcome, boolean decided, List<String> notes) {
-    Wording wording = subject.rule().wording;
-    return new Story(
+  InstanceHistory story(String outcome, boolean decided, List<String> notes) {
+    FormulaPrinter wording = subject.rule().wording;
+    return new InstanceHistory(
         outcome,
         decided ? subject.shown(now) : null,
-        accounts.stream().map(Recollection::obligation).toList(),
+        accounts.stream().map(RecordedAnswer::obligation).toList(),
         steps.stream()
             .map(
                 step ->
-                    new Story.Step(
+                    new InstanceHistory.Step(
                         subject.shown(step.from),
                         subject.shown(step.epoch),
                         step.news,
@@ -92,7 +93,9 @@ final class Replay {
     TreeSet<Long> turns = new TreeSet<>();
     accounts.forEach(account -> account.turns().forEach(turns::add));
     advanceTo(subject.epoch());
-    for (long work = 0; !(residual instanceof Term.Truth) && now < last; work += accounts.size()) {
+    for (long work = 0;
+        !(residual instanceof CoreFormula.Truth) && now < last;
+        work += accounts.size()) {
       if (work > MOST_WORK) {
         gaveUp = true;
         return;
@@ -109,7 +112,7 @@ final class Replay {
   private void advanceTo(long epoch) {
     Set<String> heard = new LinkedHashSet<>();
     accounts.forEach(account -> account.reveal(epoch, heard::add));
-    progression.begin(probe -> byProbe[probe], subject.epoch());
+    progression.begin(query -> byQuery[query], subject.epoch());
     residual = progression.progress(residual);
     List<String> news = new ArrayList<>(heard.stream().limit(NEWS_A_STEP).toList());
     if (heard.size() > NEWS_A_STEP) {
@@ -119,7 +122,7 @@ final class Replay {
         news.isEmpty()
             && steps.size() > 1
             && steps.getLast().news.isEmpty()
-            && !(residual instanceof Term.Truth);
+            && !(residual instanceof CoreFormula.Truth);
     steps.add(new Step(stillQuiet ? steps.removeLast().from : now + 1, epoch, news, residual));
     if (steps.size() > 2 * STEPS_AT_EACH_END) {
       steps.remove(STEPS_AT_EACH_END);

@@ -65,7 +65,8 @@ public final class Search {
   }
 
   /** Searches these epochs from the newest back, and asks {@code mayGoOn} before each. */
-  public Result in(SavedEpochs journal, Testimony.Span epochs, int limit, BooleanSupplier mayGoOn) {
+  public Result in(
+      SavedEpochs journal, JournalAnswer.Span epochs, int limit, BooleanSupplier mayGoOn) {
     List<Hit> hits = new ArrayList<>();
     long epoch = Math.min(epochs.to(), journal.next() - 1);
     for (; epoch >= Math.max(epochs.from(), journal.first()); epoch--) {

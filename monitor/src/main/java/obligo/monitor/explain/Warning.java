@@ -21,14 +21,14 @@ public record Warning(boolean costly, String reason, String remedy) {
   /** Five minutes of the usual epochs. */
   private static final long LONG_EPOCHS = 3000;
 
-  static List<Warning> about(LoneRule rule, RulePlan plan) {
+  static List<Warning> about(SingleRulePlan rule, RulePlan plan) {
     List<Warning> warnings = new ArrayList<>();
     if (rule.rule().trigger() instanceof Trigger.OnEvent) {
       for (RulePlan.Request request : plan.requests()) {
         addForPlace(request.join().place(), warnings);
         addForValues(request, warnings);
       }
-      if (Soonest.met(rule.compiled.term()) > LONG_EPOCHS) {
+      if (EarliestDecision.met(rule.compiled.formula()) > LONG_EPOCHS) {
         warnings.add(
             new Warning(
                 true,
@@ -58,10 +58,10 @@ public record Warning(boolean costly, String reason, String remedy) {
 
   private static void addForValues(RulePlan.Request request, List<Warning> warnings) {
     Template template = request.template();
-    List<Field> fields = Outline.fieldsOf(template);
+    List<Field> fields = PlanSummary.fieldsOf(template);
     String names = fields.stream().map(Field::name).distinct().collect(joining(", "));
     boolean remote = !(request.join().place() instanceof Place.Here);
-    boolean ofEvents = Outline.selectorsOf(template).anyMatch(each -> !each.index().ofState());
+    boolean ofEvents = PlanSummary.selectorsOf(template).anyMatch(each -> !each.index().ofState());
     List<Field> key = request.join().boundFields();
     if (ofEvents && key.isEmpty() && !fields.isEmpty()) {
       warnings.add(
@@ -88,7 +88,7 @@ public record Warning(boolean costly, String reason, String remedy) {
         !key.isEmpty() && key.stream().noneMatch(field -> field.type() == FieldType.UUID);
     if (ofEvents
         && mayRepeat
-        && Outline.selectorsOf(template).anyMatch(each -> each.limit() == 0)) {
+        && PlanSummary.selectorsOf(template).anyMatch(each -> each.limit() == 0)) {
       warnings.add(
           new Warning(
               false,

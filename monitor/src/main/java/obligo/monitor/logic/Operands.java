@@ -12,35 +12,35 @@ import org.jspecify.annotations.Nullable;
  * so all the residuals of a formula share this, and what is worked out about it.
  */
 public final class Operands {
-  private final Term hold;
-  private final Term goal;
+  private final CoreFormula hold;
+  private final CoreFormula goal;
   private final Reach reach;
   private final int hash;
-  final int[] probes;
+  final int[] queries;
 
   /** Worked out when first needed. Threads that race to do so all get the same string. */
   private @Nullable String shape;
 
-  public Operands(Term hold, Term goal) {
+  public Operands(CoreFormula hold, CoreFormula goal) {
     this.hold = hold;
     this.goal = goal;
     this.reach = Reach.of(List.of(hold, goal));
     this.hash = 31 * hold.hashCode() + goal.hashCode();
     IntStream.Builder read = IntStream.builder();
-    Reach.probes(hold, read);
-    Reach.probes(goal, read);
-    this.probes = read.build().distinct().toArray();
+    Reach.queries(hold, read);
+    Reach.queries(goal, read);
+    this.queries = read.build().distinct().toArray();
   }
 
-  public Term hold() {
+  public CoreFormula hold() {
     return hold;
   }
 
-  public Term goal() {
+  public CoreFormula goal() {
     return goal;
   }
 
-  /** Interned, and the same for all operands that differ only in which probes they read. */
+  /** Interned, and the same for all operands that differ only in which queries they read. */
   String shape() {
     String known = shape;
     if (known == null) {
@@ -54,25 +54,29 @@ public final class Operands {
     return reach;
   }
 
-  void forEachProbe(IntConsumer visitor) {
-    Arrays.stream(probes).forEach(visitor);
+  void forEachQuery(IntConsumer visitor) {
+    Arrays.stream(queries).forEach(visitor);
   }
 
-  private String shapeOf(List<Term> terms) {
-    return terms.stream().map(this::shapeOf).toList().toString();
+  private String shapeOf(List<CoreFormula> formulas) {
+    return formulas.stream().map(this::shapeOf).toList().toString();
   }
 
-  private String shapeOf(Term term) {
-    return switch (term) {
-      case Term.Truth truth -> truth.name();
-      case Term.Count c -> "count" + List.of(placeOf(c.probe()), c.from(), c.to(), c.least());
-      case Term.Nodes n -> "nodes" + List.of(placeOf(n.probe()), n.ofState(), n.at(), n.least());
-      case Term.Until u -> "until" + List.of(u.at(), u.from(), u.to(), shapeOf(u.operands()));
-      case Term.Unless u -> "unless" + List.of(u.at(), shapeOf(u.operands()));
-      case Term.Since s -> "since" + List.of(s.at(), s.from(), s.to(), shapeOf(s.operands()));
-      case Term.Not(var claim) -> "not" + shapeOf(claim);
-      case Term.And(var terms) -> "and" + shapeOf(terms);
-      case Term.Or(var terms) -> "or" + shapeOf(terms);
+  private String shapeOf(CoreFormula formula) {
+    return switch (formula) {
+      case CoreFormula.Truth truth -> truth.name();
+      case CoreFormula.Count c ->
+          "count" + List.of(placeOf(c.query()), c.from(), c.to(), c.least());
+      case CoreFormula.Nodes n ->
+          "nodes" + List.of(placeOf(n.query()), n.ofState(), n.at(), n.least());
+      case CoreFormula.Until u ->
+          "until" + List.of(u.at(), u.from(), u.to(), shapeOf(u.operands()));
+      case CoreFormula.Unless u -> "unless" + List.of(u.at(), shapeOf(u.operands()));
+      case CoreFormula.Since s ->
+          "since" + List.of(s.at(), s.from(), s.to(), shapeOf(s.operands()));
+      case CoreFormula.Not(var literal) -> "not" + shapeOf(literal);
+      case CoreFormula.And(var formulas) -> "and" + shapeOf(formulas);
+      case CoreFormula.Or(var formulas) -> "or" + shapeOf(formulas);
     };
   }
 
@@ -80,8 +84,8 @@ public final class Operands {
     return shapeOf(List.of(inner.hold, inner.goal));
   }
 
-  private int placeOf(int probe) {
-    return IntArrayList.wrap(probes).indexOf(probe);
+  private int placeOf(int query) {
+    return IntArrayList.wrap(queries).indexOf(query);
   }
 
   @Override

@@ -2,9 +2,9 @@ package obligo.monitor.logic;
 
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
-import static obligo.monitor.logic.Term.Truth.FALSE;
-import static obligo.monitor.logic.Term.Truth.TRUE;
-import static obligo.monitor.logic.Term.Truth.UNKNOWN;
+import static obligo.monitor.logic.CoreFormula.Truth.FALSE;
+import static obligo.monitor.logic.CoreFormula.Truth.TRUE;
+import static obligo.monitor.logic.CoreFormula.Truth.UNKNOWN;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import obligo.monitor.logic.Term.Count;
-import obligo.monitor.logic.Term.Truth;
+import obligo.monitor.logic.CoreFormula.Count;
+import obligo.monitor.logic.CoreFormula.Truth;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,26 +22,29 @@ import org.jspecify.annotations.Nullable;
  * at it again before then.
  */
 public final class Progression {
-  /** For a residual with more untils than this, a look in every epoch is cheaper than forecasts. */
-  private static final int MOST_FORECASTS = 4;
+  /**
+   * For a residual with more untils than this, a look in every epoch is cheaper than cached
+   * verdicts.
+   */
+  private static final int MOST_CACHED = 4;
 
   private static final int MOST_REWRITTEN = 1 << 12;
 
   /**
    * Unfolding nested untils can double a residual in every epoch. One that would grow beyond this
-   * many claims keeps its untils whole instead. They then read further back, but a {@link Timeline}
-   * judges them in time that is linear in the formula.
+   * many literals keeps its untils whole instead. They then read further back, but a {@link
+   * Timeline} judges them in time that is linear in the formula.
    */
-  private static final int MOST_CLAIMS = 128;
+  private static final int MOST_LITERALS = 128;
 
-  private static final int WORK_A_CLAIM = 8;
+  private static final int WORK_A_LITERAL = 8;
 
   private final long stride;
-  private final Forecasts forecasts = new Forecasts();
-  private final Map<Forecasts.Situation, Term> rewritten = new HashMap<>();
-  private final IntArrayList awaitedProbes = new IntArrayList();
+  private final VerdictCache verdictCache = new VerdictCache();
+  private final Map<VerdictCache.Situation, CoreFormula> rewritten = new HashMap<>();
+  private final IntArrayList awaitedQueries = new IntArrayList();
   private final LongArrayList awaitedEpochs = new LongArrayList();
-  private Knowledge knowledge = _ -> new Witness[0];
+  private Knowledge knowledge = _ -> new NodeAnswer[0];
   private long anchor;
   private long work;
   private boolean mayUnfold = true;
@@ -53,7 +56,7 @@ public final class Progression {
   private @Nullable Timeline timeline;
 
   /** Without this, each epoch of an outer until would unfold an inner one all over again. */
-  private final Map<Term, Term> unfolded = new HashMap<>();
+  private final Map<CoreFormula, CoreFormula> unfolded = new HashMap<>();
 
   /** Leaves no epoch in a residual that is over. */
   public Progression() {
@@ -61,8 +64,8 @@ public final class Progression {
   }
 
   /**
-   * Leaves a claim as it is while it can only wait, until {@code stride} of its epochs are over. So
-   * most instances go through life with the one term that their rule has.
+   * Leaves a literal as it is while it can only wait, until {@code stride} of its epochs are over.
+   * So most instances go through life with the one formula that their rule has.
    */
   public Progression(long stride) {
     this.stride = stride;
@@ -81,82 +84,82 @@ public final class Progression {
   }
 
   /** What is left to prove. A {@link Truth} is final. */
-  public Term progress(Term term) {
+  public CoreFormula progress(CoreFormula formula) {
     int awaitedBefore = awaited();
-    Term left = step(term);
+    CoreFormula left = step(formula);
     if (overgrown) {
       overgrown = false;
       mayUnfold = false;
       unfolded.clear();
       forgetAwaitedFrom(awaitedBefore);
-      left = step(term);
+      left = step(formula);
       mayUnfold = true;
     }
     return left;
   }
 
   /**
-   * A running count of the work done. A unit is about the reading of one sighting, or some ten
+   * A running count of the work done. A unit is about the reading of one match, or some ten
    * nanoseconds, and the count is the same on any machine.
    */
   public long work() {
     return work + (timeline == null ? 0 : timeline.work());
   }
 
-  private Term step(Term term) {
+  private CoreFormula step(CoreFormula formula) {
     if (overgrown) {
-      return term;
+      return formula;
     }
-    work += WORK_A_CLAIM;
-    return switch (term) {
+    work += WORK_A_LITERAL;
+    return switch (formula) {
       case Count count -> progressCount(count);
-      case Term.Or(var terms) -> progressAll(term, terms, FALSE);
-      case Term.And(var terms) -> progressAll(term, terms, TRUE);
-      case Term.Not not -> progressNot(not);
-      case Term.Nodes nodes -> progressNodes(nodes);
-      case Term.Future future -> progressNested(future, future.operands());
-      case Term.Since since -> progressNested(since, since.operands());
+      case CoreFormula.Or(var formulas) -> progressAll(formula, formulas, FALSE);
+      case CoreFormula.And(var formulas) -> progressAll(formula, formulas, TRUE);
+      case CoreFormula.Not not -> progressNot(not);
+      case CoreFormula.Nodes nodes -> progressNodes(nodes);
+      case CoreFormula.Future future -> progressNested(future, future.operands());
+      case CoreFormula.Since since -> progressNested(since, since.operands());
       case Truth truth -> truth;
     };
   }
 
   /**
    * How many things the residuals since {@link #begin} wait for. None of them can be decided before
-   * a new sighting, or before a witness of an {@link #awaitedProbe} reaches its {@link
+   * a new match, or before a node answer of an {@link #awaitedQuery} reaches its {@link
    * #awaitedEpoch}.
    */
   public int awaited() {
-    return awaitedProbes.size();
+    return awaitedQueries.size();
   }
 
-  public int awaitedProbe(int i) {
-    return awaitedProbes.getInt(i);
+  public int awaitedQuery(int i) {
+    return awaitedQueries.getInt(i);
   }
 
   public long awaitedEpoch(int i) {
     return awaitedEpochs.getLong(i);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Only spares building an equal term.
-  private Term progressNot(Term.Not not) {
-    Term left = step(not.claim());
-    return left == not.claim() ? not : Terms.not(left);
+  @SuppressWarnings("ReferenceEquality") // Only spares building an equal formula.
+  private CoreFormula progressNot(CoreFormula.Not not) {
+    CoreFormula left = step(not.literal());
+    return left == not.literal() ? not : Formulas.not(left);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Only spares building an equal term.
-  private Term progressAll(Term whole, List<Term> terms, Truth neutral) {
+  @SuppressWarnings("ReferenceEquality") // Only spares building an equal formula.
+  private CoreFormula progressAll(CoreFormula whole, List<CoreFormula> formulas, Truth neutral) {
     int awaitedBefore = awaited();
     Truth decisive = neutral == TRUE ? FALSE : TRUE;
-    @Nullable List<Term> changed = null;
-    for (int i = 0; i < terms.size(); i++) {
-      Term left = step(terms.get(i));
+    @Nullable List<CoreFormula> changed = null;
+    for (int i = 0; i < formulas.size(); i++) {
+      CoreFormula left = step(formulas.get(i));
       if (left == decisive) {
         // What has been unfolded may be used again, and then still waits for what it did.
         forgetAwaitedFrom(unfolded.isEmpty() ? awaitedBefore : awaited());
         return decisive;
       }
-      if (changed == null && left != terms.get(i)) {
-        changed = new ArrayList<>(terms);
+      if (changed == null && left != formulas.get(i)) {
+        changed = new ArrayList<>(formulas);
       }
       if (changed != null) {
         changed.set(i, left);
@@ -164,88 +167,89 @@ public final class Progression {
     }
     return changed == null || overgrown
         ? whole
-        : weighed(Terms.join(changed, neutral), Terms.size(whole));
+        : weighed(Formulas.join(changed, neutral), Formulas.size(whole));
   }
 
-  /** Counts the work of having simplified a term, and notes whether it has grown too large. */
-  private Term weighed(Term term, int sizeBefore) {
-    int size = Terms.size(term);
+  /** Counts the work of having simplified a formula, and notes whether it has grown too large. */
+  private CoreFormula weighed(CoreFormula formula, int sizeBefore) {
+    int size = Formulas.size(formula);
     work += (long) size * size;
-    overgrown |= mayUnfold && size > Math.max(MOST_CLAIMS, sizeBefore);
-    return term;
+    overgrown |= mayUnfold && size > Math.max(MOST_LITERALS, sizeBefore);
+    return formula;
   }
 
-  private Term progressCount(Count count) {
+  private CoreFormula progressCount(Count count) {
     long first = Math.max(0, anchor + count.from());
     long last = plus(anchor, count.to());
     if (last < 0) {
       return FALSE;
     }
-    Witness[] witnesses = knowledge.witnesses(count.probe());
-    if (seen(witnesses, count.probe(), first, last) >= count.least()) {
+    NodeAnswer[] nodeAnswers = knowledge.nodeAnswers(count.query());
+    if (seen(nodeAnswers, count.query(), first, last) >= count.least()) {
       return TRUE;
     }
-    long through = Math.min(last, through(witnesses));
-    Term rest = FALSE;
+    long through = Math.min(last, through(nodeAnswers));
+    CoreFormula rest = FALSE;
     if (through < last) {
-      await(count.probe(), last);
+      await(count.query(), last);
       if (through < first + stride) {
         return count;
       }
-      long missing = count.least() - seen(witnesses, count.probe(), first, through);
-      rest = new Count(count.probe(), through + 1 - anchor, count.to(), missing);
+      long missing = count.least() - seen(nodeAnswers, count.query(), first, through);
+      rest = new Count(count.query(), through + 1 - anchor, count.to(), missing);
     }
-    for (Witness witness : witnesses) {
-      if (witness.gaps().meets(first, through)) {
-        return Terms.or(UNKNOWN, rest);
+    for (NodeAnswer nodeAnswer : nodeAnswers) {
+      if (nodeAnswer.gaps().meets(first, through)) {
+        return Formulas.or(UNKNOWN, rest);
       }
     }
     return rest;
   }
 
-  private Term progressNodes(Term.Nodes nodes) {
+  private CoreFormula progressNodes(CoreFormula.Nodes nodes) {
     Truth truth = timeline().truthAt(nodes, anchor);
-    if (truth != UNKNOWN || through(knowledge.witnesses(nodes.probe())) >= anchor + nodes.at()) {
+    if (truth != UNKNOWN || through(knowledge.nodeAnswers(nodes.query())) >= anchor + nodes.at()) {
       return truth;
     }
-    await(nodes.probe(), anchor + nodes.at());
+    await(nodes.query(), anchor + nodes.at());
     return nodes;
   }
 
-  private Term progressNested(Term.Claim claim, Operands operands) {
+  private CoreFormula progressNested(CoreFormula.TemporalLiteral literal, Operands operands) {
     long through = FOREVER;
     long furthest = -1;
-    for (int probe : operands.probes) {
-      long mark = through(knowledge.witnesses(probe));
+    for (int query : operands.queries) {
+      long mark = through(knowledge.nodeAnswers(query));
       through = Math.min(through, mark);
       furthest = Math.max(furthest, mark);
     }
-    Forecast forecast = forecasts.of(claim, operands, knowledge, anchor);
-    if (forecast != null) {
-      long due = plus(forecast.due(), anchor);
+    CachedVerdict cachedVerdict = verdictCache.of(literal, operands, knowledge, anchor);
+    if (cachedVerdict != null) {
+      long due = plus(cachedVerdict.due(), anchor);
       if (through >= due) {
-        return forecast.truth();
+        return cachedVerdict.truth();
       }
-      if (furthest < due && through < anchor + Reach.first(claim) + stride) {
+      if (furthest < due && through < anchor + Reach.first(literal) + stride) {
         awaitAll(operands, due);
-        return claim;
+        return literal;
       }
       if (furthest == through) {
-        return rewriteOnce(claim, operands, through, due);
+        return rewriteOnce(literal, operands, through, due);
       }
     }
-    return rewrite(claim, operands, through);
+    return rewrite(literal, operands, through);
   }
 
   /** A checkpoint moves the windows of all old instances on, and those of one epoch are alike. */
-  private Term rewriteOnce(Term.Claim claim, Operands operands, long through, long due) {
-    Forecasts.Situation situation = forecasts.situation(claim, through - anchor);
-    Term left = mayUnfold ? rewritten.get(situation) : null;
+  private CoreFormula rewriteOnce(
+      CoreFormula.TemporalLiteral literal, Operands operands, long through, long due) {
+    VerdictCache.Situation situation = verdictCache.situation(literal, through - anchor);
+    CoreFormula left = mayUnfold ? rewritten.get(situation) : null;
     if (left != null) {
       awaitAll(operands, due);
       return left;
     }
-    left = rewrite(claim, operands, through);
+    left = rewrite(literal, operands, through);
     if (rewritten.size() == MOST_REWRITTEN) {
       rewritten.clear();
     }
@@ -255,23 +259,24 @@ public final class Progression {
     return left;
   }
 
-  private Term rewrite(Term.Claim claim, Operands operands, long through) {
-    Truth truth = timeline().truthAt(claim, anchor);
-    if (truth != UNKNOWN || through >= plus(anchor, Reach.of(claim).last())) {
+  private CoreFormula rewrite(
+      CoreFormula.TemporalLiteral literal, Operands operands, long through) {
+    Truth truth = timeline().truthAt(literal, anchor);
+    if (truth != UNKNOWN || through >= plus(anchor, Reach.of(literal).last())) {
       return truth;
     }
     if (!mayUnfold) {
       awaitAll(operands, through + 1);
-      return claim;
+      return literal;
     }
-    return claim instanceof Term.Future future
+    return literal instanceof CoreFormula.Future future
         ? unfold(new Unfolding(future, timeline(), anchor, through), operands, through)
-        : awaiting(claim, operands, through);
+        : awaiting(literal, operands, through);
   }
 
   /** {@code f until g} is {@code g or (f and next (f until g))}, for each epoch that is over. */
-  private Term unfold(Unfolding unfolding, Operands operands, long through) {
-    record Step(Term until, Term goal, Term hold) {}
+  private CoreFormula unfold(Unfolding unfolding, Operands operands, long through) {
+    record Step(CoreFormula until, CoreFormula goal, CoreFormula hold) {}
     List<Step> steps = new ArrayList<>();
     for (;
         !overgrown && unfolding.hasSettledEpochs() && !unfolded.containsKey(unfolding.rest());
@@ -281,13 +286,13 @@ public final class Progression {
     if (overgrown) {
       return unfolding.rest(); // It is thrown away.
     }
-    Term left = unfolded.get(unfolding.rest());
+    CoreFormula left = unfolded.get(unfolding.rest());
     if (left == null) {
       left = awaiting(unfolding.rest(), operands, through);
       unfolded.put(unfolding.rest(), left);
     }
     for (Step step : steps.reversed()) {
-      left = overgrown ? left : weighed(Terms.or(step.goal, Terms.and(step.hold, left)), 0);
+      left = overgrown ? left : weighed(Formulas.or(step.goal, Formulas.and(step.hold, left)), 0);
       unfolded.put(step.until, left);
     }
     return left;
@@ -300,50 +305,51 @@ public final class Progression {
     return timeline;
   }
 
-  private Term awaiting(Term rest, Operands operands, long through) {
+  private CoreFormula awaiting(CoreFormula rest, Operands operands, long through) {
     if (rest instanceof Truth) {
       return rest;
     }
-    if (unfolded.size() > MOST_FORECASTS) {
+    if (unfolded.size() > MOST_CACHED) {
       awaitAll(operands, through + 1);
     } else {
-      Forecast forecast = Forecast.from(through + 1, rest, operands, timeline(), anchor);
-      awaitAll(operands, plus(anchor, forecast.due()));
+      CachedVerdict cachedVerdict =
+          CachedVerdict.from(through + 1, rest, operands, timeline(), anchor);
+      awaitAll(operands, plus(anchor, cachedVerdict.due()));
     }
     return rest;
   }
 
-  private long seen(Witness[] witnesses, int probe, long first, long last) {
+  private long seen(NodeAnswer[] nodeAnswers, int query, long first, long last) {
     long seen = 0;
-    for (Witness witness : witnesses) {
-      work += 1 + witness.sightings().size() / 4;
-      seen += witness.sightings().seen(probe, first, last);
+    for (NodeAnswer nodeAnswer : nodeAnswers) {
+      work += 1 + nodeAnswer.series().size() / 4;
+      seen += nodeAnswer.series().seen(query, first, last);
     }
     return seen;
   }
 
-  /** The last epoch that all these witnesses have answered for. */
-  public static long through(Witness[] witnesses) {
+  /** The last epoch that all these node answers have answered for. */
+  public static long through(NodeAnswer[] nodeAnswers) {
     long through = FOREVER;
-    for (Witness witness : witnesses) {
-      through = Math.min(through, witness.through());
+    for (NodeAnswer nodeAnswer : nodeAnswers) {
+      through = Math.min(through, nodeAnswer.through());
     }
     return through;
   }
 
   private void awaitAll(Operands operands, long epoch) {
-    for (int probe : operands.probes) {
-      await(probe, epoch);
+    for (int query : operands.queries) {
+      await(query, epoch);
     }
   }
 
-  private void await(int probe, long epoch) {
-    awaitedProbes.add(probe);
+  private void await(int query, long epoch) {
+    awaitedQueries.add(query);
     awaitedEpochs.add(epoch);
   }
 
   private void forgetAwaitedFrom(int count) {
-    awaitedProbes.size(count);
+    awaitedQueries.size(count);
     awaitedEpochs.size(count);
   }
 }

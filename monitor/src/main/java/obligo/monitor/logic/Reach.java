@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
- * The epochs that a term can read, counted from the one at which it is judged.
+ * The epochs that a formula can read, counted from the one at which it is judged.
  *
  * @param span the most epochs by which its bounded windows, taken together, can carry the effect of
  *     a change in either direction
@@ -15,31 +15,32 @@ import java.util.function.IntConsumer;
 public record Reach(long first, long last, long span) {
   private static final Reach NOTHING = new Reach(FOREVER, -FOREVER, 0);
 
-  public static Reach of(Term term) {
-    return switch (term) {
-      case Term.Truth _ -> NOTHING;
-      case Term.Count count -> window(count.from(), count.to());
-      case Term.Nodes nodes -> window(nodes.at(), nodes.at());
-      case Term.Future future -> future.operands().reach().across(window(future.at(), future.to()));
-      case Term.Since since ->
+  public static Reach of(CoreFormula formula) {
+    return switch (formula) {
+      case CoreFormula.Truth _ -> NOTHING;
+      case CoreFormula.Count count -> window(count.from(), count.to());
+      case CoreFormula.Nodes nodes -> window(nodes.at(), nodes.at());
+      case CoreFormula.Future future ->
+          future.operands().reach().across(window(future.at(), future.to()));
+      case CoreFormula.Since since ->
           since.operands().reach().across(window(since.at() - since.to(), since.at()));
-      case Term.Not(var claim) -> of(claim);
-      case Term.And(var terms) -> of(terms);
-      case Term.Or(var terms) -> of(terms);
+      case CoreFormula.Not(var literal) -> of(literal);
+      case CoreFormula.And(var formulas) -> of(formulas);
+      case CoreFormula.Or(var formulas) -> of(formulas);
     };
   }
 
-  /** The {@link #first} of a claim's reach, with nothing allocated for an until. */
-  static long first(Term.Claim claim) {
-    return claim instanceof Term.Future future
+  /** The {@link #first} of a literal's reach, with nothing allocated for an until. */
+  static long first(CoreFormula.TemporalLiteral literal) {
+    return literal instanceof CoreFormula.Future future
         ? Math.min(future.operands().reach().first, 0) + future.at()
-        : of(claim).first;
+        : of(literal).first;
   }
 
-  static Reach of(List<Term> terms) {
+  static Reach of(List<CoreFormula> formulas) {
     Reach all = NOTHING;
-    for (Term term : terms) {
-      Reach one = of(term);
+    for (CoreFormula formula : formulas) {
+      Reach one = of(formula);
       all =
           new Reach(
               Math.min(all.first, one.first),
@@ -49,17 +50,17 @@ public record Reach(long first, long last, long span) {
     return all;
   }
 
-  /** Visits every probe that a term reads, some perhaps more than once. */
-  public static void probes(Term term, IntConsumer visitor) {
-    switch (term) {
-      case Term.Truth _ -> {}
-      case Term.Count count -> visitor.accept(count.probe());
-      case Term.Nodes nodes -> visitor.accept(nodes.probe());
-      case Term.Future future -> future.operands().forEachProbe(visitor);
-      case Term.Since since -> since.operands().forEachProbe(visitor);
-      case Term.Not(var claim) -> probes(claim, visitor);
-      case Term.And(var terms) -> terms.forEach(each -> probes(each, visitor));
-      case Term.Or(var terms) -> terms.forEach(each -> probes(each, visitor));
+  /** Visits every query that a formula reads, some perhaps more than once. */
+  public static void queries(CoreFormula formula, IntConsumer visitor) {
+    switch (formula) {
+      case CoreFormula.Truth _ -> {}
+      case CoreFormula.Count count -> visitor.accept(count.query());
+      case CoreFormula.Nodes nodes -> visitor.accept(nodes.query());
+      case CoreFormula.Future future -> future.operands().forEachQuery(visitor);
+      case CoreFormula.Since since -> since.operands().forEachQuery(visitor);
+      case CoreFormula.Not(var literal) -> queries(literal, visitor);
+      case CoreFormula.And(var formulas) -> formulas.forEach(each -> queries(each, visitor));
+      case CoreFormula.Or(var formulas) -> formulas.forEach(each -> queries(each, visitor));
     }
   }
 

@@ -5,12 +5,12 @@ import static obligo.model.Epochs.plus;
 
 import java.util.HashMap;
 import java.util.Map;
-import obligo.monitor.logic.Term.Truth;
+import obligo.monitor.logic.CoreFormula.Truth;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The truth of terms in all epochs at once. Kleene's three values come from asking twice: where a
- * term holds {@link Mode#SURELY}, and where it holds {@link Mode#POSSIBLY}.
+ * The truth of formulas in all epochs at once. Kleene's three values come from asking twice: where
+ * a formula holds {@link Mode#SURELY}, and where it holds {@link Mode#POSSIBLY}.
  */
 public final class Timeline {
   /** Which way to take what is unknown. */
@@ -23,17 +23,17 @@ public final class Timeline {
     }
   }
 
-  private record Asked(Term term, Mode mode) {}
+  private record Asked(CoreFormula formula, Mode mode) {}
 
   /** What a timeline has in common with those that suppose a quiet future of it. */
   private static final class Shared {
-    final Map<Term.Count, EpochSet> counted = new HashMap<>(4);
+    final Map<CoreFormula.Count, EpochSet> counted = new HashMap<>(4);
     @Nullable Timeline quietForEver;
     long work;
   }
 
-  /** What it costs to work out any term at all, beside its sightings and its runs of epochs. */
-  private static final int WORK_A_TERM = 8;
+  /** What it costs to work out any formula at all, beside its matches and its runs of epochs. */
+  private static final int WORK_A_FORMULA = 8;
 
   private final Map<Asked, EpochSet> known = new HashMap<>(4);
   private final Knowledge knowledge;
@@ -70,7 +70,7 @@ public final class Timeline {
     return shared.work;
   }
 
-  /** For a rule's own term, which unlike a residual does not repeat its claims. */
+  /** For a rule's own formula, which unlike a residual does not repeat its literals. */
   public static Timeline forgetful(Knowledge knowledge) {
     Timeline timeline = new Timeline(knowledge);
     timeline.remembers = false;
@@ -78,80 +78,80 @@ public final class Timeline {
   }
 
   /** {@code UNKNOWN} here only means that it is not known yet. */
-  Truth truthAt(Term term, long epoch) {
-    if (proves(term, Truth.TRUE, epoch)) {
+  Truth truthAt(CoreFormula formula, long epoch) {
+    if (proves(formula, Truth.TRUE, epoch)) {
       return Truth.TRUE;
     }
-    return proves(term, Truth.FALSE, epoch) ? Truth.FALSE : Truth.UNKNOWN;
+    return proves(formula, Truth.FALSE, epoch) ? Truth.FALSE : Truth.UNKNOWN;
   }
 
-  /** Whether the term is known to be true, or known to be false, as the case may be. */
-  boolean proves(Term term, Truth truth, long epoch) {
+  /** Whether the formula is known to be true, or known to be false, as the case may be. */
+  boolean proves(CoreFormula formula, Truth truth, long epoch) {
     return truth == Truth.TRUE
-        ? where(term, Mode.SURELY).contains(epoch)
-        : !where(term, Mode.POSSIBLY).contains(epoch);
+        ? where(formula, Mode.SURELY).contains(epoch)
+        : !where(formula, Mode.POSSIBLY).contains(epoch);
   }
 
-  public EpochSet where(Term term, Mode mode) {
-    return switch (term) {
-      case Term.Nodes(int probe, boolean ofState, long at, long least) when remembers ->
-          remembered(new Term.Nodes(probe, ofState, 0, least), mode).seenWithin(at, at);
-      case Term.Until(var operands, long at, long from, long to) when remembers ->
-          remembered(new Term.Until(operands, 0, from - at, plus(to, -at)), mode)
+  public EpochSet where(CoreFormula formula, Mode mode) {
+    return switch (formula) {
+      case CoreFormula.Nodes(int query, boolean ofState, long at, long least) when remembers ->
+          remembered(new CoreFormula.Nodes(query, ofState, 0, least), mode).seenWithin(at, at);
+      case CoreFormula.Until(var operands, long at, long from, long to) when remembers ->
+          remembered(new CoreFormula.Until(operands, 0, from - at, plus(to, -at)), mode)
               .seenWithin(at, at);
-      case Term.Unless(var operands, long at) when remembers ->
-          remembered(new Term.Unless(operands, 0), mode).seenWithin(at, at);
-      default -> workOut(term, mode);
+      case CoreFormula.Unless(var operands, long at) when remembers ->
+          remembered(new CoreFormula.Unless(operands, 0), mode).seenWithin(at, at);
+      default -> workOut(formula, mode);
     };
   }
 
-  /** A residual repeats the same claim at many epochs. */
-  private EpochSet remembered(Term.Claim claim, Mode mode) {
-    Asked asked = new Asked(claim, mode);
+  /** A residual repeats the same literal at many epochs. */
+  private EpochSet remembered(CoreFormula.TemporalLiteral literal, Mode mode) {
+    Asked asked = new Asked(literal, mode);
     EpochSet epochs = known.get(asked);
     if (epochs == null) {
-      epochs = workOut(claim, mode);
+      epochs = workOut(literal, mode);
       known.put(asked, epochs);
     }
     return epochs;
   }
 
-  private EpochSet workOut(Term term, Mode mode) {
-    EpochSet epochs = combine(term, mode);
-    shared.work += WORK_A_TERM + 2L * epochs.runs();
+  private EpochSet workOut(CoreFormula formula, Mode mode) {
+    EpochSet epochs = combine(formula, mode);
+    shared.work += WORK_A_FORMULA + 2L * epochs.runs();
     return epochs;
   }
 
-  private EpochSet combine(Term term, Mode mode) {
-    return switch (term) {
+  private EpochSet combine(CoreFormula formula, Mode mode) {
+    return switch (formula) {
       case Truth truth ->
           truth == Truth.TRUE || (truth == Truth.UNKNOWN && mode == Mode.POSSIBLY)
               ? EpochSet.ALL
               : EpochSet.NONE;
-      case Term.Count count -> whereCounted(count, mode);
-      case Term.Nodes(int probe, boolean ofState, long at, long least) ->
-          whereNodes(new Term.Nodes(probe, ofState, 0, least), mode).seenWithin(at, at);
-      case Term.Until(var operands, long at, long from, long to) ->
+      case CoreFormula.Count count -> whereCounted(count, mode);
+      case CoreFormula.Nodes(int query, boolean ofState, long at, long least) ->
+          whereNodes(new CoreFormula.Nodes(query, ofState, 0, least), mode).seenWithin(at, at);
+      case CoreFormula.Until(var operands, long at, long from, long to) ->
           where(operands.hold(), mode)
               .until(from - at, plus(to, -at), where(operands.goal(), mode))
               .seenWithin(at, at);
-      case Term.Unless(var operands, long at) ->
+      case CoreFormula.Unless(var operands, long at) ->
           where(operands.hold(), mode).unless(where(operands.goal(), mode)).seenWithin(at, at);
-      case Term.Since(var operands, long at, long from, long to) ->
+      case CoreFormula.Since(var operands, long at, long from, long to) ->
           where(operands.hold(), mode)
               .since(from, to, where(operands.goal(), mode))
               .seenWithin(at, at);
-      case Term.Not(var claim) -> where(claim, mode.opposite()).complement();
-      case Term.And(var terms) -> {
+      case CoreFormula.Not(var literal) -> where(literal, mode.opposite()).complement();
+      case CoreFormula.And(var formulas) -> {
         EpochSet all = EpochSet.ALL;
-        for (int i = 0; i < terms.size() && !all.isEmpty(); i++) {
-          all = all.intersection(where(terms.get(i), mode));
+        for (int i = 0; i < formulas.size() && !all.isEmpty(); i++) {
+          all = all.intersection(where(formulas.get(i), mode));
         }
         yield all;
       }
-      case Term.Or(var terms) -> {
+      case CoreFormula.Or(var formulas) -> {
         EpochSet any = EpochSet.NONE;
-        for (Term each : terms) {
+        for (CoreFormula each : formulas) {
           any = any.union(where(each, mode));
         }
         yield any;
@@ -159,37 +159,37 @@ public final class Timeline {
     };
   }
 
-  private EpochSet whereCounted(Term.Count count, Mode mode) {
+  private EpochSet whereCounted(CoreFormula.Count count, Mode mode) {
     EpochSet surely =
-        remembers ? shared.counted.computeIfAbsent(count, this::whereSighted) : whereSighted(count);
+        remembers ? shared.counted.computeIfAbsent(count, this::whereMatched) : whereMatched(count);
     if (mode == Mode.SURELY) {
       return surely;
     }
     EpochSet gaps = EpochSet.NONE;
     long firstOpen = FOREVER;
-    for (Witness witness : knowledge.witnesses(count.probe())) {
+    for (NodeAnswer nodeAnswer : knowledge.nodeAnswers(count.query())) {
 
-      firstOpen = Math.min(firstOpen, firstOpen(witness));
-      gaps = gaps.union(witness.gaps());
+      firstOpen = Math.min(firstOpen, firstOpen(nodeAnswer));
+      gaps = gaps.union(nodeAnswer.gaps());
     }
 
     EpochSet incomplete = gaps.union(EpochSet.of(firstOpen, FOREVER));
     return surely.union(incomplete.seenWithin(count.from(), count.to()));
   }
 
-  private EpochSet whereSighted(Term.Count count) {
-    Tally seen = new Tally();
-    for (Witness witness : knowledge.witnesses(count.probe())) {
-      seen.addAll(tally(witness.sightings(), count.probe()));
+  private EpochSet whereMatched(CoreFormula.Count count) {
+    EpochSums seen = new EpochSums();
+    for (NodeAnswer nodeAnswer : knowledge.nodeAnswers(count.query())) {
+      seen.addAll(sums(nodeAnswer.series(), count.query()));
     }
     return seen.whereWindowReaches(count.from(), count.to(), count.least());
   }
 
   /**
-   * A forecast tries many lengths of quiet. Each only moves the border between two results that
-   * need working out once: that of endless quiet, and the actual one.
+   * A cached verdict tries many lengths of quiet. Each only moves the border between two results
+   * that need working out once: that of endless quiet, and the actual one.
    */
-  private EpochSet whereNodes(Term.Nodes nodes, Mode mode) {
+  private EpochSet whereNodes(CoreFormula.Nodes nodes, Mode mode) {
     if (quietThrough < 0 || quietThrough >= FOREVER) {
       return countNodes(nodes, mode);
     }
@@ -204,58 +204,58 @@ public final class Timeline {
         .union(actual.where(nodes, mode).without(quiet));
   }
 
-  private EpochSet countNodes(Term.Nodes nodes, Mode mode) {
-    Tally all = new Tally();
-    for (Witness witness : knowledge.witnesses(nodes.probe())) {
-      Tally holding = new Tally();
-      shared.work += 1 + 2L * witness.sightings().size();
+  private EpochSet countNodes(CoreFormula.Nodes nodes, Mode mode) {
+    EpochSums all = new EpochSums();
+    for (NodeAnswer nodeAnswer : knowledge.nodeAnswers(nodes.query())) {
+      EpochSums holding = new EpochSums();
+      shared.work += 1 + 2L * nodeAnswer.series().size();
 
       if (nodes.ofState()) {
-        coverState(witness, mode, holding);
+        coverState(nodeAnswer, mode, holding);
       } else {
-        coverEvents(witness, nodes.probe(), mode, holding);
+        coverEvents(nodeAnswer, nodes.query(), mode, holding);
       }
       if (mode == Mode.POSSIBLY) {
-        holding.cover(firstOpen(witness), FOREVER);
+        holding.cover(firstOpen(nodeAnswer), FOREVER);
       }
       all.addAll(holding);
     }
     return all.whereTotalReaches(nodes.least());
   }
 
-  private void coverState(Witness witness, Mode mode, Tally holding) {
-    Sightings changes = witness.sightings();
+  private void coverState(NodeAnswer nodeAnswer, Mode mode, EpochSums holding) {
+    MatchSeries changes = nodeAnswer.series();
     for (int i = 0; i < changes.size(); i++) {
       int value = changes.amount(i);
-      if (value == Sightings.ON || (value == Sightings.UNKNOWN && mode == Mode.POSSIBLY)) {
+      if (value == MatchSeries.ON || (value == MatchSeries.UNKNOWN && mode == Mode.POSSIBLY)) {
         long end = i + 1 < changes.size() ? changes.epoch(i + 1) : FOREVER;
-        holding.cover(changes.epoch(i), Math.min(end, firstOpen(witness)));
+        holding.cover(changes.epoch(i), Math.min(end, firstOpen(nodeAnswer)));
       }
     }
   }
 
-  private void coverEvents(Witness witness, int probe, Mode mode, Tally holding) {
-    EpochSet holds = mode == Mode.POSSIBLY ? witness.gaps() : EpochSet.NONE;
-    if (witness.sightings().size() > 0) {
-      holds = holds.union(tally(witness.sightings(), probe).whereWindowReaches(0, 0, 1));
+  private void coverEvents(NodeAnswer nodeAnswer, int query, Mode mode, EpochSums holding) {
+    EpochSet holds = mode == Mode.POSSIBLY ? nodeAnswer.gaps() : EpochSet.NONE;
+    if (nodeAnswer.series().size() > 0) {
+      holds = holds.union(sums(nodeAnswer.series(), query).whereWindowReaches(0, 0, 1));
     }
     for (int run = 0; run < holds.runs(); run++) {
-      holding.cover(holds.start(run), Math.min(holds.end(run), firstOpen(witness)));
+      holding.cover(holds.start(run), Math.min(holds.end(run), firstOpen(nodeAnswer)));
     }
   }
 
-  private Tally tally(Sightings sightings, int probe) {
-    Tally seen = new Tally();
-    shared.work += 1 + sightings.size();
-    for (int i = 0; i < sightings.size(); i++) {
-      if (sightings.probe(i) == probe) {
-        seen.add(sightings.epoch(i), sightings.amount(i));
+  private EpochSums sums(MatchSeries series, int query) {
+    EpochSums seen = new EpochSums();
+    shared.work += 1 + series.size();
+    for (int i = 0; i < series.size(); i++) {
+      if (series.query(i) == query) {
+        seen.add(series.epoch(i), series.amount(i));
       }
     }
     return seen;
   }
 
-  private long firstOpen(Witness witness) {
-    return plus(Math.max(witness.through(), quietThrough), 1);
+  private long firstOpen(NodeAnswer nodeAnswer) {
+    return plus(Math.max(nodeAnswer.through(), quietThrough), 1);
   }
 }

@@ -3,8 +3,8 @@ package obligo.monitor.logic;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
-import obligo.monitor.logic.Term.Truth;
-import obligo.monitor.logic.Term.Until;
+import obligo.monitor.logic.CoreFormula.Truth;
+import obligo.monitor.logic.CoreFormula.Until;
 import obligo.monitor.logic.Timeline.Mode;
 
 /**
@@ -12,10 +12,10 @@ import obligo.monitor.logic.Timeline.Mode;
  * false leave nothing behind, so it leaps over them.
  */
 final class Unfolding {
-  /** Unfolding never changes a term's meaning, so what does not fit in one step can wait. */
+  /** Unfolding never changes a formula's meaning, so what does not fit in one step can wait. */
   private static final int MAX_EPOCHS_A_STEP = 512;
 
-  private final Term.Future until;
+  private final CoreFormula.Future until;
   private final long anchor;
   private final long lastSettled;
   private final EpochSet surelyHolds;
@@ -25,8 +25,8 @@ final class Unfolding {
   private long epoch;
   private int unfolded;
 
-  /** {@code through} is the last epoch that every witness has answered for. */
-  Unfolding(Term.Future until, Timeline timeline, long anchor, long through) {
+  /** {@code through} is the last epoch that every node answer has answered for. */
+  Unfolding(CoreFormula.Future until, Timeline timeline, long anchor, long through) {
     Operands operands = until.operands();
     this.until = until;
     this.anchor = anchor;
@@ -47,14 +47,14 @@ final class Unfolding {
     return epoch <= lastSettled && unfolded < MAX_EPOCHS_A_STEP && !(rest() instanceof Truth);
   }
 
-  Term goalNow() {
+  CoreFormula goalNow() {
     return epoch < anchor + until.from()
         ? Truth.FALSE
-        : Terms.later(until.operands().goal(), epoch - anchor);
+        : Formulas.later(until.operands().goal(), epoch - anchor);
   }
 
-  Term holdNow() {
-    return Terms.later(until.operands().hold(), epoch - anchor);
+  CoreFormula holdNow() {
+    return Formulas.later(until.operands().hold(), epoch - anchor);
   }
 
   void advance() {
@@ -63,21 +63,23 @@ final class Unfolding {
   }
 
   /** The until from here on. */
-  Term rest() {
-    if (epoch == FOREVER && until instanceof Term.Unless) {
+  CoreFormula rest() {
+    if (epoch == FOREVER && until instanceof CoreFormula.Unless) {
       return Truth.TRUE; // It has leapt over a hold that lasts for ever.
     }
     if (!restPossible.contains(epoch) || restSure.contains(epoch)) {
       return restSure.contains(epoch) ? Truth.TRUE : Truth.FALSE;
     }
     long at = epoch - anchor;
-    return until instanceof Term.Unless
-        ? new Term.Unless(until.operands(), at)
+    return until instanceof CoreFormula.Unless
+        ? new CoreFormula.Unless(until.operands(), at)
         : new Until(until.operands(), at, Math.max(at, until.from()), until.to());
   }
 
   private EpochSet lasting(EpochSet holds, EpochSet goals) {
-    return until instanceof Term.Unless ? holds.unless(goals) : holds.until(0, FOREVER, goals);
+    return until instanceof CoreFormula.Unless
+        ? holds.unless(goals)
+        : holds.until(0, FOREVER, goals);
   }
 
   private void leapFrom(long start) {

@@ -12,31 +12,31 @@ import java.util.Arrays;
 import java.util.List;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Knowledge;
-import obligo.monitor.logic.Sightings;
-import obligo.monitor.logic.Witness;
+import obligo.monitor.logic.MatchSeries;
+import obligo.monitor.logic.NodeAnswer;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.StateValues;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.obligation.Watermarks;
-import obligo.monitor.plan.AtomProbe;
+import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Subformula;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows one group's answers to progression, as a witness for each probe. It applies the tests that
- * are not part of a key, so one obligation serves rules that differ in them. Nothing is allocated
- * in the usual case: the witnesses are good only until the next group is shown.
+ * Shows one group's answers to progression, as a node answer for each query. It applies the tests
+ * that are not part of a key, so one obligation serves rules that differ in them. Nothing is
+ * allocated in the usual case: the node answers are good only until the next group is shown.
  */
 final class Answers implements Knowledge {
-  /** A witness for one node, or for several whose answers need not be told apart. */
-  static final class Testimony implements Witness {
+  /** A node answer for one node, or for several whose answers need not be told apart. */
+  static final class AnswerView implements NodeAnswer {
     static final int SEVERAL = -1;
 
-    private final Sightings sightings = new Sightings();
-    private final Witness[] alone = {this};
+    private final MatchSeries series = new MatchSeries();
+    private final NodeAnswer[] alone = {this};
     int node;
     private long through;
     private EpochSet gaps = EpochSet.NONE;
@@ -52,17 +52,17 @@ final class Answers implements Knowledge {
     }
 
     @Override
-    public Sightings sightings() {
-      return sightings;
+    public MatchSeries series() {
+      return series;
     }
   }
 
   private final GapTable gaps;
   private final DependencyIndex byJoin;
-  private final List<Testimony> pool = new ArrayList<>();
-  private final Int2ObjectMap<Testimony> byNode = new Int2ObjectLinkedOpenHashMap<>();
+  private final List<AnswerView> pool = new ArrayList<>();
+  private final Int2ObjectMap<AnswerView> byNode = new Int2ObjectLinkedOpenHashMap<>();
 
-  private Witness[] @Nullable [] byProbe = new Witness[0][];
+  private NodeAnswer[] @Nullable [] byQuery = new NodeAnswer[0][];
   private final IntArrayList shown = new IntArrayList();
   private int used;
   private @Nullable InstanceGroup group;
@@ -77,14 +77,14 @@ final class Answers implements Knowledge {
   /** Turns to a group. Its matches before this epoch are left out. */
   void show(InstanceGroup next, long first) {
     for (int i = 0; i < shown.size(); i++) {
-      byProbe[shown.getInt(i)] = null;
+      byQuery[shown.getInt(i)] = null;
     }
     shown.clear();
     used = 0;
     group = next;
     firstRead = first;
-    if (byProbe.length < next.plan.probes()) {
-      byProbe = new Witness[next.plan.probes()][];
+    if (byQuery.length < next.plan.queries()) {
+      byQuery = new NodeAnswer[next.plan.queries()][];
     }
   }
 
@@ -94,18 +94,18 @@ final class Answers implements Knowledge {
   }
 
   @Override
-  public Witness[] witnesses(int probe) {
-    Witness[] known = byProbe[probe];
+  public NodeAnswer[] nodeAnswers(int query) {
+    NodeAnswer[] known = byQuery[query];
     if (known == null) {
       InstanceGroup of = requireNonNull(group);
       known =
-          switch (of.plan.probe(probe)) {
-            case AtomProbe atom when atom.use().mostNodes() == 0 -> together(of, atom);
-            case AtomProbe atom -> nodeByNode(of, atom);
+          switch (of.plan.query(query)) {
+            case AtomQuery atom when atom.use().mostNodes() == 0 -> together(of, atom);
+            case AtomQuery atom -> nodeByNode(of, atom);
             case Subformula part -> truthOf(of, part);
           };
-      byProbe[probe] = known;
-      shown.add(probe);
+      byQuery[query] = known;
+      shown.add(query);
     }
     return known;
   }
@@ -132,18 +132,18 @@ final class Answers implements Knowledge {
   }
 
   /** A count of events does not care which node had them, and needs the silence of all. */
-  private Witness[] together(InstanceGroup of, AtomProbe probe) {
-    Testimony all = take(Testimony.SEVERAL, FOREVER, EpochSet.NONE);
+  private NodeAnswer[] together(InstanceGroup of, AtomQuery query) {
+    AnswerView all = take(AnswerView.SEVERAL, FOREVER, EpochSet.NONE);
     int obligations = 0;
-    for (Dependency each = byJoin.first(probe.join()); each != null; each = each.nextOfJoin) {
+    for (Dependency each = byJoin.first(query.join()); each != null; each = each.nextOfJoin) {
       OwnedObligation asked = each.obligation;
       all.node =
           ++obligations == 1 && asked.nodes().size() == 1
               ? asked.nodes().get(0)
-              : Testimony.SEVERAL;
+              : AnswerView.SEVERAL;
       all.through = Math.min(all.through, asked.through());
       all.gaps = all.gaps.union(gaps.unknownEvents(asked.nodes()));
-      addEvents(of, probe, asked, all);
+      addEvents(of, query, asked, all);
     }
     if (obligations == 0) {
       all.through = -1; // Only evidence asks about a join that its group no longer reads.
@@ -152,95 +152,91 @@ final class Answers implements Knowledge {
   }
 
   /**
-   * The nodes that have said nothing, have no gaps and keep in step are all alike. A claim counts
+   * The nodes that have said nothing, have no gaps and keep in step are all alike. A literal counts
    * up to some n nodes, so n of those stand for them all.
    */
-  private Witness[] nodeByNode(InstanceGroup of, AtomProbe probe) {
-    List<Witness> witnesses = new ArrayList<>();
-    for (Dependency each = byJoin.first(probe.join()); each != null; each = each.nextOfJoin) {
+  private NodeAnswer[] nodeByNode(InstanceGroup of, AtomQuery query) {
+    List<NodeAnswer> nodeAnswers = new ArrayList<>();
+    for (Dependency each = byJoin.first(query.join()); each != null; each = each.nextOfJoin) {
       OwnedObligation asked = each.obligation;
       NodeSet nodes = asked.nodes();
       byNode.clear();
       if (nodes.size() == 1) {
-        testimonyOf(asked, nodes.get(0));
+        viewOf(asked, nodes.get(0));
       } else {
         Watermarks told = asked.source() == null ? Watermarks.NONE : asked.source().watermarks();
-        Arrays.stream(told.nodes())
-            .filter(nodes::contains)
-            .forEach(node -> testimonyOf(asked, node));
-        gaps.all().keySet().stream()
-            .filter(nodes::contains)
-            .forEach(node -> testimonyOf(asked, node));
+        Arrays.stream(told.nodes()).filter(nodes::contains).forEach(node -> viewOf(asked, node));
+        gaps.all().keySet().stream().filter(nodes::contains).forEach(node -> viewOf(asked, node));
       }
-      if (probe.index().ofState()) {
-        addStates(probe, asked);
+      if (query.index().ofState()) {
+        addStates(query, asked);
       } else {
-        addEvents(of, probe, asked, null);
+        addEvents(of, query, asked, null);
       }
-      witnesses.addAll(byNode.values());
-      Testimony others = take(Testimony.SEVERAL, asked.throughOfMost(), EpochSet.NONE);
-      for (long i = Math.min(nodes.size() - byNode.size(), probe.use().mostNodes()); i > 0; i--) {
-        witnesses.add(others);
+      nodeAnswers.addAll(byNode.values());
+      AnswerView others = take(AnswerView.SEVERAL, asked.throughOfMost(), EpochSet.NONE);
+      for (long i = Math.min(nodes.size() - byNode.size(), query.use().mostNodes()); i > 0; i--) {
+        nodeAnswers.add(others);
       }
     }
-    work += witnesses.size();
-    return witnesses.isEmpty()
-        ? take(Testimony.SEVERAL, -1, EpochSet.NONE).alone
-        : witnesses.toArray(Witness[]::new);
+    work += nodeAnswers.size();
+    return nodeAnswers.isEmpty()
+        ? take(AnswerView.SEVERAL, -1, EpochSet.NONE).alone
+        : nodeAnswers.toArray(NodeAnswer[]::new);
   }
 
   /** See {@link Subformula} for how a truth is given. */
-  private Witness[] truthOf(InstanceGroup of, Subformula part) {
-    Testimony answer = take(Testimony.SEVERAL, -1, EpochSet.NONE);
+  private NodeAnswer[] truthOf(InstanceGroup of, Subformula part) {
+    AnswerView answer = take(AnswerView.SEVERAL, -1, EpochSet.NONE);
     Status truth = statusOf(part);
     if (truth.isTruth()) {
       answer.through = FOREVER;
       answer.gaps = truth == Status.TRUE || truth == Status.FALSE ? EpochSet.NONE : EpochSet.ALL;
       if (truth == Status.TRUE) {
-        answer.sightings.addEvents(of.anchor, part.id(), 1);
+        answer.series.addEvents(of.anchor, part.id(), 1);
       }
     }
     return answer.alone;
   }
 
-  /** Adds each match that passes the probe's tests to one witness, or else to its node's. */
+  /** Adds each match that passes the query's tests to one node answer, or else to its node's. */
   private void addEvents(
-      InstanceGroup of, AtomProbe probe, OwnedObligation asked, @Nullable Testimony all) {
+      InstanceGroup of, AtomQuery query, OwnedObligation asked, @Nullable AnswerView all) {
     Matches matches = asked.matches;
     if (matches == null) {
       return;
     }
-    int slot = asked.template().slotOf(probe.index());
-    long first = Math.max(firstRead, of.anchor + probe.use().first());
-    long last = plus(of.anchor + of.span(), probe.use().last());
+    int slot = asked.template().slotOf(query.index());
+    long first = Math.max(firstRead, of.anchor + query.use().first());
+    long last = plus(of.anchor + of.span(), query.use().last());
     work += matches.size();
     for (int i = 0; i < matches.size(); i++) {
       long epoch = matches.epoch(i);
       if (matches.slot(i) == slot
           && epoch >= first
           && epoch <= last
-          && probe.accepts(matches.rows(), matches.rowAt(i), of.bindings)) {
-        Testimony witness = all != null ? all : testimonyOf(asked, nodeOf(asked, i));
-        witness.sightings.addEvents(epoch, probe.id(), matches.amount(i));
+          && query.accepts(matches.rows(), matches.rowAt(i), of.bindings)) {
+        AnswerView nodeAnswer = all != null ? all : viewOf(asked, nodeOf(asked, i));
+        nodeAnswer.series.addEvents(epoch, query.id(), matches.amount(i));
       }
     }
   }
 
-  private void addStates(AtomProbe probe, OwnedObligation asked) {
+  private void addStates(AtomQuery query, OwnedObligation asked) {
     Matches matches = asked.matches;
-    int slot = asked.template().slotOf(probe.index());
+    int slot = asked.template().slotOf(query.index());
     for (int i = 0; matches != null && i < matches.size(); i++, work++) {
       if (matches.slot(i) == slot) {
         StateValues.gather(
-            testimonyOf(asked, nodeOf(asked, i)).sightings,
+            viewOf(asked, nodeOf(asked, i)).series,
             matches.epoch(i),
-            probe.id(),
+            query.id(),
             matches.amount(i));
       }
     }
-    for (Testimony each : byNode.values()) {
+    for (AnswerView each : byNode.values()) {
       StateValues.fillInDefaults(
-          each.sightings, probe.id(), gaps.of(each.node).unknownStates(), asked.keptFrom);
+          each.series, query.id(), gaps.of(each.node).unknownStates(), asked.keptFrom);
     }
   }
 
@@ -250,8 +246,8 @@ final class Answers implements Knowledge {
         : requireNonNull(asked.matches).node(match);
   }
 
-  private Testimony testimonyOf(OwnedObligation asked, int node) {
-    Testimony known = byNode.get(node);
+  private AnswerView viewOf(OwnedObligation asked, int node) {
+    AnswerView known = byNode.get(node);
     if (known == null) {
       known = take(node, asked.through(node), gaps.of(node).unknownEvents());
       byNode.put(node, known);
@@ -259,15 +255,15 @@ final class Answers implements Knowledge {
     return known;
   }
 
-  private Testimony take(int node, long through, EpochSet unknown) {
+  private AnswerView take(int node, long through, EpochSet unknown) {
     if (used == pool.size()) {
-      pool.add(new Testimony());
+      pool.add(new AnswerView());
     }
-    Testimony testimony = pool.get(used++);
-    testimony.node = node;
-    testimony.through = through;
-    testimony.gaps = unknown;
-    testimony.sightings.clear();
-    return testimony;
+    AnswerView view = pool.get(used++);
+    view.node = node;
+    view.through = through;
+    view.gaps = unknown;
+    view.series.clear();
+    return view;
   }
 }

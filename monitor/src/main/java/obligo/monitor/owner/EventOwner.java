@@ -24,26 +24,26 @@ import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.time.FlushPolicy;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the instances that one node's events trigger. Each open entry of its docket is in the
- * evaluator, or on its shelf, or still to be read from the journal after a restart.
+ * Owns the instances that one node's events trigger. Each open entry of its pending set is in the
+ * evaluator, or in its spill store, or still to be read from the journal after a restart.
  */
 public final class EventOwner {
   /** The instances of one epoch that are in memory, each at the place of its entry in the page. */
   final class Sheet {
-    final Page page;
+    final EpochInstances epochInstances;
     final Plan plan;
     private final @Nullable TriggerInstances[] entries;
     private int size;
 
-    private Sheet(Page page) {
-      this.page = page;
-      this.plan = plans.inForceAt(page.epoch());
-      this.entries = new TriggerInstances[page.size()];
+    private Sheet(EpochInstances epochInstances) {
+      this.epochInstances = epochInstances;
+      this.plan = plans.inForceAt(epochInstances.epoch());
+      this.entries = new TriggerInstances[epochInstances.size()];
     }
 
     EventOwner owner() {
@@ -54,7 +54,7 @@ public final class EventOwner {
       entries[gone.entry] = null;
       inMemory--;
       if (--size == 0) {
-        sheets.remove(page.epoch());
+        sheets.remove(epochInstances.epoch());
       }
     }
 
@@ -64,20 +64,21 @@ public final class EventOwner {
   }
 
   /** Entries of one page that have left memory. They are read from the journal again. */
-  private final class ShelvedEntries implements Shelf.Item {
-    final Page page;
+  private final class SpilledEntries implements SpillStore.Item {
+    final EpochInstances epochInstances;
     final IntArrayList entries = new IntArrayList();
     final Map<String, Long> byRule = new HashMap<>();
 
-    ShelvedEntries(Page page) {
-      this.page = page;
-      shelvedEpochs.merge(page.epoch(), 1, Integer::sum);
+    SpilledEntries(EpochInstances epochInstances) {
+      this.epochInstances = epochInstances;
+      spilledEpochs.merge(epochInstances.epoch(), 1, Integer::sum);
     }
 
     @Override
     public long resume(InstanceEvaluator unused) {
-      shelvedEpochs.computeIfPresent(page.epoch(), (_, count) -> count == 1 ? null : count - 1);
-      return reopen(page, entries.intStream());
+      spilledEpochs.computeIfPresent(
+          epochInstances.epoch(), (_, count) -> count == 1 ? null : count - 1);
+      return reopen(epochInstances, entries.intStream());
     }
 
     @Override
@@ -87,17 +88,17 @@ public final class EventOwner {
   }
 
   private static final int BYTES_AN_ENTRY = 4;
-  private static final int BYTES_A_PAGE = 400;
+  private static final int BYTES_AN_EPOCH = 400;
 
   private final int node;
   private final SavedEpochs journal;
   private final Plans plans;
-  private final Docket docket;
+  private final PendingInstances pending;
   private final InstanceEvaluator evaluator;
   private final FlushPolicy policy;
   private final NavigableMap<Long, Sheet> sheets = new TreeMap<>();
-  private final NavigableMap<Long, Page> unrecovered = new TreeMap<>();
-  private final NavigableMap<Long, Integer> shelvedEpochs = new TreeMap<>();
+  private final NavigableMap<Long, EpochInstances> unrecovered = new TreeMap<>();
+  private final NavigableMap<Long, Integer> spilledEpochs = new TreeMap<>();
   private final BatchBytes events;
   private @Nullable SavedInstances saving;
   private long inMemory;
@@ -108,32 +109,35 @@ public final class EventOwner {
       int node,
       SavedEpochs journal,
       Plans plans,
-      Docket docket,
+      PendingInstances pending,
       InstanceEvaluator evaluator,
       FlushPolicy policy) {
     this.node = node;
     this.journal = journal;
     this.plans = plans;
-    this.docket = docket;
+    this.pending = pending;
     this.evaluator = evaluator;
     this.policy = policy;
     this.events = BatchBytes.stored(plans.rulebook().firstSchema());
-    docket.pages().forEach(page -> unrecovered.put(page.epoch(), page));
-    evaluator.advanceTo(docket.next() - 1);
+    pending
+        .pendingEpochs()
+        .forEach(epochInstances -> unrecovered.put(epochInstances.epoch(), epochInstances));
+    evaluator.advanceTo(pending.next() - 1);
   }
 
   /**
-   * About what the entries that are not in memory take of the docket, here and in the log's
+   * About what the entries that are not in memory take of the pending set, here and in the log's
    * replicas.
    */
-  public long shelvedBytes() {
-    long entries = docket.openEntries();
-    long shelved = entries - inMemory;
-    if (shelved <= 0) {
+  public long spilledBytes() {
+    long entries = pending.openEntries();
+    long spilled = entries - inMemory;
+    if (spilled <= 0) {
       return 0;
     }
-    long pages = (long) shelvedEpochs.size() + unrecovered.size();
-    return shelved * (BYTES_AN_ENTRY + docket.openInstances() / entries) + pages * BYTES_A_PAGE;
+    long pendingEpochs = (long) spilledEpochs.size() + unrecovered.size();
+    return spilled * (BYTES_AN_ENTRY + pending.openInstances() / entries)
+        + pendingEpochs * BYTES_AN_EPOCH;
   }
 
   /**
@@ -141,21 +145,21 @@ public final class EventOwner {
    * after it that are before {@code end}.
    */
   public long declare(Batch epoch, long end) {
-    Page page = docket.declare(epoch.epoch(), epoch.events());
+    EpochInstances epochInstances = pending.declare(epoch.epoch(), epoch.events());
     long through = Math.min(epoch.through(), end - 1);
     if (through > epoch.epoch()) {
-      docket.declare(through, List.of());
+      pending.declare(through, List.of());
     }
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
     evaluator.advanceTo(epoch.epoch());
-    if (page != null) {
-      Sheet sheet = sheetOf(page);
-      for (int entry = 0; entry < page.size(); entry++) {
-        evaluator.open(start(sheet, entry, epoch.events().get(page.index(entry)), true));
+    if (epochInstances != null) {
+      Sheet sheet = sheetOf(epochInstances);
+      for (int entry = 0; entry < epochInstances.size(); entry++) {
+        evaluator.open(start(sheet, entry, epoch.events().get(epochInstances.index(entry)), true));
       }
     }
     evaluator.advanceTo(through);
-    return page == null ? 0 : page.instances();
+    return epochInstances == null ? 0 : epochInstances.instances();
   }
 
   /**
@@ -170,9 +174,9 @@ public final class EventOwner {
     if (epoch == null) {
       return 0;
     }
-    Page page = requireNonNull(unrecovered.remove(epoch));
-    evaluator.advanceTo(docket.next() - 1);
-    return reopen(page, IntStream.range(0, page.size()));
+    EpochInstances epochInstances = requireNonNull(unrecovered.remove(epoch));
+    evaluator.advanceTo(pending.next() - 1);
+    return reopen(epochInstances, IntStream.range(0, epochInstances.size()));
   }
 
   /** Wakes the instances with no deadline whose rules a new version may have removed. */
@@ -185,7 +189,7 @@ public final class EventOwner {
     }
   }
 
-  /** The earliest origin of the news that it has put in the docket since the last call. */
+  /** The earliest origin of the news that it has put in the pending set since the last call. */
   public long takeEarliestOrigin() {
     long origin = earliestOriginMs;
     earliestOriginMs = Long.MAX_VALUE;
@@ -198,7 +202,7 @@ public final class EventOwner {
    */
   public boolean prepareToSave(long oldBefore, long most) {
     if (saving == null) {
-      saving = new SavedInstances(events, oldBefore, docket.next(), most);
+      saving = new SavedInstances(events, oldBefore, pending.next(), most);
     }
     List<TriggerInstances> slice = saving.nextSlice(sheets);
     // Progress moves their windows on, so that they read as little of the past as they can.
@@ -216,31 +220,33 @@ public final class EventOwner {
    */
   public long save(ByteWriter out, boolean isClosed) {
     long floor =
-        isClosed && docket.next() >= journal.next() ? FOREVER : plans.firstReadFrom(docket.next());
+        isClosed && pending.next() >= journal.next()
+            ? FOREVER
+            : plans.firstReadFrom(pending.next());
     SavedInstances saved = requireNonNull(saving);
     floor = Math.min(floor, saved.finish(out));
     saving = null;
     for (Sheet sheet : sheets.values()) {
       if (sheet.all().stream().anyMatch(each -> !each.isCheckpointed)) {
-        floor = Math.min(floor, plans.firstReadFrom(sheet.page.epoch()));
+        floor = Math.min(floor, plans.firstReadFrom(sheet.epochInstances.epoch()));
         break;
       }
     }
-    for (NavigableMap<Long, ?> epochs : List.of(shelvedEpochs, unrecovered)) {
+    for (NavigableMap<Long, ?> epochs : List.of(spilledEpochs, unrecovered)) {
       floor = epochs.isEmpty() ? floor : Math.min(floor, plans.firstReadFrom(epochs.firstKey()));
     }
     return floor;
   }
 
-  /** Takes up the instances of a checkpoint that the docket still has open. */
+  /** Takes up the instances of a checkpoint that the pending set still has open. */
   public void load(ByteReader in) {
     SavedInstances.load(
         in,
-        docket,
+        pending,
         plans,
         events,
-        (page, entry, trigger, residuals) -> {
-          TriggerInstances loaded = start(sheetOf(page), entry, trigger, false);
+        (epochInstances, entry, trigger, residuals) -> {
+          TriggerInstances loaded = start(sheetOf(epochInstances), entry, trigger, false);
           loaded.isCheckpointed = true;
           for (int slot = 0; slot < residuals.length; slot++) {
             if (loaded.rules[slot] != null) {
@@ -255,36 +261,46 @@ public final class EventOwner {
     return node;
   }
 
-  void decide(Page page, int entry, int slot, Verdict verdict, @Nullable Evidence evidence) {
+  void decide(
+      EpochInstances epochInstances,
+      int entry,
+      int slot,
+      Verdict verdict,
+      @Nullable Evidence evidence) {
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
-    docket.decide(page, entry, slot, verdict, evidence);
+    pending.decide(epochInstances, entry, slot, verdict, evidence);
   }
 
   /** Adds a group that has been closed to one of these items, or to a new one. */
-  void shelve(TriggerInstances group, List<Shelf.Item> items) {
-    Page page = group.sheet.page;
-    ShelvedEntries shelved = null;
-    for (Shelf.Item item : items) {
-      shelved = item instanceof ShelvedEntries some && some.page.equals(page) ? some : shelved;
+  void spill(TriggerInstances group, List<SpillStore.Item> items) {
+    EpochInstances epochInstances = group.sheet.epochInstances;
+    SpilledEntries spilled = null;
+    for (SpillStore.Item item : items) {
+      spilled =
+          item instanceof SpilledEntries some && some.epochInstances.equals(epochInstances)
+              ? some
+              : spilled;
     }
-    if (shelved == null) {
-      shelved = new ShelvedEntries(page);
-      items.add(shelved);
+    if (spilled == null) {
+      spilled = new SpilledEntries(epochInstances);
+      items.add(spilled);
     }
-    shelved.entries.add(group.entry);
-    group.countWaits(0, 0, shelved.byRule);
+    spilled.entries.add(group.entry);
+    group.countWaits(0, 0, spilled.byRule);
   }
 
-  private Sheet sheetOf(Page page) {
-    return sheets.computeIfAbsent(page.epoch(), _ -> new Sheet(page));
+  private Sheet sheetOf(EpochInstances epochInstances) {
+    return sheets.computeIfAbsent(epochInstances.epoch(), _ -> new Sheet(epochInstances));
   }
 
   private TriggerInstances start(Sheet sheet, int entry, Event trigger, boolean partsMayTravel) {
-    Page page = sheet.page;
-    @Nullable RulePlan[] rules = new RulePlan[page.slots(entry)];
+    EpochInstances epochInstances = sheet.epochInstances;
+    @Nullable RulePlan[] rules = new RulePlan[epochInstances.slots(entry)];
     for (int slot = 0; slot < rules.length; slot++) {
       rules[slot] =
-          page.isOpen(entry, slot) ? sheet.plan.rules().get(page.rule(entry, slot)) : null;
+          epochInstances.isOpen(entry, slot)
+              ? sheet.plan.rules().get(epochInstances.rule(entry, slot))
+              : null;
     }
     var started = new TriggerInstances(sheet, entry, trigger, rules);
     if (partsMayTravel) {
@@ -296,25 +312,29 @@ public final class EventOwner {
     return started;
   }
 
-  private long reopen(Page page, IntStream entries) {
-    Sheet known = sheets.get(page.epoch());
+  private long reopen(EpochInstances epochInstances, IntStream entries) {
+    Sheet known = sheets.get(epochInstances.epoch());
     int[] missing =
-        !page.isOpen()
+        !epochInstances.isOpen()
             ? new int[0]
             : entries
                 .filter(
-                    entry -> page.isOpen(entry) && (known == null || known.entries[entry] == null))
+                    entry ->
+                        epochInstances.isOpen(entry)
+                            && (known == null || known.entries[entry] == null))
                 .distinct()
                 .toArray();
     boolean saved =
-        missing.length > 0 && page.epoch() >= journal.first() && page.epoch() < journal.next();
-    List<Event> epoch = saved ? journal.read(page.epoch()).events() : List.of();
+        missing.length > 0
+            && epochInstances.epoch() >= journal.first()
+            && epochInstances.epoch() < journal.next();
+    List<Event> epoch = saved ? journal.read(epochInstances.epoch()).events() : List.of();
     for (int entry : missing) {
-      int index = page.index(entry);
-      if (index < epoch.size() && docket.triggers(page, entry, epoch.get(index))) {
-        evaluator.open(start(sheetOf(page), entry, epoch.get(index), true));
+      int index = epochInstances.index(entry);
+      if (index < epoch.size() && pending.triggers(epochInstances, entry, epoch.get(index))) {
+        evaluator.open(start(sheetOf(epochInstances), entry, epoch.get(index), true));
       } else {
-        giveUp(page, entry);
+        giveUp(epochInstances, entry);
       }
     }
     return 1L + epoch.size() + missing.length;
@@ -323,10 +343,10 @@ public final class EventOwner {
   /**
    * A local journal was lost, and the ledger declared a gap instead of sending this event again.
    */
-  private void giveUp(Page page, int entry) {
-    for (int slot = 0; slot < page.slots(entry); slot++) {
-      if (page.isOpen(entry, slot)) {
-        decide(page, entry, slot, Verdict.UNDECIDED, new Evidence(null, Reasons.LOST));
+  private void giveUp(EpochInstances epochInstances, int entry) {
+    for (int slot = 0; slot < epochInstances.slots(entry); slot++) {
+      if (epochInstances.isOpen(entry, slot)) {
+        decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(null, Reasons.LOST));
       }
     }
   }

@@ -11,13 +11,13 @@ import java.util.stream.LongStream;
 import obligo.language.Place;
 import obligo.model.Epochs;
 import obligo.model.Evidence;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.EpochSet;
-import obligo.monitor.logic.Term;
 import obligo.monitor.logic.Timeline;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +29,17 @@ abstract sealed class GlobalInstances extends InstanceGroup {
 
   final int number;
   final RulePlan rule;
-  final Docket docket;
+  final PendingInstances pending;
 
-  private GlobalInstances(Plan plan, int number, long anchor, Docket docket) {
+  private GlobalInstances(Plan plan, int number, long anchor, PendingInstances pending) {
     super(plan, anchor, NO_VALUES, new RulePlan[] {plan.rules().get(number)});
     this.number = number;
     this.rule = plan.rules().get(number);
-    this.docket = docket;
+    this.pending = pending;
   }
 
-  /** The docket has declared its instance on this page. */
-  abstract void declared(Page page);
+  /** The pending set has declared its instance in this epoch. */
+  abstract void declared(EpochInstances epochInstances);
 
   /** The epochs of its open instances. */
   abstract EpochSet openEpochs();
@@ -69,37 +69,38 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
   }
 
-  final void record(Page page, Term.Truth truth, @Nullable String reason) {
-    docket.decide(
-        page,
+  final void record(
+      EpochInstances epochInstances, CoreFormula.Truth truth, @Nullable String reason) {
+    pending.decide(
+        epochInstances,
         0,
-        page.slotOf(0, number),
+        epochInstances.slotOf(0, number),
         Reasons.verdictOf(truth),
         reason == null ? null : new Evidence(null, reason));
   }
 
   /** A single instance, whose residual is rewritten for as long as it stays open. */
   static final class OnStart extends GlobalInstances {
-    private @Nullable Page page;
+    private @Nullable EpochInstances epochInstances;
 
-    OnStart(Plan plan, int number, long anchor, Docket docket) {
-      super(plan, number, anchor, docket);
+    OnStart(Plan plan, int number, long anchor, PendingInstances pending) {
+      super(plan, number, anchor, pending);
     }
 
     @Override
-    void declared(Page its) {
-      page = its;
+    void declared(EpochInstances its) {
+      epochInstances = its;
     }
 
     @Override
     EpochSet openEpochs() {
-      return page == null || open == 0 ? EpochSet.NONE : EpochSet.of(anchor, anchor + 1);
+      return epochInstances == null || open == 0 ? EpochSet.NONE : EpochSet.of(anchor, anchor + 1);
     }
 
     @Override
     void progress(int slot, InstanceEvaluator evaluator) {
-      if (page == null) {
-        evaluator.await(this, rule.probes(), FOREVER);
+      if (epochInstances == null) {
+        evaluator.await(this, rule.queries(), FOREVER);
       } else {
         super.progress(slot, evaluator);
       }
@@ -107,14 +108,14 @@ abstract sealed class GlobalInstances extends InstanceGroup {
 
     @Override
     void retire(int slot, String reason, InstanceEvaluator evaluator) {
-      if (page != null) {
+      if (epochInstances != null) {
         super.retire(slot, reason, evaluator);
       }
     }
 
     @Override
-    void decide(int slot, Term.Truth truth, @Nullable String reason) {
-      record(requireNonNull(page), truth, reason);
+    void decide(int slot, CoreFormula.Truth truth, @Nullable String reason) {
+      record(requireNonNull(epochInstances), truth, reason);
     }
   }
 
@@ -126,14 +127,14 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     private final int span;
     private EpochSet undecided = EpochSet.NONE;
 
-    OnEpoch(Plan plan, int number, long first, long last, Docket docket) {
-      super(plan, number, first, docket);
+    OnEpoch(Plan plan, int number, long first, long last, PendingInstances pending) {
+      super(plan, number, first, pending);
       this.span = (int) (last - first);
     }
 
     @Override
-    void declared(Page page) {
-      undecided = undecided.union(EpochSet.of(page.epoch(), page.epoch() + 1));
+    void declared(EpochInstances epochInstances) {
+      undecided = undecided.union(EpochSet.of(epochInstances.epoch(), epochInstances.epoch() + 1));
     }
 
     @Override
@@ -148,7 +149,7 @@ abstract sealed class GlobalInstances extends InstanceGroup {
 
     @Override
     long firstRead() {
-      long first = undecided.isEmpty() ? Math.max(anchor, docket.next()) : undecided.start(0);
+      long first = undecided.isEmpty() ? Math.max(anchor, pending.next()) : undecided.start(0);
       return open == 0 ? FOREVER : Math.clamp(first + rule.reach().first(), 0, Epochs.MAX);
     }
 
@@ -156,15 +157,18 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     void progress(int slot, InstanceEvaluator evaluator) {
       if (!undecided.isEmpty()) {
         Timeline timeline = Timeline.forgetful(evaluator.knowledge());
-        decide(timeline.where(rule.term(), Timeline.Mode.SURELY), Term.Truth.TRUE, evaluator);
+        decide(
+            timeline.where(rule.formula(), Timeline.Mode.SURELY),
+            CoreFormula.Truth.TRUE,
+            evaluator);
         if (!undecided.isEmpty()) {
           decide(
-              timeline.where(rule.term(), Timeline.Mode.POSSIBLY).complement(),
-              Term.Truth.FALSE,
+              timeline.where(rule.formula(), Timeline.Mode.POSSIBLY).complement(),
+              CoreFormula.Truth.FALSE,
               evaluator);
-          long through = evaluator.answeredThrough(rule.probes());
+          long through = evaluator.answeredThrough(rule.queries());
           long answered = through == FOREVER ? FOREVER : plus(through + 1, -rule.reach().last());
-          decide(EpochSet.of(0, answered), Term.Truth.UNKNOWN, evaluator);
+          decide(EpochSet.of(0, answered), CoreFormula.Truth.UNKNOWN, evaluator);
           long lastChance = lastChance(slot, evaluator.plans());
           if (lastChance != FOREVER && through >= lastChance) {
             retireOpen(Reasons.RETIRED);
@@ -182,37 +186,43 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
 
     @Override
-    void decide(int slot, Term.Truth truth, @Nullable String reason) {
+    void decide(int slot, CoreFormula.Truth truth, @Nullable String reason) {
       throw new IllegalStateException("Its instances are decided epoch by epoch");
     }
 
     private void endOrAwait(int slot, InstanceEvaluator evaluator) {
       boolean hasSuccessor =
-          docket.rulebook().inForceAt(docket.next()).number() > plan.version().number();
-      if (undecided.isEmpty() && (docket.next() > anchor + span || hasSuccessor)) {
+          pending.rulebook().inForceAt(pending.next()).number() > plan.version().number();
+      if (undecided.isEmpty() && (pending.next() > anchor + span || hasSuccessor)) {
         forget(slot);
       } else {
         // With no instance open it is woken by the next one that is declared.
-        evaluator.await(this, rule.probes(), undecided.isEmpty() ? FOREVER : 0);
+        evaluator.await(this, rule.queries(), undecided.isEmpty() ? FOREVER : 0);
       }
     }
 
     private void retireOpen(String reason) {
       forEach(
           undecided,
-          epoch -> record(requireNonNull(docket.page(epoch)), Term.Truth.UNKNOWN, reason));
+          epoch ->
+              record(
+                  requireNonNull(pending.epochInstances(epoch)),
+                  CoreFormula.Truth.UNKNOWN,
+                  reason));
       undecided = EpochSet.NONE;
     }
 
-    private void decide(EpochSet epochs, Term.Truth truth, InstanceEvaluator evaluator) {
+    private void decide(EpochSet epochs, CoreFormula.Truth truth, InstanceEvaluator evaluator) {
       EpochSet decided = undecided.intersection(epochs);
       forEach(
           decided,
           epoch ->
               record(
-                  requireNonNull(docket.page(epoch)),
+                  requireNonNull(pending.epochInstances(epoch)),
                   truth,
-                  truth == Term.Truth.TRUE ? null : evaluator.reasonFor(this, 0, epoch, truth)));
+                  truth == CoreFormula.Truth.TRUE
+                      ? null
+                      : evaluator.reasonFor(this, 0, epoch, truth)));
       undecided = decided.isEmpty() ? undecided : undecided.without(decided);
     }
 

@@ -14,12 +14,12 @@ import obligo.formats.ByteWriter;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
-import obligo.monitor.logic.Term;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /** Owns a hub's share of the rules of {@code on epoch} and {@code on start}. */
@@ -44,7 +44,7 @@ public final class GlobalOwner {
   private record Name(int version, int number, long anchor) {}
 
   private final Plans plans;
-  private final Docket docket;
+  private final PendingInstances pending;
   private final Predicate<Rule> isMine;
   private final InstanceEvaluator evaluator;
   private final int blockEpochs;
@@ -53,41 +53,41 @@ public final class GlobalOwner {
   /** After a restart, the groups that have yet to ask. The newest come first. */
   private final Deque<GlobalInstances> unopened = new ArrayDeque<>();
 
-  private @Nullable Page start;
+  private @Nullable EpochInstances start;
   private int versionsSeen;
   private long preparedThrough = -1;
 
   /** The start of the first version that gives this hub rules, once there is one. */
   private long firstOwnEpoch = FOREVER;
 
-  /** Takes up what the docket has open, from the residuals of a checkpoint if there is one. */
+  /** Takes up what the pending set has open, from the residuals of a checkpoint if there is one. */
   public GlobalOwner(
       Plans plans,
-      Docket docket,
+      PendingInstances pending,
       Predicate<Rule> isMine,
       InstanceEvaluator evaluator,
       int lagEpochs,
       @Nullable ByteReader checkpoint) {
     this.plans = plans;
-    this.docket = docket;
+    this.pending = pending;
     this.isMine = isMine;
     this.evaluator = evaluator;
     this.blockEpochs = LAGS_A_BLOCK * lagEpochs;
-    docket.declareStart();
-    for (Page page : docket.pages()) {
-      start = page.key() == Page.START ? page : start;
+    pending.declareStart();
+    for (EpochInstances epochInstances : pending.pendingEpochs()) {
+      start = epochInstances.key() == EpochInstances.START ? epochInstances : start;
       forEachOpen(
-          page,
+          epochInstances,
           group -> {
-            if (page.key() != Page.START) {
-              group.declared(page);
+            if (epochInstances.key() != EpochInstances.START) {
+              group.declared(epochInstances);
             }
           });
     }
     if (checkpoint != null) {
       load(checkpoint);
     }
-    evaluator.advanceTo(docket.next() - 1);
+    evaluator.advanceTo(pending.next() - 1);
   }
 
   /**
@@ -100,21 +100,21 @@ public final class GlobalOwner {
   public boolean declare(long ended, boolean hasBegun) {
     followVersions(ended);
     // Even an instance that is true whatever happens is not judged before its own epoch is over.
-    if (start != null && (hasBegun || docket.next() > 0)) {
+    if (start != null && (hasBegun || pending.next() > 0)) {
       adopt(start);
       start = null;
     }
-    docket.skipTo(Math.min(firstOwnEpoch, ended + 1));
-    long last = Math.min(ended, docket.next() + MOST_EPOCHS_A_STEP);
-    while (docket.next() <= last && hasRoom()) {
-      Page page = docket.declareGlobal(docket.next());
-      if (page != null) {
-        adopt(page);
+    pending.skipTo(Math.min(firstOwnEpoch, ended + 1));
+    long last = Math.min(ended, pending.next() + MOST_EPOCHS_A_STEP);
+    while (pending.next() <= last && hasRoom()) {
+      EpochInstances epochInstances = pending.declareGlobal(pending.next());
+      if (epochInstances != null) {
+        adopt(epochInstances);
       }
     }
-    evaluator.advanceTo(docket.next() - 1);
+    evaluator.advanceTo(pending.next() - 1);
     askAhead();
-    return docket.next() <= ended && hasRoom();
+    return pending.next() <= ended && hasRoom();
   }
 
   /** Has some of the groups ask that have not yet. Returns whether any are left. */
@@ -135,7 +135,7 @@ public final class GlobalOwner {
     groups.values().forEach(evaluator::wake);
     evaluator.progress(Long.MAX_VALUE);
     groups.values().removeIf(each -> each.open == 0);
-    long floor = firstOwnEpoch == FOREVER ? FOREVER : plans.firstReadFrom(docket.next());
+    long floor = firstOwnEpoch == FOREVER ? FOREVER : plans.firstReadFrom(pending.next());
     for (GlobalInstances each : groups.values()) {
       floor = Math.min(floor, each.firstRead());
       if (each instanceof GlobalInstances.OnStart) {
@@ -148,11 +148,12 @@ public final class GlobalOwner {
   }
 
   private boolean hasRoom() {
-    return docket.openInstances() < MOST_OPEN_INSTANCES && docket.openEntries() < MOST_OPEN_EPOCHS;
+    return pending.openInstances() < MOST_OPEN_INSTANCES
+        && pending.openEntries() < MOST_OPEN_EPOCHS;
   }
 
   private void followVersions(long ended) {
-    long soon = Math.max(docket.next(), ended) + ASK_AHEAD_EPOCHS;
+    long soon = Math.max(pending.next(), ended) + ASK_AHEAD_EPOCHS;
     // Until a version is about to start, it is not worth waiting for its plan.
     int newest = plans.rulebook().inForceAt(plans.areReady() ? FOREVER : soon).number();
     while (versionsSeen < newest) {
@@ -167,8 +168,8 @@ public final class GlobalOwner {
 
   /** Makes the groups of the epochs that are about to end. */
   private void askAhead() {
-    long last = docket.next() + ASK_AHEAD_EPOCHS;
-    for (long epoch = Math.max(preparedThrough + 1, Math.max(docket.next(), firstOwnEpoch));
+    long last = pending.next() + ASK_AHEAD_EPOCHS;
+    for (long epoch = Math.max(preparedThrough + 1, Math.max(pending.next(), firstOwnEpoch));
         epoch <= last;
         epoch++) {
       Rulebook.Version version = plans.rulebook().inForceAt(epoch);
@@ -176,28 +177,28 @@ public final class GlobalOwner {
         return;
       }
       Plan plan = plans.version(version.number());
-      for (int number : docket.triggersAt(epoch).globalAt(epoch)) {
+      for (int number : pending.triggersAt(epoch).globalAt(epoch)) {
         groupOf(plan, number, epoch);
       }
       preparedThrough = epoch;
     }
   }
 
-  private void adopt(Page page) {
+  private void adopt(EpochInstances epochInstances) {
     forEachOpen(
-        page,
+        epochInstances,
         group -> {
-          group.declared(page);
+          group.declared(epochInstances);
           evaluator.wake(group);
         });
   }
 
-  private void forEachOpen(Page page, Consumer<GlobalInstances> visitor) {
-    Plan plan = plans.inForceAt(page.epoch());
-    int[] numbers = page.rules(0);
+  private void forEachOpen(EpochInstances epochInstances, Consumer<GlobalInstances> visitor) {
+    Plan plan = plans.inForceAt(epochInstances.epoch());
+    int[] numbers = epochInstances.rules(0);
     for (int slot = 0; slot < numbers.length; slot++) {
-      if (page.isOpen(0, slot)) {
-        visitor.accept(groupOf(plan, numbers[slot], page.epoch()));
+      if (epochInstances.isOpen(0, slot)) {
+        visitor.accept(groupOf(plan, numbers[slot], epochInstances.epoch()));
       }
     }
   }
@@ -219,9 +220,9 @@ public final class GlobalOwner {
     if (group == null) {
       group =
           onStart
-              ? new GlobalInstances.OnStart(plan, number, name.anchor, docket)
+              ? new GlobalInstances.OnStart(plan, number, name.anchor, pending)
               : new GlobalInstances.OnEpoch(
-                  plan, number, name.anchor, first + blockEpochs - 1, docket);
+                  plan, number, name.anchor, first + blockEpochs - 1, pending);
       groups.put(name, group);
       unopened.add(group);
     }
@@ -236,7 +237,7 @@ public final class GlobalOwner {
     while (in.hasMore()) {
       Plan plan = plans.version(in.readInt());
       var name = new Name(plan.version().number(), in.readInt(), plan.version().start());
-      Term residual = Residuals.load(plan, in);
+      CoreFormula residual = Residuals.load(plan, in);
       if (groups.get(name) instanceof GlobalInstances.OnStart instance) {
         instance.setResidual(0, residual);
       }

@@ -18,10 +18,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Knowledge;
 import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Reach;
-import obligo.monitor.logic.Term;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Obligation;
@@ -76,8 +76,8 @@ public final class InstanceEvaluator {
   private final TemplateCache templates = new TemplateCache();
   private final SubformulaPolicy subformulas;
   private final Obligations obligations;
-  private final Laggards laggards;
-  private final Shelf shelf;
+  private final LaggingNodes laggingNodes;
+  private final SpillStore spillStore;
   private final DependencyIndex byJoin = new DependencyIndex();
   private final Answers answers;
   private final Progression progression;
@@ -113,8 +113,8 @@ public final class InstanceEvaluator {
     subformulas = new SubformulaPolicy(tuning.subformulas());
     obligations =
         new Obligations(routes, plans.digests(), templates, subformulas, policy, this::wake);
-    laggards = new Laggards(routes, policy, tuning.lagEpochs());
-    shelf = new Shelf(laggards);
+    laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
+    spillStore = new SpillStore(laggingNodes);
     answers = new Answers(gaps, byJoin);
     gaps.onRestate(obligations::restated);
     progression = new Progression(tuning.lagEpochs());
@@ -185,10 +185,10 @@ public final class InstanceEvaluator {
   /**
    * Looks after the nodes that are far behind, and resumes what waited for them. Returns its work.
    */
-  public long resumeShelved(long budget, boolean hasRoom) {
-    laggards.step(now);
+  public long resumeSpilled(long budget, boolean hasRoom) {
+    laggingNodes.step(now);
     policy.setUrgent();
-    return shelf.isEmpty() ? 0 : shelf.resumeSome(this, budget, hasRoom);
+    return spillStore.isEmpty() ? 0 : spillStore.resumeSome(this, budget, hasRoom);
   }
 
   /** A running count of its work, in the units of {@code Monitor.workDone}. */
@@ -222,7 +222,7 @@ public final class InstanceEvaluator {
 
   /** Whether some instance waits for a node that is later than the promise allows. */
   public boolean awaitsALateNode() {
-    return !shelf.isEmpty()
+    return !spillStore.isEmpty()
         || obligations.queues().anyMatch(queue -> queue.isOwedBefore(now + 1 - Waits.LATE_EPOCHS));
   }
 
@@ -247,7 +247,7 @@ public final class InstanceEvaluator {
                       Arrays.stream(behind)
                           .filter(
                               node ->
-                                  each.group.mayBeShelved()
+                                  each.group.mayBeSpilled()
                                       && each.obligation.through(node) < FOREVER)
                           .forEach(
                               node ->
@@ -262,7 +262,7 @@ public final class InstanceEvaluator {
           waiting.forEach(group -> group.countWaits(watermark, late, byRule));
           waits.add(node, watermark, byRule);
         });
-    shelf.countWaits(late, waits);
+    spillStore.countWaits(late, waits);
     return waits;
   }
 
@@ -273,7 +273,7 @@ public final class InstanceEvaluator {
     if (epoch >= reviewedAt + REVIEW_EVERY_EPOCHS || openedSinceReview >= REVIEW_EVERY_GROUPS) {
       reviewedAt = epoch;
       openedSinceReview = 0;
-      laggards.review(obligations.queues(), epoch);
+      laggingNodes.review(obligations.queues(), epoch);
     }
   }
 
@@ -286,7 +286,8 @@ public final class InstanceEvaluator {
         if (subformulas.travels(rule.subformulas()[i])
             && !isCutShort(rule.subformulas()[i], group.anchor)) {
           NodeSet nodes = nodesOf(group, rule.subformulas()[i].join());
-          boolean anyLags = !laggards.isEmpty() && nodes.stream().anyMatch(laggards::contains);
+          boolean anyLags =
+              !laggingNodes.isEmpty() && nodes.stream().anyMatch(laggingNodes::contains);
           travelling |= anyLags || routes.isLocal(nodes) ? 0 : 1 << i;
         }
       }
@@ -384,13 +385,13 @@ public final class InstanceEvaluator {
   /** Rewrites an instance's residual by all that is known, and decides it if it can be. */
   void progressResidual(InstanceGroup group, int slot) {
 
-    Term left = progression.progress(group.residual(slot));
-    if (left instanceof Term.Truth truth) {
+    CoreFormula left = progression.progress(group.residual(slot));
+    if (left instanceof CoreFormula.Truth truth) {
       decide(
           group,
           slot,
           truth,
-          truth == Term.Truth.TRUE ? null : reasonFor(group, slot, group.anchor, truth));
+          truth == CoreFormula.Truth.TRUE ? null : reasonFor(group, slot, group.anchor, truth));
       return;
     }
     group.setResidual(slot, left);
@@ -400,16 +401,16 @@ public final class InstanceEvaluator {
     }
     // A slow node makes even an instance wait whose rule has gone.
     IntStream.Builder read = IntStream.builder();
-    Reach.probes(left, read);
-    int[] probes = read.build().toArray();
-    if (answeredThrough(probes) >= lastChance) {
+    Reach.queries(left, read);
+    int[] queries = read.build().toArray();
+    if (answeredThrough(queries) >= lastChance) {
       group.retire(slot, Reasons.RETIRED, this);
     } else {
-      await(group, probes, lastChance);
+      await(group, queries, lastChance);
     }
   }
 
-  void decide(InstanceGroup group, int slot, Term.Truth truth, @Nullable String reason) {
+  void decide(InstanceGroup group, int slot, CoreFormula.Truth truth, @Nullable String reason) {
     group.decide(slot, truth, reason);
     group.forget(slot);
   }
@@ -423,25 +424,29 @@ public final class InstanceEvaluator {
     return plans;
   }
 
-  /** The last epoch that all the nodes of these probes have answered for. */
-  long answeredThrough(int[] probes) {
+  /** The last epoch that all the nodes of these queries have answered for. */
+  long answeredThrough(int[] queries) {
     long through = FOREVER;
-    for (int probe : probes) {
-      through = Math.min(through, Progression.through(answers.witnesses(probe)));
+    for (int query : queries) {
+      through = Math.min(through, Progression.through(answers.nodeAnswers(query)));
     }
     return through;
   }
 
-  /** Has the group that is being progressed woken when these probes' nodes reach an epoch. */
-  void await(InstanceGroup group, int[] probes, long epoch) {
-    for (int probe : probes) {
-      await(group, probe, epoch);
+  /** Has the group that is being progressed woken when these queries' nodes reach an epoch. */
+  void await(InstanceGroup group, int[] queries, long epoch) {
+    for (int query : queries) {
+      await(group, query, epoch);
     }
   }
 
-  String reasonFor(InstanceGroup group, int slot, long epoch, Term.Truth truth) {
+  String reasonFor(InstanceGroup group, int slot, long epoch, CoreFormula.Truth truth) {
     return Reasons.of(
-        group.plan, requireNonNull(group.rules[slot]), answers, epoch, truth == Term.Truth.UNKNOWN);
+        group.plan,
+        requireNonNull(group.rules[slot]),
+        answers,
+        epoch,
+        truth == CoreFormula.Truth.UNKNOWN);
   }
 
   /** Adds work that progression did not count itself, in its units. */
@@ -461,11 +466,11 @@ public final class InstanceEvaluator {
   private void request(
       InstanceGroup group, Join join, Template template, NodeSet nodes, long from) {
     NodeSet near = nodes;
-    if (!laggards.isEmpty() && group.mayBeShelved() && template.formula() == null) {
+    if (!laggingNodes.isEmpty() && group.mayBeSpilled() && template.formula() == null) {
       long first = Math.max(from, Obligation.usualFrom(template, group.anchor));
-      NodeSet far = nodes.filter(node -> first > laggards.limitOf(node));
+      NodeSet far = nodes.filter(node -> first > laggingNodes.limitOf(node));
       if (far != null) {
-        shelf.park(obligations.park(group, join, template, far, from));
+        spillStore.park(obligations.park(group, join, template, far, from));
         near = nodes.filter(node -> !far.contains(node));
       }
     }
@@ -564,8 +569,8 @@ public final class InstanceEvaluator {
     }
   }
 
-  private void await(InstanceGroup group, int probe, long epoch) {
-    Join join = group.plan.probe(probe).join();
+  private void await(InstanceGroup group, int query, long epoch) {
+    Join join = group.plan.query(query).join();
     for (Dependency each = byJoin.first(join); each != null; each = each.nextOfJoin) {
       each.awaited = Math.min(each.awaited, epoch);
     }
@@ -578,7 +583,7 @@ public final class InstanceEvaluator {
       return;
     }
     for (int i = 0; i < progression.awaited(); i++) {
-      await(group, progression.awaitedProbe(i), progression.awaitedEpoch(i));
+      await(group, progression.awaitedQuery(i), progression.awaitedEpoch(i));
     }
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       if (each.awaited != Dependency.NOT_AWAITED) {
@@ -588,8 +593,8 @@ public final class InstanceEvaluator {
         obligations.release(each);
       }
     }
-    if (!shelf.isEmpty() || !laggards.isEmpty()) {
-      shelveIfStuck(group);
+    if (!spillStore.isEmpty() || !laggingNodes.isEmpty()) {
+      spillIfStuck(group);
     }
   }
 
@@ -611,8 +616,8 @@ public final class InstanceEvaluator {
   }
 
   /** Takes a group out of memory if nothing that it has asked can move it on. */
-  private void shelveIfStuck(InstanceGroup group) {
-    if (!group.mayBeShelved() || (group.queued != null && !group.queued.isEmpty())) {
+  private void spillIfStuck(InstanceGroup group) {
+    if (!group.mayBeSpilled() || (group.queued != null && !group.queued.isEmpty())) {
       return;
     }
     Map<NodeSet, Long> awaited = new LinkedHashMap<>();
@@ -625,18 +630,18 @@ public final class InstanceEvaluator {
         mayMoveOn = true;
       }
     }
-    NodeSet lagging = mayMoveOn ? laggardsOfOverfull(group) : null;
+    NodeSet lagging = mayMoveOn ? laggingNodesOfOverfull(group) : null;
     if (lagging != null) {
       awaited = Map.of(lagging, FOREVER);
     } else if (mayMoveOn || awaited.isEmpty()) {
       return;
     }
     close(group);
-    awaited.forEach((nodes, from) -> group.shelve(shelf, nodes, from));
+    awaited.forEach((nodes, from) -> group.spill(spillStore, nodes, from));
   }
 
   /** The lagging nodes of a group whose other nodes' matches have piled up, or else null. */
-  private @Nullable NodeSet laggardsOfOverfull(InstanceGroup group) {
+  private @Nullable NodeSet laggingNodesOfOverfull(InstanceGroup group) {
     long matches = 0;
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       matches += each.isReleased ? 0 : each.obligation.matchCount();
@@ -644,7 +649,8 @@ public final class InstanceEvaluator {
     for (Dependency each = group.dependencies;
         each != null && matches > MOST_MATCHES_WHILE_WAITING;
         each = each.nextOfGroup) {
-      NodeSet lagging = each.isReleased ? null : each.obligation.nodes().filter(laggards::contains);
+      NodeSet lagging =
+          each.isReleased ? null : each.obligation.nodes().filter(laggingNodes::contains);
       if (lagging != null) {
         return lagging;
       }

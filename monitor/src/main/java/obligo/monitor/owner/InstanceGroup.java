@@ -7,8 +7,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import obligo.language.Place;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Reach;
-import obligo.monitor.logic.Term;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
@@ -27,8 +27,8 @@ abstract class InstanceGroup {
   /** By slot; null once the instance is decided. */
   final @Nullable RulePlan[] rules;
 
-  /** By slot, the residuals that are no longer their rule's own term. Most groups have none. */
-  private @Nullable Term @Nullable [] residuals;
+  /** By slot, the residuals that are no longer their rule's own formula. Most groups have none. */
+  private @Nullable CoreFormula @Nullable [] residuals;
 
   @Nullable Dependency dependencies;
   int open;
@@ -56,22 +56,22 @@ abstract class InstanceGroup {
   abstract int nodeOf(Place place);
 
   /** Gives an instance its verdict. {@code reason} is null if it is met. */
-  abstract void decide(int slot, Term.Truth truth, @Nullable String reason);
+  abstract void decide(int slot, CoreFormula.Truth truth, @Nullable String reason);
 
   /** The numbers of the rules that an instance is judged for. */
   abstract List<Integer> ruleNumbers(int slot);
 
-  /** It has left the evaluator, for good or for the shelf. */
+  /** It has left the evaluator, for good or for the spill store. */
   void onClosed() {}
 
   /** Whether its owner can put it aside while it waits for a node that is far behind. */
-  boolean mayBeShelved() {
+  boolean mayBeSpilled() {
     return true;
   }
 
-  /** Puts it on the shelf until one of these nodes is near this epoch. It has been closed. */
-  void shelve(Shelf shelf, NodeSet nodes, long from) {
-    shelf.add(nodes, from, new Shelf.KeptGroup(this));
+  /** Puts it in the spill store until one of these nodes is near this epoch. It has been closed. */
+  void spill(SpillStore spillStore, NodeSet nodes, long from) {
+    spillStore.add(nodes, from, new SpillStore.KeptGroup(this));
   }
 
   /** How many later anchors its obligations must serve too. */
@@ -95,7 +95,7 @@ abstract class InstanceGroup {
 
   /** Ends an instance as undecided, since its rule has gone. */
   void retire(int slot, String reason, InstanceEvaluator evaluator) {
-    evaluator.decide(this, slot, Term.Truth.UNKNOWN, reason);
+    evaluator.decide(this, slot, CoreFormula.Truth.UNKNOWN, reason);
   }
 
   /** Counts the instances that wait for a node whose watermark is this, and is late before that. */
@@ -119,20 +119,21 @@ abstract class InstanceGroup {
   }
 
   /** What is left of an open instance. */
-  final Term residual(int slot) {
-    Term left = residuals == null ? null : residuals[slot];
-    return left == null ? requireNonNull(rules[slot]).term() : left;
+  final CoreFormula residual(int slot) {
+    CoreFormula left = residuals == null ? null : residuals[slot];
+    return left == null ? requireNonNull(rules[slot]).formula() : left;
   }
 
   final boolean isRewritten() {
     return residuals != null;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Progression returns the very term if it can only wait.
-  final void setResidual(int slot, Term left) {
+  @SuppressWarnings(
+      "ReferenceEquality") // Progression returns the very formula if it can only wait.
+  final void setResidual(int slot, CoreFormula left) {
     if (left != residual(slot)) {
       if (residuals == null) {
-        residuals = new Term[rules.length];
+        residuals = new CoreFormula[rules.length];
       }
       residuals[slot] = left;
     }

@@ -11,12 +11,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import obligo.model.Verdict;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.EpochSet;
-import obligo.monitor.logic.Sightings;
-import obligo.monitor.logic.Term;
-import obligo.monitor.logic.Witness;
+import obligo.monitor.logic.MatchSeries;
+import obligo.monitor.logic.NodeAnswer;
 import obligo.monitor.obligation.Status;
-import obligo.monitor.plan.AtomProbe;
+import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Subformula;
@@ -34,7 +34,7 @@ final class Reasons {
 
   private Reasons() {}
 
-  static Verdict verdictOf(Term.Truth truth) {
+  static Verdict verdictOf(CoreFormula.Truth truth) {
     return switch (truth) {
       case TRUE -> Verdict.MET;
       case FALSE -> Verdict.BROKEN;
@@ -47,32 +47,32 @@ final class Reasons {
     long last = plus(anchor, rule.reach().last());
     List<String> nodes = plan.version().ruleSet().topology().nodes();
     Set<String> parts = new LinkedHashSet<>();
-    for (int i = 0; i < rule.probes().length; i++) {
-      int id = rule.probes()[i];
-      if (!(plan.probe(id) instanceof AtomProbe probe)) {
-        Subformula part = (Subformula) plan.probe(id);
+    for (int i = 0; i < rule.queries().length; i++) {
+      int id = rule.queries()[i];
+      if (!(plan.query(id) instanceof AtomQuery query)) {
+        Subformula part = (Subformula) plan.query(id);
         describe(plan, part, answers.statusOf(part)).ifPresent(parts::add);
         continue;
       }
-      Witness[] witnesses = answers.witnesses(id);
+      NodeAnswer[] nodeAnswers = answers.nodeAnswers(id);
       List<String> found = new ArrayList<>();
-      for (Witness witness : witnesses) {
-        int node = ((Answers.Testimony) witness).node;
-        String name = node == Answers.Testimony.SEVERAL ? "a member" : nodes.get(node);
+      for (NodeAnswer nodeAnswer : nodeAnswers) {
+        int node = ((Answers.AnswerView) nodeAnswer).node;
+        String name = node == Answers.AnswerView.SEVERAL ? "a member" : nodes.get(node);
         // What a settler has trimmed looks like a gap too, so name gaps only where they matter.
         if (undecided
             && parts.size() <= MOST_ITEMS
-            && witness.gaps().meets(Math.max(0, first), last)) {
+            && nodeAnswer.gaps().meets(Math.max(0, first), last)) {
           parts.add(name + " has a gap or is closed");
         }
-        for (long epoch : epochs(witness.sightings(), probe, first, last)) {
-          found.add((witnesses.length > 1 ? name + " " : "") + offset(epoch, anchor));
+        for (long epoch : epochs(nodeAnswer.series(), query, first, last)) {
+          found.add((nodeAnswers.length > 1 ? name + " " : "") + offset(epoch, anchor));
         }
       }
       if (found.isEmpty()) {
-        absence(probe, rule.windows()[i], answers, anchor).ifPresent(parts::add);
+        absence(query, rule.windows()[i], answers, anchor).ifPresent(parts::add);
       } else {
-        parts.add(probe.name() + " at " + listed(found, ", "));
+        parts.add(query.name() + " at " + listed(found, ", "));
       }
     }
     return listed(new ArrayList<>(parts), "; ");
@@ -80,14 +80,14 @@ final class Reasons {
 
   /** Says that an atom was absent, but only of the epochs in its window that were answered for. */
   private static Optional<String> absence(
-      AtomProbe probe, RulePlan.Window read, Answers answers, long anchor) {
+      AtomQuery query, RulePlan.Window read, Answers answers, long anchor) {
     EpochSet window =
         EpochSet.of(Math.max(0, anchor + read.first()), plus(plus(anchor, read.last()), 1));
-    EpochSet answered = window.intersection(answers.answeredEpochs(probe.join()));
+    EpochSet answered = window.intersection(answers.answeredEpochs(query.join()));
     if (answered.isEmpty() && !window.isEmpty()) {
       return Optional.empty();
     }
-    String text = "no " + probe.name();
+    String text = "no " + query.name();
     if (!window.isEmpty() && answered.start(0) > window.start(0)) {
       text += " from " + offset(answered.start(0), anchor);
     }
@@ -102,8 +102,8 @@ final class Reasons {
       return Optional.empty();
     }
     String names =
-        Arrays.stream(part.body().probes())
-            .mapToObj(id -> ((AtomProbe) plan.probe(id)).name())
+        Arrays.stream(part.body().queries())
+            .mapToObj(id -> ((AtomQuery) plan.query(id)).name())
             .distinct()
             .collect(joining(", "));
     String outcome =
@@ -120,18 +120,18 @@ final class Reasons {
     return (epoch < anchor ? "" : "+") + (epoch - anchor);
   }
 
-  /** The epochs of the probe's events, or those from which its state was on. */
-  private static List<Long> epochs(Sightings sightings, AtomProbe probe, long first, long last) {
+  /** The epochs of the query's events, or those from which its state was on. */
+  private static List<Long> epochs(MatchSeries series, AtomQuery query, long first, long last) {
     List<Long> epochs = new ArrayList<>();
-    for (int i = 0; i < sightings.size(); i++) {
-      long epoch = sightings.epoch(i);
-      if (probe.index().ofState()) {
-        long end = i + 1 < sightings.size() ? sightings.epoch(i + 1) : FOREVER;
-        if (sightings.amount(i) == Sightings.ON && end > first && epoch <= last) {
+    for (int i = 0; i < series.size(); i++) {
+      long epoch = series.epoch(i);
+      if (query.index().ofState()) {
+        long end = i + 1 < series.size() ? series.epoch(i + 1) : FOREVER;
+        if (series.amount(i) == MatchSeries.ON && end > first && epoch <= last) {
           epochs.add(Math.max(epoch, first));
         }
       } else if (epoch >= first && epoch <= last) {
-        for (int times = Math.min(sightings.amount(i), MOST_ITEMS + 1); times > 0; times--) {
+        for (int times = Math.min(series.amount(i), MOST_ITEMS + 1); times > 0; times--) {
           epochs.add(epoch);
         }
       }

@@ -9,10 +9,10 @@ import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Event;
-import obligo.monitor.logic.Term;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.plan.Plans;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class SavedInstances {
   /** Takes the saved instances of one triggering event, with their residuals by slot. */
   interface Loader {
-    void accept(Page page, int entry, Event trigger, @Nullable Term[] residuals);
+    void accept(
+        EpochInstances epochInstances, int entry, Event trigger, @Nullable CoreFormula[] residuals);
   }
 
   /** Some milliseconds' worth. */
@@ -66,7 +67,7 @@ final class SavedInstances {
         sheets.subMap(Math.min(from, endEpoch), true, endEpoch, false).values()) {
       // A slice ends between two epochs, so that no group is written twice.
       if (visited >= GROUPS_A_SLICE) {
-        nextEpoch = sheet.page.epoch();
+        nextEpoch = sheet.epochInstances.epoch();
         break;
       }
       for (TriggerInstances each : sheet.all()) {
@@ -85,7 +86,7 @@ final class SavedInstances {
     floor = Math.min(floor, old.firstRead());
     out.writeBool(true);
     out.writeVarint(old.anchor);
-    out.writeVarint(old.sheet.page.index(old.entry));
+    out.writeVarint(old.sheet.epochInstances.index(old.entry));
     events.writeEvent(old.trigger, out);
     out.writeVarint(old.rules.length);
     for (int slot = 0; slot < old.rules.length; slot++) {
@@ -103,20 +104,21 @@ final class SavedInstances {
     return floor;
   }
 
-  /** Reads the groups of a checkpoint, and gives those that the docket still has open. */
-  static void load(ByteReader in, Docket docket, Plans plans, BatchBytes events, Loader loader) {
+  /** Reads the groups of a checkpoint, and gives those that the pending set still has open. */
+  static void load(
+      ByteReader in, PendingInstances pending, Plans plans, BatchBytes events, Loader loader) {
     while (in.readBool()) {
       long epoch = in.readVarint();
       int index = in.readInt();
       Event trigger = events.readEvent(in);
-      @Nullable Term[] residuals = new Term[in.readCount()];
+      @Nullable CoreFormula[] residuals = new CoreFormula[in.readCount()];
       for (int slot = 0; slot < residuals.length; slot++) {
         residuals[slot] = in.readBool() ? Residuals.load(plans.inForceAt(epoch), in) : null;
       }
-      Page page = docket.page(epoch);
-      int entry = page == null ? -1 : entryOf(page, index);
-      if (page != null && entry >= 0 && page.isOpen(entry)) {
-        loader.accept(page, entry, trigger, residuals);
+      EpochInstances epochInstances = pending.epochInstances(epoch);
+      int entry = epochInstances == null ? -1 : entryOf(epochInstances, index);
+      if (epochInstances != null && entry >= 0 && epochInstances.isOpen(entry)) {
+        loader.accept(epochInstances, entry, trigger, residuals);
       }
     }
   }
@@ -134,17 +136,17 @@ final class SavedInstances {
     return !group.hasTravellingParts();
   }
 
-  private static int entryOf(Page page, int index) {
+  private static int entryOf(EpochInstances epochInstances, int index) {
     int low = 0;
-    int high = page.size() - 1;
+    int high = epochInstances.size() - 1;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (page.index(middle) < index) {
+      if (epochInstances.index(middle) < index) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return page.index(low) == index ? low : -1;
+    return epochInstances.index(low) == index ? low : -1;
   }
 }

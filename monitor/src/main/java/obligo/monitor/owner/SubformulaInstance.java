@@ -4,7 +4,7 @@ import static obligo.model.Epochs.FOREVER;
 
 import java.util.List;
 import obligo.language.Place;
-import obligo.monitor.logic.Term;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.plan.Plan;
@@ -34,7 +34,7 @@ final class SubformulaInstance extends InstanceGroup {
   }
 
   @Override
-  void decide(int slot, Term.Truth truth, @Nullable String reason) {
+  void decide(int slot, CoreFormula.Truth truth, @Nullable String reason) {
     asked.setStatus(
         switch (truth) {
           case TRUE -> Status.TRUE;
@@ -57,7 +57,7 @@ final class SubformulaInstance extends InstanceGroup {
 
   /** Its owner sends none to nodes that it knows to be far behind. */
   @Override
-  boolean mayBeShelved() {
+  boolean mayBeSpilled() {
     return false;
   }
 

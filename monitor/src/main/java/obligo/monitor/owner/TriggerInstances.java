@@ -4,12 +4,15 @@ import java.util.List;
 import obligo.language.Place;
 import obligo.model.Event;
 import obligo.model.Evidence;
-import obligo.monitor.logic.Term;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.RulePlan;
 import org.jspecify.annotations.Nullable;
 
-/** The open instances of one triggering event. Their slots are those of its entry in the docket. */
+/**
+ * The open instances of one triggering event. Their slots are those of its entry in the pending
+ * set.
+ */
 final class TriggerInstances extends InstanceGroup {
   final EventOwner.Sheet sheet;
   final int entry;
@@ -19,7 +22,7 @@ final class TriggerInstances extends InstanceGroup {
   boolean isCheckpointed;
 
   TriggerInstances(EventOwner.Sheet sheet, int entry, Event trigger, @Nullable RulePlan[] rules) {
-    super(sheet.plan, sheet.page.epoch(), sheet.plan.bindingsOf(trigger), rules);
+    super(sheet.plan, sheet.epochInstances.epoch(), sheet.plan.bindingsOf(trigger), rules);
     this.sheet = sheet;
     this.entry = entry;
     this.trigger = trigger;
@@ -33,11 +36,11 @@ final class TriggerInstances extends InstanceGroup {
   }
 
   @Override
-  void decide(int slot, Term.Truth truth, @Nullable String reason) {
+  void decide(int slot, CoreFormula.Truth truth, @Nullable String reason) {
     sheet
         .owner()
         .decide(
-            sheet.page,
+            sheet.epochInstances,
             entry,
             slot,
             Reasons.verdictOf(truth),
@@ -46,10 +49,10 @@ final class TriggerInstances extends InstanceGroup {
 
   @Override
   List<Integer> ruleNumbers(int slot) {
-    return List.of(sheet.page.rule(entry, slot));
+    return List.of(sheet.epochInstances.rule(entry, slot));
   }
 
-  /** One that a checkpoint holds stays on its sheet while it is shelved, to be saved again. */
+  /** One that a checkpoint holds stays on its sheet while it is spilled, to be saved again. */
   @Override
   void onClosed() {
     if (open == 0 || !isCheckpointed) {
@@ -58,11 +61,11 @@ final class TriggerInstances extends InstanceGroup {
   }
 
   @Override
-  void shelve(Shelf shelf, NodeSet nodes, long from) {
+  void spill(SpillStore spillStore, NodeSet nodes, long from) {
     if (isCheckpointed) {
-      super.shelve(shelf, nodes, from);
+      super.spill(spillStore, nodes, from);
     } else {
-      sheet.owner().shelve(this, shelf.itemsAt(nodes, from));
+      sheet.owner().spill(this, spillStore.itemsAt(nodes, from));
     }
   }
 
@@ -70,7 +73,7 @@ final class TriggerInstances extends InstanceGroup {
   boolean hasTravellingParts() {
     for (int slot = 0; slot < rules.length; slot++) {
       if (rules[slot] != null
-          && !rules[slot].equals(plan.rules().get(sheet.page.rule(entry, slot)))) {
+          && !rules[slot].equals(plan.rules().get(sheet.epochInstances.rule(entry, slot)))) {
         return true;
       }
     }

@@ -2,9 +2,9 @@ package obligo.monitor.plan;
 
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
-import static obligo.monitor.logic.Terms.and;
-import static obligo.monitor.logic.Terms.not;
-import static obligo.monitor.logic.Terms.or;
+import static obligo.monitor.logic.Formulas.and;
+import static obligo.monitor.logic.Formulas.not;
+import static obligo.monitor.logic.Formulas.or;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,14 +12,14 @@ import java.util.function.LongFunction;
 import obligo.language.Comparison;
 import obligo.language.Formula;
 import obligo.language.Window;
+import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.logic.CoreFormula.Count;
+import obligo.monitor.logic.CoreFormula.Truth;
+import obligo.monitor.logic.Formulas;
 import obligo.monitor.logic.Operands;
-import obligo.monitor.logic.Term;
-import obligo.monitor.logic.Term.Count;
-import obligo.monitor.logic.Term.Truth;
-import obligo.monitor.logic.Terms;
 
 /**
- * Rewrites one formula in the core language. In the result, a probe's number is that of an atom.
+ * Rewrites one formula in the core language. In the result, a query's number is that of an atom.
  */
 final class Lowering {
   private final List<Formula.Atom> atoms = new ArrayList<>();
@@ -28,15 +28,15 @@ final class Lowering {
     return atoms.get(number);
   }
 
-  Term lower(Formula formula) {
+  CoreFormula lower(Formula formula) {
     return switch (formula) {
       case Formula.EventAtom atom -> new Count(number(atom), 0, 0, 1);
-      case Formula.StateAtom atom -> new Term.Nodes(number(atom), true, 0, 1);
+      case Formula.StateAtom atom -> new CoreFormula.Nodes(number(atom), true, 0, 1);
       case Formula.Nodes(var atom, var comparison, long bound) ->
           compare(
               comparison,
               bound,
-              n -> new Term.Nodes(number(atom), atom instanceof Formula.StateAtom, 0, n));
+              n -> new CoreFormula.Nodes(number(atom), atom instanceof Formula.StateAtom, 0, n));
       case Formula.Count(var window, var atom, var comparison, long bound) ->
           compare(comparison, bound, n -> new Count(number(atom), window.from(), window.to(), n));
       case Formula.Not(var operand) -> not(lower(operand));
@@ -51,15 +51,16 @@ final class Lowering {
       case Formula.Until(var hold, var window, var goal) -> until(lower(hold), window, lower(goal));
       case Formula.Since(var hold, var window, var goal) -> since(lower(hold), window, lower(goal));
       case Formula.Unless(var hold, var goal) ->
-          new Term.Unless(new Operands(lower(hold), lower(goal)), 0);
+          new CoreFormula.Unless(new Operands(lower(hold), lower(goal)), 0);
     };
   }
 
   /** Every comparison is made of "at least", and Kleene logic gives it the same three values. */
-  private static Term compare(Comparison comparison, long bound, LongFunction<Term> claim) {
+  private static CoreFormula compare(
+      Comparison comparison, long bound, LongFunction<CoreFormula> literal) {
     long clamped = Math.clamp(bound, -1, FOREVER);
-    Term reached = clamped <= 0 ? Truth.TRUE : claim.apply(clamped);
-    Term passed = clamped < 0 ? Truth.TRUE : claim.apply(clamped + 1);
+    CoreFormula reached = clamped <= 0 ? Truth.TRUE : literal.apply(clamped);
+    CoreFormula passed = clamped < 0 ? Truth.TRUE : literal.apply(clamped + 1);
     return switch (comparison) {
       case AT_LEAST -> reached;
       case GREATER -> passed;
@@ -70,36 +71,38 @@ final class Lowering {
     };
   }
 
-  private static Term always(Window window, Term operand) {
+  private static CoreFormula always(Window window, CoreFormula operand) {
     return not(eventually(window, not(operand)));
   }
 
-  /** "Eventually some event" is a count, which needs only the first sighting and no timeline. */
-  private static Term eventually(Window window, Term operand) {
+  /** "Eventually some event" is a count, which needs only the first match and no timeline. */
+  private static CoreFormula eventually(Window window, CoreFormula operand) {
     return switch (operand) {
-      case Term _ when window.from() == window.to() -> Terms.later(operand, window.from());
-      case Term.Or(var terms) -> or(terms.stream().map(term -> eventually(window, term)).toList());
+      case CoreFormula _ when window.from() == window.to() ->
+          Formulas.later(operand, window.from());
+      case CoreFormula.Or(var cores) ->
+          or(cores.stream().map(core -> eventually(window, core)).toList());
       case Count(int atom, long from, long to, long least) when least == 1 ->
           new Count(atom, from + window.from(), plus(to, window.to()), 1);
       default -> until(Truth.TRUE, window, operand);
     };
   }
 
-  private static Term once(Window window, Term operand) {
+  private static CoreFormula once(Window window, CoreFormula operand) {
     return switch (operand) {
-      case Term.Or(var terms) -> or(terms.stream().map(term -> once(window, term)).toList());
+      case CoreFormula.Or(var cores) -> or(cores.stream().map(core -> once(window, core)).toList());
       case Count(int atom, long from, long to, long least) when least == 1 && to <= 0 ->
           new Count(atom, from - window.to(), to - window.from(), 1);
       default -> since(Truth.TRUE, window, operand);
     };
   }
 
-  private static Term until(Term hold, Window window, Term goal) {
-    return new Term.Until(new Operands(hold, goal), 0, window.from(), window.to());
+  private static CoreFormula until(CoreFormula hold, Window window, CoreFormula goal) {
+    return new CoreFormula.Until(new Operands(hold, goal), 0, window.from(), window.to());
   }
 
-  private static Term since(Term hold, Window window, Term goal) {
-    return new Term.Since(new Operands(hold, goal), 0, window.from(), window.to());
+  private static CoreFormula since(CoreFormula hold, Window window, CoreFormula goal) {
+    return new CoreFormula.Since(new Operands(hold, goal), 0, window.from(), window.to());
   }
 
   private int number(Formula.Atom atom) {

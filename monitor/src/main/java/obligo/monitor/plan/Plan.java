@@ -18,9 +18,9 @@ import obligo.model.Event;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.FieldType;
+import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.logic.Formulas;
 import obligo.monitor.logic.Operands;
-import obligo.monitor.logic.Term;
-import obligo.monitor.logic.Terms;
 
 /** One version of the rules, compiled. Any thread may use it. */
 public final class Plan {
@@ -32,7 +32,7 @@ public final class Plan {
   private final Version version;
   private final Digests digests;
   private final List<RulePlan> rules;
-  private final Probe[] probes;
+  private final Query[] queries;
   private final List<Index> indexes;
   private final Map<Index, Integer> indexNumbers = new HashMap<>();
   private final int joins;
@@ -49,7 +49,7 @@ public final class Plan {
       Version version,
       Digests digests,
       List<RulePlan> rules,
-      List<Probe> probes,
+      List<Query> queries,
       List<Index> indexes,
       int joins,
       Map<Operands, Integer> operandIds,
@@ -57,7 +57,7 @@ public final class Plan {
     this.version = version;
     this.digests = digests;
     this.rules = List.copyOf(rules);
-    this.probes = probes.toArray(Probe[]::new);
+    this.queries = queries.toArray(Query[]::new);
     this.indexes = indexes;
     this.joins = joins;
     this.operands = List.copyOf(operandIds.keySet());
@@ -82,12 +82,12 @@ public final class Plan {
     return version.ruleSet().rules().get(rule);
   }
 
-  public int probes() {
-    return probes.length;
+  public int queries() {
+    return queries.length;
   }
 
-  public Probe probe(int number) {
-    return probes[number];
+  public Query query(int number) {
+    return queries[number];
   }
 
   public List<Index> indexes() {
@@ -148,21 +148,21 @@ public final class Plan {
             .filter(i -> (variant.travelling >> i & 1) == 1)
             .mapToObj(i -> all[i])
             .toList();
-    return requests.compile(withPlaceholders(variant.rule.term(), parts), true, parts);
+    return requests.compile(withPlaceholders(variant.rule.formula(), parts), true, parts);
   }
 
-  private static Term withPlaceholders(Term term, List<Subformula> parts) {
+  private static CoreFormula withPlaceholders(CoreFormula formula, List<Subformula> parts) {
     for (Subformula part : parts) {
-      if (part.body().term().equals(term)) {
+      if (part.body().formula().equals(formula)) {
         return part.placeholder();
       }
     }
-    return switch (term) {
-      case Term.And(var all) ->
-          Terms.and(all.stream().map(it -> withPlaceholders(it, parts)).toList());
-      case Term.Or(var any) ->
-          Terms.or(any.stream().map(it -> withPlaceholders(it, parts)).toList());
-      default -> term;
+    return switch (formula) {
+      case CoreFormula.And(var all) ->
+          Formulas.and(all.stream().map(it -> withPlaceholders(it, parts)).toList());
+      case CoreFormula.Or(var any) ->
+          Formulas.or(any.stream().map(it -> withPlaceholders(it, parts)).toList());
+      default -> formula;
     };
   }
 

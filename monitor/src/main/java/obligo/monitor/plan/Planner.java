@@ -19,10 +19,10 @@ import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
 import obligo.model.EventType;
 import obligo.model.Field;
+import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.logic.Formulas;
 import obligo.monitor.logic.Operands;
 import obligo.monitor.logic.Reach;
-import obligo.monitor.logic.Term;
-import obligo.monitor.logic.Terms;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles one version of the rules. */
@@ -42,36 +42,36 @@ final class Planner {
 
   private final Version version;
   private final Digests digests;
-  private final ProbeTable table;
+  private final QueryTable table;
   private final Map<Operands, Integer> operandIds = new LinkedHashMap<>();
   private final List<Operands> operands = new ArrayList<>();
-  private final Map<Term, Subformula> subformulas = new LinkedHashMap<>();
-  private final List<AtomProbe> atoms;
+  private final Map<CoreFormula, Subformula> subformulas = new LinkedHashMap<>();
+  private final List<AtomQuery> atoms;
   private final Requests requests;
-  private final Map<Shape, Term> terms = new LinkedHashMap<>();
+  private final Map<Shape, CoreFormula> cores = new LinkedHashMap<>();
 
   Planner(Version version, Digests digests, Function<Index.Definition, Index> sharedIndexes) {
     this.version = version;
     this.digests = digests;
-    table = new ProbeTable(version.ruleSet().rules(), digests);
-    version.ruleSet().rules().forEach(rule -> terms.computeIfAbsent(shapeOf(rule), this::lower));
+    table = new QueryTable(version.ruleSet().rules(), digests);
+    version.ruleSet().rules().forEach(rule -> cores.computeIfAbsent(shapeOf(rule), this::lower));
     atoms = table.compile(sharedIndexes);
     requests = new Requests(version.number(), atoms, table.indexes());
   }
 
   Plan plan() {
     Map<Shape, RulePlan> compiled = new HashMap<>();
-    terms.forEach((shape, term) -> compiled.put(shape, compile(shape.trigger, term)));
+    cores.forEach((shape, core) -> compiled.put(shape, compile(shape.trigger, core)));
     List<RulePlan> rules = new ArrayList<>();
     for (Rule rule : version.ruleSet().rules()) {
       RulePlan plan = requireNonNull(compiled.get(shapeOf(rule)));
       Arrays.stream(plan.subformulas()).forEach(part -> part.rules().add(rules.size()));
       rules.add(plan);
     }
-    List<Probe> probes = new ArrayList<>(atoms);
-    probes.addAll(subformulas.values());
+    List<Query> queries = new ArrayList<>(atoms);
+    queries.addAll(subformulas.values());
     return new Plan(
-        version, digests, rules, probes, table.indexes(), table.joins(), operandIds, requests);
+        version, digests, rules, queries, table.indexes(), table.joins(), operandIds, requests);
   }
 
   private static Shape shapeOf(Rule rule) {
@@ -79,36 +79,38 @@ final class Planner {
     return new Shape(trigger, rule.formula());
   }
 
-  private Term lower(Shape shape) {
+  private CoreFormula lower(Shape shape) {
     Lowering lowering = new Lowering();
-    Term term = withProbes(lowering.lower(shape.formula), lowering, shape.trigger);
-    Reads.of(term).forEach(table::note);
-    return term;
+    CoreFormula core = withQueries(lowering.lower(shape.formula), lowering, shape.trigger);
+    Reads.of(core).forEach(table::note);
+    return core;
   }
 
-  /** Puts the number of a probe in the place of each atom's. */
-  private Term withProbes(Term term, Lowering lowering, @Nullable EventType trigger) {
+  /** Puts the number of a query in the place of each atom's. */
+  private CoreFormula withQueries(
+      CoreFormula core, Lowering lowering, @Nullable EventType trigger) {
     UnaryOperator<Operands> inside =
         sides ->
             shared(
                 new Operands(
-                    withProbes(sides.hold(), lowering, trigger),
-                    withProbes(sides.goal(), lowering, trigger)));
-    return Terms.mapClaims(
-        term,
-        claim ->
-            switch (claim) {
-              case Term.Count(int atom, long from, long to, long least) ->
-                  new Term.Count(
+                    withQueries(sides.hold(), lowering, trigger),
+                    withQueries(sides.goal(), lowering, trigger)));
+    return Formulas.mapLiterals(
+        core,
+        literal ->
+            switch (literal) {
+              case CoreFormula.Count(int atom, long from, long to, long least) ->
+                  new CoreFormula.Count(
                       table.number(trigger, lowering.atom(atom), false), from, to, least);
-              case Term.Nodes(int atom, boolean ofState, long at, long least) ->
-                  new Term.Nodes(
+              case CoreFormula.Nodes(int atom, boolean ofState, long at, long least) ->
+                  new CoreFormula.Nodes(
                       table.number(trigger, lowering.atom(atom), true), ofState, at, least);
-              case Term.Until(var sides, long at, long from, long to) ->
-                  new Term.Until(inside.apply(sides), at, from, to);
-              case Term.Unless(var sides, long at) -> new Term.Unless(inside.apply(sides), at);
-              case Term.Since(var sides, long at, long from, long to) ->
-                  new Term.Since(inside.apply(sides), at, from, to);
+              case CoreFormula.Until(var sides, long at, long from, long to) ->
+                  new CoreFormula.Until(inside.apply(sides), at, from, to);
+              case CoreFormula.Unless(var sides, long at) ->
+                  new CoreFormula.Unless(inside.apply(sides), at);
+              case CoreFormula.Since(var sides, long at, long from, long to) ->
+                  new CoreFormula.Since(inside.apply(sides), at, from, to);
             });
   }
 
@@ -120,10 +122,10 @@ final class Planner {
     return operands.get(id);
   }
 
-  private RulePlan compile(@Nullable EventType trigger, Term term) {
-    List<Term> parts = new ArrayList<>();
-    if (trigger != null && Reach.of(term).last() <= LONGEST_TRAVELLING_RULE) {
-      findParts(term, parts);
+  private RulePlan compile(@Nullable EventType trigger, CoreFormula core) {
+    List<CoreFormula> parts = new ArrayList<>();
+    if (trigger != null && Reach.of(core).last() <= LONGEST_TRAVELLING_RULE) {
+      findParts(core, parts);
     }
     List<Subformula> travelling =
         parts.stream()
@@ -131,29 +133,29 @@ final class Planner {
             .limit(MOST_SUBFORMULAS)
             .map(part -> subformula(requireNonNull(trigger), part))
             .toList();
-    return requests.compile(term, trigger != null, travelling);
+    return requests.compile(core, trigger != null, travelling);
   }
 
   /** Finds the largest parts that are judged in the instance's epoch and read one other place. */
-  private void findParts(Term term, List<Term> parts) {
-    List<Place> places = atomsOf(term).map(probe -> probe.atom().place()).distinct().toList();
+  private void findParts(CoreFormula core, List<CoreFormula> parts) {
+    List<Place> places = atomsOf(core).map(query -> query.atom().place()).distinct().toList();
     if (places.size() == 1 && !(places.getFirst() instanceof Place.Here)) {
-      parts.add(term);
-    } else if (term instanceof Term.And(var all)) {
+      parts.add(core);
+    } else if (core instanceof CoreFormula.And(var all)) {
       all.forEach(each -> findParts(each, parts));
-    } else if (term instanceof Term.Or(var any)) {
+    } else if (core instanceof CoreFormula.Or(var any)) {
       any.forEach(each -> findParts(each, parts));
     }
   }
 
-  private Subformula subformula(EventType trigger, Term term) {
-    Subformula known = subformulas.get(term);
+  private Subformula subformula(EventType trigger, CoreFormula core) {
+    Subformula known = subformulas.get(core);
     if (known != null) {
       return known;
     }
     List<Field> bound =
-        atomsOf(term)
-            .flatMap(probe -> probe.atom().tests().stream())
+        atomsOf(core)
+            .flatMap(query -> query.atom().tests().stream())
             .flatMap(
                 test ->
                     test instanceof FieldTest.Bound it
@@ -165,16 +167,16 @@ final class Planner {
         new Subformula(
             atoms.size() + subformulas.size(),
             version.number(),
-            requests.compile(term, true, List.of()),
+            requests.compile(core, true, List.of()),
             trigger,
             bound,
-            table.privateJoin(trigger, atomsOf(term).findFirst().orElseThrow().atom()),
-            Reads.of(term).stream().anyMatch(read -> read.least() >= HIGH_COUNT));
-    subformulas.put(term, part);
+            table.privateJoin(trigger, atomsOf(core).findFirst().orElseThrow().atom()),
+            Reads.of(core).stream().anyMatch(read -> read.least() >= HIGH_COUNT));
+    subformulas.put(core, part);
     return part;
   }
 
-  private Stream<AtomProbe> atomsOf(Term term) {
-    return Reads.of(term).stream().map(read -> atoms.get(read.probe()));
+  private Stream<AtomQuery> atomsOf(CoreFormula core) {
+    return Reads.of(core).stream().map(read -> atoms.get(read.query()));
   }
 }

@@ -21,7 +21,7 @@ import obligo.verdicts.Proposal;
 /** The plans of a rulebook's versions. Each is compiled when it is first needed. */
 public final class Plans {
   private final Consumer<Runnable> spare;
-  private final Plannings plannings;
+  private final PlanCache planCache;
   private final Int2ObjectMap<Plan> byVersion = new Int2ObjectOpenHashMap<>();
   private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
   private final List<Plan> compiled = new ArrayList<>();
@@ -33,13 +33,13 @@ public final class Plans {
 
   /** Plans that are only looked at, and never run against another process. */
   public Plans(Rulebook rulebook) {
-    this(rulebook, new Plannings(0), Runnable::run);
+    this(rulebook, new PlanCache(0), Runnable::run);
   }
 
   /** Versions that it learns of later are compiled by {@code spare}, to be ready at their start. */
-  public Plans(Rulebook rulebook, Plannings plannings, Consumer<Runnable> spare) {
+  public Plans(Rulebook rulebook, PlanCache planCache, Consumer<Runnable> spare) {
     this.rulebook = rulebook;
-    this.plannings = plannings;
+    this.planCache = planCache;
     this.spare = spare;
     newest = planning(rulebook.version());
     version(rulebook.version());
@@ -93,11 +93,11 @@ public final class Plans {
 
   /** See {@link NodeSet#singletons}. */
   public NodeSet[] singletons(int nodes) {
-    return plannings.singletons(nodes);
+    return planCache.singletons(nodes);
   }
 
   public Digests digests() {
-    return plannings.digests();
+    return planCache.digests();
   }
 
   /** The plans compiled so far. The list only grows. */
@@ -166,6 +166,6 @@ public final class Plans {
   }
 
   private Deferred<Plan> planning(int number) {
-    return plannings.of(rulebook.version(number));
+    return planCache.of(rulebook.version(number));
   }
 }

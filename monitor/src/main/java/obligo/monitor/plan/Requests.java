@@ -8,11 +8,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Reach;
-import obligo.monitor.logic.Term;
 
 /**
- * Works out what a term must ask of each join. Windows are rounded outwards to a few lengths, so
+ * Works out what a formula must ask of each join. Windows are rounded outwards to a few lengths, so
  * that thousands of rules with their own deadlines come to a few dozen templates, and naming a
  * template costs a few bits.
  */
@@ -29,41 +29,42 @@ final class Requests {
   private static final long LATEST_DUE = 32;
 
   private final int version;
-  private final List<? extends Probe> probes;
+  private final List<? extends Query> queries;
   private final Comparator<Index> order;
 
   /** For each join and index, the furthest that any rule reads. Rounding goes no further. */
-  private final Map<List<Object>, AtomProbe.Use> hulls = new HashMap<>();
+  private final Map<List<Object>, AtomQuery.Use> hulls = new HashMap<>();
 
   private final Map<Template, Template> interned = new HashMap<>();
 
-  Requests(int version, List<AtomProbe> probes, List<Index> indexes) {
+  Requests(int version, List<AtomQuery> queries, List<Index> indexes) {
     this.version = version;
-    this.probes = probes;
+    this.queries = queries;
     this.order = Comparator.comparingInt(indexes::indexOf);
-    probes.forEach(probe -> hulls.merge(hullName(probe), probe.use(), AtomProbe.Use::merge));
+    queries.forEach(query -> hulls.merge(hullName(query), query.use(), AtomQuery.Use::merge));
   }
 
   /** {@code triggered} is false for a rule of {@code on epoch} or {@code on start}. */
-  synchronized RulePlan compile(Term term, boolean triggered, List<Subformula> subformulas) {
-    Reach reach = Reach.of(term);
+  synchronized RulePlan compile(
+      CoreFormula formula, boolean triggered, List<Subformula> subformulas) {
+    Reach reach = Reach.of(formula);
     Map<Join, Template> byJoin = new LinkedHashMap<>();
     Map<Integer, RulePlan.Window> windows = new LinkedHashMap<>();
-    for (Reads.Read read : Reads.of(term)) {
+    for (Reads.Read read : Reads.of(formula)) {
       windows.merge(
-          read.probe(), new RulePlan.Window(read.first(), read.last()), RulePlan.Window::hull);
-      if (read.probe() < probes.size()) {
-        AtomProbe probe = (AtomProbe) probes.get(read.probe());
-        Template one = template(read, probe, reach, triggered);
-        byJoin.merge(probe.join(), one, (before, next) -> before.merge(next, order));
+          read.query(), new RulePlan.Window(read.first(), read.last()), RulePlan.Window::hull);
+      if (read.query() < queries.size()) {
+        AtomQuery query = (AtomQuery) queries.get(read.query());
+        Template one = template(read, query, reach, triggered);
+        byJoin.merge(query.join(), one, (before, next) -> before.merge(next, order));
       } else {
         subformulas.stream()
-            .filter(part -> part.id() == read.probe())
+            .filter(part -> part.id() == read.query())
             .forEach(part -> byJoin.put(part.join(), part.template()));
       }
     }
     return new RulePlan(
-        term,
+        formula,
         reach,
         windows.keySet().stream().mapToInt(Integer::intValue).toArray(),
         windows.values().toArray(RulePlan.Window[]::new),
@@ -76,8 +77,8 @@ final class Requests {
         subformulas.toArray(Subformula[]::new));
   }
 
-  private Template template(Reads.Read read, AtomProbe probe, Reach reach, boolean triggered) {
-    AtomProbe.Use hull = requireNonNull(hulls.get(hullName(probe)));
+  private Template template(Reads.Read read, AtomQuery query, Reach reach, boolean triggered) {
+    AtomQuery.Use hull = requireNonNull(hulls.get(hullName(query)));
     long first =
         read.first() < 0 ? Math.max(-roundedUp(-read.first()), hull.first()) : read.first();
     long last = read.last() > 0 ? Math.min(roundedUp(read.last()), hull.last()) : read.last();
@@ -85,15 +86,15 @@ final class Requests {
     boolean canCount =
         triggered
             && read.outermost()
-            && probe.fields() == 0
-            && !probe.index().ofState()
+            && query.fields() == 0
+            && !query.index().ofState()
             && !(read.first() < 0 && read.last() > 0);
     long enough = read.byNode() ? 1 : read.least();
     int limit = canCount && enough <= HIGHEST_LIMIT ? (int) enough : 0;
-    NodeSet named = probe.join().named();
+    NodeSet named = query.join().named();
     boolean atGroup = named != null && named.size() > 1;
     var selector =
-        new Selector(probe.index(), first, last, limit, probe.fields(), read.byNode() && atGroup);
+        new Selector(query.index(), first, last, limit, query.fields(), read.byNode() && atGroup);
     // A rule with no deadline may be removed in any epoch, and then needs to know of silence.
     long due = reach.bounded() ? Math.min(read.due(), read.first() + LATEST_DUE) : read.first();
     long rounded = due > 0 ? Long.highestOneBit(due) : due < 0 ? first : 0;
@@ -104,7 +105,7 @@ final class Requests {
     return epochs > LONGEST_ROUNDED ? epochs : Math.max(4, HashCommon.nextPowerOfTwo(epochs));
   }
 
-  private static List<Object> hullName(AtomProbe probe) {
-    return List.of(probe.join(), probe.index());
+  private static List<Object> hullName(AtomQuery query) {
+    return List.of(query.join(), query.index());
   }
 }

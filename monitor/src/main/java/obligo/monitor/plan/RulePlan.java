@@ -1,21 +1,21 @@
 package obligo.monitor.plan;
 
 import java.util.Arrays;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Reach;
-import obligo.monitor.logic.Term;
 
 /**
  * A formula, compiled. All rules with one formula and one type of trigger share it.
  *
- * @param probes the numbers of the probes that the term reads
+ * @param queries the numbers of the queries that the formula reads
  * @param windows for each of those, the epochs in which it is read
- * @param requests what must be asked for the term to be judged, one for each join
- * @param subformulas the parts of the term that may travel whole instead
+ * @param requests what must be asked for the formula to be judged, one for each join
+ * @param subformulas the parts of the formula that may travel whole instead
  */
 public record RulePlan(
-    Term term,
+    CoreFormula formula,
     Reach reach,
-    int[] probes,
+    int[] queries,
     Window[] windows,
     Request[] requests,
     Subformula[] subformulas) {
@@ -36,6 +36,6 @@ public record RulePlan(
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(probes) + Long.hashCode(reach.span());
+    return Arrays.hashCode(queries) + Long.hashCode(reach.span());
   }
 }

@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import obligo.model.EventType;
 import obligo.model.Field;
-import obligo.monitor.logic.Term;
+import obligo.monitor.logic.CoreFormula;
 
 /**
  * A part of a rule that reads one place only. It can travel there by its number, with the trigger's
  * values, and be progressed there; what comes back is its truth. That is cheaper than asking for
  * its atoms if they match often.
  */
-public final class Subformula implements Probe {
+public final class Subformula implements Query {
   private final int id;
   private final RulePlan body;
   private final EventType trigger;
@@ -78,11 +78,11 @@ public final class Subformula implements Probe {
   }
 
   /**
-   * What stands for it in the owner's term. The answer "true" is given as one sighting in the
+   * What stands for it in the owner's formula. The answer "true" is given as one match in the
    * instance's epoch, "false" as none, and "unknown" as a gap. The window begins where the
    * subformula's does, so that journals keep what it reads.
    */
-  Term.Count placeholder() {
-    return new Term.Count(id, template.first(), 0, 1);
+  CoreFormula.Count placeholder() {
+    return new CoreFormula.Count(id, template.first(), 0, 1);
   }
 }

@@ -4,8 +4,8 @@ import static obligo.model.Epochs.FOREVER;
 
 import obligo.formats.Zigzag;
 import obligo.model.BadInput;
+import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
-import obligo.verdicts.coding.Odds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,9 +82,9 @@ final class MessageModel {
   }
 
   private final int nodes;
-  private final @Nullable Odds[] numbers = new Odds[Field.values().length * CONTEXTS];
-  private final Odds flags = new Odds(Flag.values().length * CONTEXTS);
-  private final @Nullable Odds[] nodeOdds = new Odds[2];
+  private final @Nullable BitModel[] numbers = new BitModel[Field.values().length * CONTEXTS];
+  private final BitModel flags = new BitModel(Flag.values().length * CONTEXTS);
+  private final @Nullable BitModel[] nodeOdds = new BitModel[2];
   private Coder coder = Coder.writer();
 
   MessageModel(int nodes) {
@@ -134,9 +134,9 @@ final class MessageModel {
 
   /** The number of a node. {@code kind} is 0 or 1, and keeps two uses apart. */
   int node(int kind, int node) {
-    Odds odds = nodeOdds[kind];
+    BitModel odds = nodeOdds[kind];
     if (odds == null) {
-      odds = new Odds(Coder.symbolContexts(nodes));
+      odds = new BitModel(Coder.symbolContexts(nodes));
       nodeOdds[kind] = odds;
     }
     return coder.symbol(odds, 0, nodes, node);
@@ -157,11 +157,11 @@ final class MessageModel {
     return Long.SIZE - Long.numberOfLeadingZeros(Math.max(count, 1) - 1);
   }
 
-  private Odds oddsOf(Field field, int context) {
+  private BitModel oddsOf(Field field, int context) {
     int at = field.ordinal() * CONTEXTS + Math.min(context, CONTEXTS - 1);
-    Odds odds = numbers[at];
+    BitModel odds = numbers[at];
     if (odds == null) {
-      odds = new Odds(Coder.NUMBER_CONTEXTS);
+      odds = new BitModel(Coder.NUMBER_CONTEXTS);
       numbers[at] = odds;
     }
     return odds;

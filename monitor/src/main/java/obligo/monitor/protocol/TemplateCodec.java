@@ -42,8 +42,8 @@ final class TemplateCodec {
     int version = version(template.version());
     if (choice(formula != null)) {
       Plan plan = plans.version(version);
-      long id = model.raw(MessageModel.bitsFor(plan.probes()), formula == null ? 0 : formula.id());
-      if (id < plan.probes() && plan.probe((int) id) instanceof Subformula known) {
+      long id = model.raw(MessageModel.bitsFor(plan.queries()), formula == null ? 0 : formula.id());
+      if (id < plan.queries() && plan.query((int) id) instanceof Subformula known) {
         return known.template();
       }
       throw new BadInput("In a message, a subformula is unknown");

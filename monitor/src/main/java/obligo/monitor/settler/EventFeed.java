@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import obligo.monitor.logic.Terms;
 import obligo.monitor.obligation.Feed;
 
 /** Feeds the keys of one index from its history, so a feed that is held up keeps nothing itself. */

@@ -4,7 +4,6 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongSupplier;
-import obligo.monitor.logic.Terms;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Matches;
 

@@ -20,7 +20,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Field;
 import obligo.monitor.logic.EpochSet;
-import obligo.monitor.logic.Sightings;
+import obligo.monitor.logic.MatchSeries;
 import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;
@@ -179,10 +179,10 @@ public final class States {
   }
 
   /** A key's value in the first of these epochs and its later changes, for {@code explain}. */
-  public Sightings changesOf(State state, List<Literal> key, long from, long to) {
+  public MatchSeries changesOf(State state, List<Literal> key, long from, long to) {
     long[] values = key.stream().map(digests::wordsOf).flatMapToLong(Arrays::stream).toArray();
     Key found = get(state, digests.high(values, values.length), digests.low(values, values.length));
-    var changes = new Sightings();
+    var changes = new MatchSeries();
     if (found != null) {
       found.read(from, to, (epoch, value) -> StateValues.gather(changes, epoch, 0, value));
     }

@@ -1,23 +1,23 @@
 package obligo.monitor.logic;
 
 import static obligo.model.Epochs.FOREVER;
-import static obligo.monitor.logic.Term.Truth.FALSE;
-import static obligo.monitor.logic.Term.Truth.TRUE;
-import static obligo.monitor.logic.Term.Truth.UNKNOWN;
-import static obligo.monitor.logic.Terms.not;
-import static obligo.monitor.logic.Terms.or;
+import static obligo.monitor.logic.CoreFormula.Truth.FALSE;
+import static obligo.monitor.logic.CoreFormula.Truth.TRUE;
+import static obligo.monitor.logic.CoreFormula.Truth.UNKNOWN;
+import static obligo.monitor.logic.Formulas.not;
+import static obligo.monitor.logic.Formulas.or;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** Instances of epoch 100, with one node for each of two probes. */
+/** Instances of epoch 100, with one node for each of two queries. */
 class ProgressionTest {
   private static final long ANCHOR = 100;
   private static final int A = 0;
   private static final int B = 1;
 
-  private static final class Node implements Witness {
-    final Sightings sightings = new Sightings();
+  private static final class Node implements NodeAnswer {
+    final MatchSeries series = new MatchSeries();
     long through = ANCHOR - 1;
     EpochSet gaps = EpochSet.NONE;
 
@@ -32,8 +32,8 @@ class ProgressionTest {
     }
 
     @Override
-    public Sightings sightings() {
-      return sightings;
+    public MatchSeries series() {
+      return series;
     }
   }
 
@@ -43,16 +43,17 @@ class ProgressionTest {
 
   @Test
   void aCountComesDownAsItsWindowMovesOn() {
-    a.sightings.addEvents(103, A, 1);
+    a.series.addEvents(103, A, 1);
     a.through = 104;
 
-    assertThat(progress(new Term.Count(A, 0, 30, 2))).isEqualTo(new Term.Count(A, 5, 30, 1));
+    assertThat(progress(new CoreFormula.Count(A, 0, 30, 2)))
+        .isEqualTo(new CoreFormula.Count(A, 5, 30, 1));
     assertThat(progression.awaitedEpoch(0)).isEqualTo(130);
   }
 
   @Test
   void silenceProvesAbsenceOnlyUnderAMarkAndOutsideGaps() {
-    Term some = new Term.Count(A, 0, 30, 1);
+    CoreFormula some = new CoreFormula.Count(A, 0, 30, 1);
     assertThat(progress(some)).isEqualTo(some);
 
     a.through = 130;
@@ -64,12 +65,12 @@ class ProgressionTest {
 
   @Test
   void theExcludedMiddleWaitsLikeAnyOtherFormula() {
-    assertThat(progress(or(now(A), not(now(A))))).isInstanceOf(Term.Or.class);
+    assertThat(progress(or(now(A), not(now(A))))).isInstanceOf(CoreFormula.Or.class);
   }
 
   @Test
   void oneNodesAnswerDecidesWhileAnotherIsSilent() {
-    b.sightings.addEvents(102, B, 1);
+    b.series.addEvents(102, B, 1);
     b.through = 102;
 
     assertThat(progress(eventually(10, or(now(A), now(B))))).isEqualTo(TRUE);
@@ -77,17 +78,18 @@ class ProgressionTest {
 
   @Test
   void aPastOperatorUnderAFutureOneIsNotWaitedFor() {
-    a.sightings.addEvents(100, A, 1);
+    a.series.addEvents(100, A, 1);
     a.through = 100;
-    Term eightAgo = new Term.Since(new Operands(TRUE, now(A)), 0, 8, 8);
+    CoreFormula eightAgo = new CoreFormula.Since(new Operands(TRUE, now(A)), 0, 8, 8);
 
-    assertThat(progress(new Term.Until(new Operands(TRUE, eightAgo), 0, 8, 8))).isEqualTo(TRUE);
+    assertThat(progress(new CoreFormula.Until(new Operands(TRUE, eightAgo), 0, 8, 8)))
+        .isEqualTo(TRUE);
   }
 
   @Test
   void aChainSleepsUntilItsLastLinkCouldFail() {
-    Term chain = eventually(20, Terms.and(now(A), new Term.Count(B, 0, 10, 1)));
-    a.sightings.addEvents(115, A, 1);
+    CoreFormula chain = eventually(20, Formulas.and(now(A), new CoreFormula.Count(B, 0, 10, 1)));
+    a.series.addEvents(115, A, 1);
     a.through = 116;
     b.through = 116;
 
@@ -98,11 +100,11 @@ class ProgressionTest {
 
   @Test
   void aResidualWithNoDeadlineDoesNotGrow() {
-    Term never = not(new Term.Count(B, 0, FOREVER, 1));
-    Term residual = not(eventually(FOREVER, Terms.and(now(A), not(never))));
+    CoreFormula never = not(new CoreFormula.Count(B, 0, FOREVER, 1));
+    CoreFormula residual = not(eventually(FOREVER, Formulas.and(now(A), not(never))));
     int length = 0;
     for (long epoch = ANCHOR; epoch < ANCHOR + 800; epoch++) {
-      a.sightings.addEvents(epoch, A, 1);
+      a.series.addEvents(epoch, A, 1);
       a.through = epoch;
       b.through = epoch;
       residual = progress(residual);
@@ -113,16 +115,16 @@ class ProgressionTest {
     assertThat(Reach.of(residual).first()).isEqualTo(800);
   }
 
-  private Term progress(Term term) {
-    progression.begin(probe -> new Witness[] {probe == A ? a : b}, ANCHOR);
-    return progression.progress(term);
+  private CoreFormula progress(CoreFormula formula) {
+    progression.begin(query -> new NodeAnswer[] {query == A ? a : b}, ANCHOR);
+    return progression.progress(formula);
   }
 
-  private static Term now(int probe) {
-    return new Term.Count(probe, 0, 0, 1);
+  private static CoreFormula now(int query) {
+    return new CoreFormula.Count(query, 0, 0, 1);
   }
 
-  private static Term eventually(long within, Term goal) {
-    return new Term.Until(new Operands(TRUE, goal), 0, 0, within);
+  private static CoreFormula eventually(long within, CoreFormula goal) {
+    return new CoreFormula.Until(new Operands(TRUE, goal), 0, 0, within);
   }
 }

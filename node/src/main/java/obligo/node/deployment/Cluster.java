@@ -16,13 +16,13 @@ import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
-import obligo.monitor.plan.Plannings;
+import obligo.monitor.plan.PlanCache;
 
 /**
  * What is fixed when a cluster is born, and the same at all its processes.
  *
  * @param rulebook holds the first version only; later ones are in the log
- * @param plannings so that a replica which takes the lead finds the rules compiled
+ * @param planCache so that a replica which takes the lead finds the rules compiled
  * @param digest of the rest. Nodes, seats and rules travel and are stored as numbers, so a process
  *     with another digest would misread them
  */
@@ -30,7 +30,7 @@ public record Cluster(
     Layout layout,
     Seats seats,
     Rulebook rulebook,
-    Plannings plannings,
+    PlanCache planCache,
     Vocabulary vocabulary,
     EpochOffset offset,
     byte[] digest) {
@@ -54,7 +54,7 @@ public record Cluster(
         deployment.layout(),
         new Seats(deployment),
         Rulebook.of(rules),
-        new Plannings(HexFormat.fromHexDigitsToLong(deployment.digestSecret())),
+        new PlanCache(HexFormat.fromHexDigitsToLong(deployment.digestSecret())),
         new Vocabulary(rules.schema(), rules.topology(), deployment.settings().undeclaredTypes()),
         deployment.settings().timetable().offset(),
         digest(deployment, folder));

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
 
 /**
  * What a node refuses to save, because it could not be monitored. A monitor takes in an epoch all
@@ -28,7 +28,7 @@ public record IngestLimits(
 
   /** A limit, with the largest value that the program's own data structures allow. */
   public enum Limit {
-    MAX_EPOCH_EVENTS(Page.MAX_ENTRIES),
+    MAX_EPOCH_EVENTS(EpochInstances.MAX_ENTRIES),
     MAX_EPOCH_MIB(1024),
     MAX_EPOCH_INSTANCES(1 << 26),
     MAX_LEAD_EPOCHS(Epochs.MAX),

@@ -20,10 +20,10 @@ import obligo.monitor.Address;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
-import obligo.node.link.Calls;
 import obligo.node.link.Credentials;
 import obligo.node.link.Links;
-import obligo.node.link.Packets;
+import obligo.node.link.PacketProtocol;
+import obligo.node.link.RpcProtocol;
 import obligo.node.report.Activity;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.Usage;
@@ -68,11 +68,11 @@ public final class Host implements AutoCloseable {
   public void open() {
     Deployment deployment = directory.deployment();
     // Holding a port first keeps a second process of this name away from the folder.
-    Packets packets = new Packets(monitoring, cluster.seats(), this::deliver);
+    PacketProtocol packets = new PacketProtocol(monitoring, cluster.seats(), this::deliver);
     Path folder = Path.of(deployment.process(name).data());
     makePrivate(folder);
     FolderClaim.claim(folder, name, cluster.digest());
-    Calls calls = new Calls(copy);
+    RpcProtocol calls = new RpcProtocol(copy);
     Store opened = new Store(storeSettings(folder, deployment), calls);
     store = opened;
     var _ = opened.unreadable().thenAccept(unreadable::complete);

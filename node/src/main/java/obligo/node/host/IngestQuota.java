@@ -96,12 +96,12 @@ final class IngestQuota implements Quota {
     long instances = usage.instances;
     Triggers triggers = triggersAt.apply(batch.epoch());
     int[] places = triggers.placesWithRules(events);
-    int[] cells = triggers.cellsOf(events, places);
+    int[] classIds = triggers.classIdsOf(events, places);
     for (int i = 0; i < places.length; i++) {
       Event event = events.get(places[i]);
       long evidenceBytes = bytesOf(event, EvidenceTexts.maxChars(event));
       instances +=
-          triggers.find(event.type(), cells, i * triggers.mostAxes())
+          triggers.find(event.type(), classIds, i * triggers.mostAxes())
               * (1 + evidenceBytes / EVIDENCE_BYTES_OF_AN_INSTANCE);
     }
     return new Usage(usage.events + events.size(), bytes, instances);

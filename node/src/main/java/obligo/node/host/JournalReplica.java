@@ -66,7 +66,7 @@ public final class JournalReplica extends Replica {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
           epochs = saved;
           return new NodeMonitor(
-              seating(term, cluster.rulebook()), cluster.offset().internal(saved), wire);
+              context(term, cluster.rulebook()), cluster.offset().internal(saved), wire);
         });
   }
 

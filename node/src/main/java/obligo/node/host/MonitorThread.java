@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
-import obligo.monitor.Deposed;
+import obligo.monitor.Fenced;
 import obligo.monitor.Monitor;
 import obligo.storage.Leadership;
 import org.jspecify.annotations.Nullable;
@@ -220,7 +220,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
           step(monitor, inbox);
         }
       }
-    } catch (Deposed deposed) {
+    } catch (Fenced deposed) {
       LOG.info("Another monitor has taken over {}: {}", name, deposed.getMessage());
     } catch (UnreadableData e) {
       unreadable.complete(new UnreadableData("what is saved for the monitor of " + name, e));

@@ -22,7 +22,7 @@ import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
 import obligo.verdicts.Partition;
 import obligo.verdicts.Proposal;
-import obligo.verdicts.Register;
+import obligo.verdicts.VerdictStateMachine;
 
 /** A replica of a partition of the verdict log. While it leads, it is the partition's hub. */
 public final class PartitionReplica extends Replica {
@@ -40,7 +40,7 @@ public final class PartitionReplica extends Replica {
     log =
         store.openPartition(
             group(),
-            () -> new Register(cluster.layout(), number(), cluster.rulebook()),
+            () -> new VerdictStateMachine(cluster.layout(), number(), cluster.rulebook()),
             cluster.offset(),
             monitors);
     tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(settings.tuning().epochMs()));
@@ -56,7 +56,7 @@ public final class PartitionReplica extends Replica {
                         inbox.execute(() -> onReply.accept(reply));
                         tally.stamp();
                       });
-          return new HubMonitor(seating(term, log.rulebook()), onOwnThread, wire);
+          return new HubMonitor(context(term, log.rulebook()), onOwnThread, wire);
         });
   }
 
@@ -120,7 +120,7 @@ public final class PartitionReplica extends Replica {
   void tend() {
     Rulebook.Version newest = log.rulebook().versions().getLast();
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
-      Spare.THREAD.execute(() -> cluster.plannings().prepare(newest));
+      Spare.THREAD.execute(() -> cluster.planCache().prepare(newest));
     }
     if (monitors.monitor().isPresent()) {
       tally.catchUp();

@@ -10,8 +10,8 @@ import obligo.language.Rulebook;
 import obligo.model.Position;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
+import obligo.monitor.MonitorContext;
 import obligo.monitor.MonitorStatus;
-import obligo.monitor.Seating;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ProcessReport;
@@ -94,7 +94,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     return new Group(address.participant(), cluster.seats().of(address.participant()));
   }
 
-  Seating seating(long term, Rulebook rulebook) {
+  MonitorContext context(long term, Rulebook rulebook) {
     // A lone replica's term starts again when its disk is lost, and it has no rival to fence.
     long rank = group().seats().size() == 1 ? 0 : term;
     boolean alone = cluster.seats().of(address.participant()).size() == 1;
@@ -106,14 +106,14 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
             () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
             this::reachOf);
     throttle = fresh;
-    return new Seating(
+    return new MonitorContext(
         cluster.layout(),
         address,
         alone,
         rank,
         RANDOM.nextLong(),
         rulebook,
-        cluster.plannings(),
+        cluster.planCache(),
         tuning,
         Budget.forHeap(Runtime.getRuntime().maxMemory()),
         task -> Spare.compileSoon(rulesCompiled(), task),

@@ -13,8 +13,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.model.Epochs;
+import obligo.monitor.explain.InstanceExplainer;
 import obligo.monitor.explain.Search;
-import obligo.monitor.explain.Storyteller;
 import obligo.node.deployment.Cluster;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
@@ -171,7 +171,7 @@ final class Finder {
     }
 
     private String names(List<Integer> numbers) {
-      return Storyteller.listed(numbers.stream().map(cluster::nameOf).toList());
+      return InstanceExplainer.listed(numbers.stream().map(cluster::nameOf).toList());
     }
   }
 

@@ -19,12 +19,12 @@ import obligo.language.Trigger;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
-import obligo.monitor.explain.Inquest;
-import obligo.monitor.explain.LoneRule;
+import obligo.monitor.explain.ExplainedInstance;
+import obligo.monitor.explain.InstanceExplainer;
+import obligo.monitor.explain.InstanceHistory;
+import obligo.monitor.explain.JournalAnswer;
 import obligo.monitor.explain.Search;
-import obligo.monitor.explain.Story;
-import obligo.monitor.explain.Storyteller;
-import obligo.monitor.explain.Testimony;
+import obligo.monitor.explain.SingleRulePlan;
 import obligo.node.deployment.Cluster;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Inquiry;
@@ -48,7 +48,7 @@ final class Investigation {
   private final EventJson events;
   private final Rulebook rulebook;
   private final Version version;
-  private final LoneRule rule;
+  private final SingleRulePlan rule;
   private final long epoch;
 
   Investigation(
@@ -86,7 +86,7 @@ final class Investigation {
         once
             ? cluster.offset().external(version.start())
             : wanted.epoch.orElseThrow(() -> Query.missing("epoch"));
-    rule = new LoneRule(version.ruleSet(), named);
+    rule = new SingleRulePlan(version.ruleSet(), named);
   }
 
   Explanation explain() {
@@ -119,7 +119,7 @@ final class Investigation {
   }
 
   private Explanation tell(Event trigger) {
-    Story story = storyOf(trigger);
+    InstanceHistory story = storyOf(trigger);
     LogSearch.Entry logged = logged(Objects.requireNonNullElse(story.decidedAt(), epoch));
     return explanation(trigger, story, logged, List.of());
   }
@@ -133,22 +133,24 @@ final class Investigation {
     if (trigger != null && !EvidenceTexts.wereCut(trigger)) {
       return explanation(trigger, storyOf(trigger), logged, List.of(why));
     }
-    return explanation(Event.UNDECLARED, Story.untold(why), logged, List.of());
+    return explanation(Event.UNDECLARED, InstanceHistory.untold(why), logged, List.of());
   }
 
-  private Story storyOf(Event trigger) {
-    Inquest subject =
-        new Inquest(rule, wanted.node, cluster.offset().internal(epoch), trigger, cluster.offset());
-    Storyteller.Nodes nodes =
+  private InstanceHistory storyOf(Event trigger) {
+    ExplainedInstance subject =
+        new ExplainedInstance(
+            rule, wanted.node, cluster.offset().internal(epoch), trigger, cluster.offset());
+    InstanceExplainer.Nodes nodes =
         (asked, epochs) -> leaders.askEach(asked, node -> hear(subject, node, epochs));
-    return new Storyteller(subject, nodes, changedAt()).tell(NEAR_EPOCHS);
+    return new InstanceExplainer(subject, nodes, changedAt()).tell(NEAR_EPOCHS);
   }
 
-  private Optional<Testimony> hear(Inquest subject, int node, Testimony.Span epochs) {
+  private Optional<JournalAnswer> hear(
+      ExplainedInstance subject, int node, JournalAnswer.Span epochs) {
     var inquiry =
         new Inquiry.Sightings(
             cluster.nameOf(node), subject.lookupsAt(node), epochs.from(), epochs.to());
-    return leaders.ask(node, Inquiry.Sightings.PATH, inquiry, token, Testimony.class);
+    return leaders.ask(node, Inquiry.Sightings.PATH, inquiry, token, JournalAnswer.class);
   }
 
   private LogSearch.@Nullable Entry logged(long decidedFrom) {
@@ -162,7 +164,10 @@ final class Investigation {
   }
 
   private Explanation explanation(
-      Event trigger, Story story, LogSearch.@Nullable Entry logged, List<String> caveats) {
+      Event trigger,
+      InstanceHistory story,
+      LogSearch.@Nullable Entry logged,
+      List<String> caveats) {
     List<String> notes = new ArrayList<>(caveats);
     notes.addAll(story.notes());
     if (logged == null && mayNotExist(story)) {
@@ -190,10 +195,10 @@ final class Investigation {
         notes);
   }
 
-  private boolean mayNotExist(Story story) {
+  private boolean mayNotExist(InstanceHistory story) {
     return rule.rule().trigger() instanceof Trigger.OnEpoch
         && story.obligations().stream()
-            .map(Story.Obligation::answeredThrough)
+            .map(InstanceHistory.Obligation::answeredThrough)
             .allMatch(through -> through != null && through < epoch);
   }
 

@@ -26,9 +26,9 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
-import obligo.monitor.explain.Hearing;
+import obligo.monitor.explain.JournalAnswer.Span;
+import obligo.monitor.explain.JournalQuery;
 import obligo.monitor.explain.Search;
-import obligo.monitor.explain.Testimony.Span;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
@@ -98,7 +98,7 @@ final class Records {
         request,
         asked,
         (journal, mayGoOn) ->
-            new Hearing(declared, asked.lookups(), cluster.offset().internal(journal), mayGoOn)
+            new JournalQuery(declared, asked.lookups(), cluster.offset().internal(journal), mayGoOn)
                 .hear(epochs));
   }
 

@@ -2,11 +2,12 @@ package obligo.node.inquiry;
 
 import java.util.List;
 import java.util.Map;
-import obligo.monitor.explain.Story;
+import obligo.monitor.explain.InstanceHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to {@code GET /v1/explain}: an instance, its {@link Story}, and what the log says.
+ * The answer to {@code GET /v1/explain}: an instance, its {@link InstanceHistory}, and what the log
+ * says.
  *
  * @param owner the node or the partition that judges it
  * @param on the rule's trigger, as it is written
@@ -27,8 +28,8 @@ public record Explanation(
     String outcome,
     @Nullable Long decidedAt,
     @Nullable Logged logged,
-    List<Story.Obligation> obligations,
-    List<Story.Step> steps,
+    List<InstanceHistory.Obligation> obligations,
+    List<InstanceHistory.Step> steps,
     long stepsLeftOut,
     List<String> notes) {
 

@@ -19,7 +19,7 @@ public sealed interface Inquiry {
   }
 
   /**
-   * For the answers to obligations, as a {@link obligo.monitor.explain.Testimony}. Both count
+   * For the answers to obligations, as a {@link obligo.monitor.explain.JournalAnswer}. Both count
    * epochs from the first, as monitors do.
    */
   record Sightings(String node, List<Lookup> lookups, long from, long to) implements Inquiry {

@@ -29,8 +29,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final @Nullable Link dialledFor;
   private @Nullable Link link;
-  private @Nullable Handshake handshake;
-  private @Nullable Datagrams datagrams;
+  private @Nullable DtlsHandshake handshake;
+  private @Nullable UdpPath datagrams;
   private boolean flushDue;
 
   Connection(Links links, Channel channel, @Nullable Link dialledFor) {
@@ -52,15 +52,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     links.meter().sent();
     countFrame();
     if (datagrams == null || !datagrams.take(frame)) {
-      write(frame.tag() + Signal.TAGS, frame.body());
+      write(frame.tag() + ControlFrame.TAGS, frame.body());
     }
     return true;
   }
 
   /** Never refused. The handshake and the lane's window bound what this can add. */
-  void signal(Signal signal, byte[] body) {
+  void control(ControlFrame control, byte[] body) {
     links.meter().sent();
-    write(signal.tag(), body);
+    write(control.tag(), body);
   }
 
   private void write(long tag, byte[] body) {
@@ -112,14 +112,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (channel.isActive()) {
         link = admit(frame);
         links.unauthenticated().remove(channel);
-        handshake = links.hasDatagrams() ? new Handshake(links, this, link.peer()) : null;
+        handshake = links.hasDatagrams() ? new DtlsHandshake(links, this, link.peer()) : null;
         link.established(this);
       }
-    } else if (frame.tag() >= Signal.TAGS) {
+    } else if (frame.tag() >= ControlFrame.TAGS) {
       countFrame();
-      deliver(new Frame(frame.tag() - Signal.TAGS, frame.body()));
+      deliver(new Frame(frame.tag() - ControlFrame.TAGS, frame.body()));
     } else {
-      heed(Signal.of(frame.tag()), frame.body());
+      heed(ControlFrame.of(frame.tag()), frame.body());
     }
   }
 
@@ -128,13 +128,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** A handshake that gets no answer leaves both ends on TCP. */
-  private void heed(Signal signal, byte[] body) {
-    if (signal == Signal.HANDSHAKE) {
+  private void heed(ControlFrame control, byte[] body) {
+    if (control == ControlFrame.HANDSHAKE) {
       if (handshake != null) {
         handshake.receive(body);
       }
     } else if (datagrams != null) {
-      datagrams.receive(signal, body);
+      datagrams.receive(control, body);
     } else {
       throw new BadInput("it spoke of datagrams before their handshake");
     }
@@ -146,9 +146,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void openLane(Dtls dtls, InetSocketAddress peer) {
+  void openSession(Dtls dtls, InetSocketAddress peer) {
     if (channel.isActive()) {
-      datagrams = new Datagrams(links, this, channel, dtls);
+      datagrams = new UdpPath(links, this, channel, dtls);
       datagrams.open(links.listenAddress(), peer);
     }
   }

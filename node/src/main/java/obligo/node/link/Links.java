@@ -60,7 +60,7 @@ public final class Links implements AutoCloseable {
   private final Set<String> wanted = ConcurrentHashMap.newKeySet();
 
   private final ConnectionLimit unauthenticated = new ConnectionLimit(MAX_UNAUTHENTICATED);
-  private final Meter meter = new Meter();
+  private final TrafficMeter meter = new TrafficMeter();
   private @Nullable Protocol protocol;
   private @Nullable InetSocketAddress listenAddress;
   private long complainedNanos = System.nanoTime() - QUIET_NANOS;
@@ -251,7 +251,7 @@ public final class Links implements AutoCloseable {
     return unauthenticated;
   }
 
-  Meter meter() {
+  TrafficMeter meter() {
     return meter;
   }
 }

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** Linux's {@code struct tcp_info} for a connection. Netty's view ends before the counters. */
 record TcpInfo(ByteBuffer struct) {
-  static final Lane.Path CAUTIOUS_PATH = new Lane.Path(1200, 100);
+  static final DatagramSession.Path CAUTIOUS_PATH = new DatagramSession.Path(1200, 100);
 
   private static final RawUnixChannelOption OPTION =
       new RawUnixChannelOption("obligo.TCP_INFO", 6, 11, 208);
@@ -35,8 +35,8 @@ record TcpInfo(ByteBuffer struct) {
   }
 
   /** A datagram no longer than TCP's segments fits wherever they do, tunnels included. */
-  Lane.Path path() {
-    return new Lane.Path(
+  DatagramSession.Path path() {
+    return new DatagramSession.Path(
         Math.max(struct.getInt(SEGMENT_BYTES_AT), LEAST_SEGMENT_BYTES),
         Math.ceilDiv(struct.getInt(ROUND_TRIP_MICROS_AT), 1000));
   }

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import obligo.formats.Format;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
-import obligo.monitor.Deposed;
+import obligo.monitor.Fenced;
 import obligo.monitor.Monitor;
 import obligo.monitor.MonitorStatus;
 import obligo.node.Await;
@@ -149,7 +149,7 @@ class MonitorThreadTest {
 
   @Test
   void beingDeposedIsNoFailure() {
-    throwAtNextPacket(running(0), new Deposed("planted by a test"));
+    throwAtNextPacket(running(0), new Fenced("planted by a test"));
 
     running(1);
     assertThat(thread.failures()).isZero();

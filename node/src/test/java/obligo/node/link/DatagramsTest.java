@@ -59,7 +59,7 @@ class DatagramsTest {
     listen(network.links("b"));
     sendUntil("datagrams flow", () -> a.traffic().datagrams() > 5);
 
-    IntStream.of(4, Allowance.MAX_FRAME_BYTES, 4, 1 << 20, 4).forEach(this::send);
+    IntStream.of(4, DatagramBudget.MAX_FRAME_BYTES, 4, 1 << 20, 4).forEach(this::send);
 
     assertAllArrivesOnceAndInOrder();
   }
@@ -146,8 +146,8 @@ class DatagramsTest {
     assertThat(heard).containsExactlyElementsOf(IntStream.range(0, sent).boxed().toList());
   }
 
-  private Packets listen(Links links) {
-    return new Packets(
+  private PacketProtocol listen(Links links) {
+    return new PacketProtocol(
         links, network.seats, (_, _, packet) -> heard.add(ByteBuffer.wrap(packet).getInt()));
   }
 }

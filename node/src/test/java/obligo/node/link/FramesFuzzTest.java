@@ -59,13 +59,13 @@ class FramesFuzzTest {
   }
 
   private static void route(Frame frame) {
-    Packets.Receiver check =
+    PacketProtocol.Receiver check =
         (from, to, _) -> {
           assertThat(SEATS.of(from.participant()).get(from.seat())).isEqualTo("d");
           assertThat(SEATS.of(to.participant()).get(to.seat())).isEqualTo("a");
         };
     try {
-      new Packets.Inbound(SEATS, "a", check).route("d", frame);
+      new PacketProtocol.Inbound(SEATS, "a", check).route("d", frame);
     } catch (BadInput refused) {
       assertThat(refused).hasMessageContaining("does not hold");
     }

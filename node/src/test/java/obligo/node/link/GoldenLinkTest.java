@@ -26,7 +26,7 @@ class GoldenLinkTest {
       said.writeBytes(
           ByteBufUtil.getBytes(Unpooled.wrappedBuffer(new Datagram(kind, 70, 5, DIGEST).encode())));
     }
-    said.writeText(Arrays.toString(Signal.values()));
+    said.writeText(Arrays.toString(ControlFrame.values()));
 
     Golden.of(Format.LINK.id()).pin("frames", said.toByteArray());
   }

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LinksTest {
   private static final Address A = new Address(0, 0);
   private static final Address B = new Address(1, 0);
-  private static final Calls.Service ECHO =
+  private static final RpcProtocol.Service ECHO =
       (_, request) -> CompletableFuture.completedFuture(request);
 
   private record Heard(Address from, Address to, String text) {}
@@ -57,7 +57,7 @@ class LinksTest {
 
   @Test
   void aPacketForEverySeatReachesEachWithItsSender() {
-    Packets a = packets(network.links("a"));
+    PacketProtocol a = packets(network.links("a"));
     packets(network.links("b"));
     packets(network.links("c"));
 
@@ -127,7 +127,7 @@ class LinksTest {
 
   @Test
   void callsOfEverySizeGetTheirOwnReplies() {
-    Calls a = calls(network.links("a"), ECHO);
+    RpcProtocol a = calls(network.links("a"), ECHO);
     calls(network.links("b"), ECHO);
     Random random = new Random(1);
     List<byte[]> requests = new ArrayList<>();
@@ -145,7 +145,7 @@ class LinksTest {
 
   @Test
   void theServiceLearnsItsCallerAndTheCallerItsFailure() {
-    Calls a = calls(network.links("a"), ECHO);
+    RpcProtocol a = calls(network.links("a"), ECHO);
     calls(
         network.links("b"),
         (caller, _) -> CompletableFuture.failedFuture(new BadInput("not for " + caller)));
@@ -155,7 +155,7 @@ class LinksTest {
 
   @Test
   void callsFailWhileAProcessIsDownAndWorkWhenItIsBack() {
-    Calls a = calls(network.links("a"), ECHO);
+    RpcProtocol a = calls(network.links("a"), ECHO);
     Links b = network.links("b");
     CompletableFuture<Void> asked = new CompletableFuture<>();
     calls(
@@ -182,7 +182,7 @@ class LinksTest {
     CountDownLatch release = new CountDownLatch(1);
     CompletableFuture<Void> stuck = new CompletableFuture<>();
     var _ =
-        new Packets(
+        new PacketProtocol(
             network.links("b"),
             network.seats,
             (_, _, _) -> {
@@ -203,7 +203,7 @@ class LinksTest {
   @Test
   void aCertificateOfAnotherAuthorityIsRefused(@TempDir Path elsewhere) {
     calls(network.links("b"), ECHO);
-    Calls stranger =
+    RpcProtocol stranger =
         calls(network.links("a", network.certified(elsewhere), Network.DIGEST, identity()), ECHO);
 
     assertUnreachable(stranger.call("b", 0, bytes("?")));
@@ -232,7 +232,7 @@ class LinksTest {
   @Test
   void connectionsThatNeverShakeHandsGiveWayToAPeer() throws IOException {
     calls(network.links("b"), ECHO);
-    Calls a = calls(network.links("a"), ECHO);
+    RpcProtocol a = calls(network.links("a"), ECHO);
     var address = network.address("b");
     List<Socket> silent = new ArrayList<>();
     try {
@@ -254,7 +254,7 @@ class LinksTest {
   @Test
   void aProcessCannotAnswerAsAnother() {
     calls(network.links("c"), ECHO);
-    Calls a =
+    RpcProtocol a =
         calls(
             network.links(
                 "a", network.secrets, Network.DIGEST, peer -> peer.equals("b") ? "c" : peer),
@@ -267,7 +267,7 @@ class LinksTest {
   @Test
   void aProcessWithOtherRulesIsRefused() {
     calls(network.links("b"), ECHO);
-    Calls a = calls(network.links("a", network.secrets, bytes("12345678"), identity()), ECHO);
+    RpcProtocol a = calls(network.links("a", network.secrets, bytes("12345678"), identity()), ECHO);
 
     assertUnreachable(a.call("b", 0, bytes("?")));
   }
@@ -282,15 +282,15 @@ class LinksTest {
     }
   }
 
-  private Packets packets(Links links) {
-    return new Packets(
+  private PacketProtocol packets(Links links) {
+    return new PacketProtocol(
         links,
         network.seats,
         (from, to, packet) -> heard.add(new Heard(from, to, new String(packet, UTF_8))));
   }
 
-  private static Calls calls(Links links, Calls.Service service) {
-    Calls calls = new Calls(links);
+  private static RpcProtocol calls(Links links, RpcProtocol.Service service) {
+    RpcProtocol calls = new RpcProtocol(links);
     calls.listen(service);
     return calls;
   }

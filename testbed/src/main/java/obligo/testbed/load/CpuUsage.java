@@ -11,10 +11,10 @@ import obligo.backtest.VirtualMonitor;
  *
  * @param chargedNanos virtual time, by the participant's capacity
  * @param monitorNanos real time of its monitor's thread
- * @param registerNanos real time of a hub's register
+ * @param stateMachineNanos real time of a hub's register
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares them.
-record CpuUsage(long[] chargedNanos, long[] monitorNanos, long[] registerNanos) {
+record CpuUsage(long[] chargedNanos, long[] monitorNanos, long[] stateMachineNanos) {
   /** Of the monitors that lead now, since each began. */
   static CpuUsage of(VirtualCluster cluster) {
     var layout = cluster.plan().layout();
@@ -22,7 +22,8 @@ record CpuUsage(long[] chargedNanos, long[] monitorNanos, long[] registerNanos) 
     for (int each = 0; each < layout.participants(); each++) {
       usage.chargedNanos[each] = cluster.leader(each).map(VirtualMonitor::chargedNanos).orElse(0L);
       usage.monitorNanos[each] = cluster.leader(each).map(VirtualMonitor::busyNanos).orElse(0L);
-      usage.registerNanos[each] = layout.isHub(each) ? cluster.partitionOf(each).busyNanos() : 0;
+      usage.stateMachineNanos[each] =
+          layout.isHub(each) ? cluster.partitionOf(each).busyNanos() : 0;
     }
     return usage;
   }
@@ -35,11 +36,11 @@ record CpuUsage(long[] chargedNanos, long[] monitorNanos, long[] registerNanos) 
   void add(CpuUsage before, CpuUsage after) {
     add(chargedNanos, before.chargedNanos, after.chargedNanos);
     add(monitorNanos, before.monitorNanos, after.monitorNanos);
-    add(registerNanos, before.registerNanos, after.registerNanos);
+    add(stateMachineNanos, before.stateMachineNanos, after.stateMachineNanos);
   }
 
   long measuredNanos(int participant) {
-    return monitorNanos[participant] + registerNanos[participant];
+    return monitorNanos[participant] + stateMachineNanos[participant];
   }
 
   /** By charged time, so that it is the same in every run. */

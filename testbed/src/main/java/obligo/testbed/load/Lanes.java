@@ -2,7 +2,7 @@ package obligo.testbed.load;
 
 import java.util.HashMap;
 import java.util.Map;
-import obligo.node.link.Costs;
+import obligo.node.link.WireCosts;
 
 /**
  * Estimates which packets would be datagrams, and which would draw a bare receipt. It leaves out
@@ -34,7 +34,7 @@ final class Lanes {
     back.answer(nowMs);
     there.packets++;
     boolean busy = (there.packets + back.packets) * MOST_MS_A_PACKET >= nowMs;
-    if (!busy || length > Costs.LONGEST_BY_DATAGRAM) {
+    if (!busy || length > WireCosts.LONGEST_BY_DATAGRAM) {
       return false;
     }
     there.arrive(arrivalMs);
@@ -68,7 +68,7 @@ final class Lanes {
     }
 
     private void catchUp(long nowMs) {
-      if (owed && Costs.receiptDueMs(firstOwedMs, lastOwedMs) < nowMs) {
+      if (owed && WireCosts.receiptDueMs(firstOwedMs, lastOwedMs) < nowMs) {
         owed = false;
         receipts.sent(ends.to(), ends.from());
       }

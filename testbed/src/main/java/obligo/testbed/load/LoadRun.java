@@ -19,7 +19,7 @@ import obligo.model.Layout;
 import obligo.monitor.Monitor;
 import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings;
-import obligo.verdicts.Register;
+import obligo.verdicts.VerdictStateMachine;
 
 /** One workload on one {@link VirtualCluster}. Its totals leave out the warm-up. */
 final class LoadRun {
@@ -215,8 +215,8 @@ final class LoadRun {
     return cluster.leader(participant).orElseThrow().monitor();
   }
 
-  Register register(int hub) {
-    return cluster.partitionOf(hub).register();
+  VerdictStateMachine stateMachine(int hub) {
+    return cluster.partitionOf(hub).stateMachine();
   }
 
   IntStream nodes() {

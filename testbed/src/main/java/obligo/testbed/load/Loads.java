@@ -87,7 +87,7 @@ final class Loads {
   private double heapMib(int participant) {
     Object monitor = run.monitor(participant);
     return scales.bytesHeldBy(
-            layout.isHub(participant) ? List.of(monitor, run.register(participant)) : monitor)
+            layout.isHub(participant) ? List.of(monitor, run.stateMachine(participant)) : monitor)
         / MIB;
   }
 

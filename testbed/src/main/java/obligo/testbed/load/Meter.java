@@ -11,7 +11,7 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualTime;
 import obligo.model.Layout;
 import obligo.monitor.Address;
-import obligo.node.link.Costs;
+import obligo.node.link.WireCosts;
 
 /** A healthy network that counts what crosses it. */
 final class Meter implements Conditions {
@@ -35,7 +35,7 @@ final class Meter implements Conditions {
    * @param packets IP packets, TCP's acknowledgements included
    */
   record Framing(int packets, int overheadBytes) {
-    static final Framing BARE_RECEIPT = new Framing(1, Costs.BY_DATAGRAM_BYTES);
+    static final Framing BARE_RECEIPT = new Framing(1, WireCosts.BY_DATAGRAM_BYTES);
 
     private static final int SEGMENT_BYTES = 1_448;
     private static final int IP_AND_TCP_BYTES = 52;
@@ -44,13 +44,13 @@ final class Meter implements Conditions {
 
     static Framing ofDatagrams(int length) {
       int datagrams = Math.max(1, Math.ceilDiv(length, SEGMENT_BYTES));
-      return new Framing(datagrams, datagrams * Costs.BY_DATAGRAM_BYTES);
+      return new Framing(datagrams, datagrams * WireCosts.BY_DATAGRAM_BYTES);
     }
 
     /** The receiver acknowledges every second segment, and the last. */
     static Framing ofConnection(int length) {
       int inStream =
-          Costs.BY_CONNECTION_BYTES
+          WireCosts.BY_CONNECTION_BYTES
               - 2 * IP_AND_TCP_BYTES
               + length / TLS_RECORD_BYTES * TLS_HEADER_BYTES;
       int segments = Math.ceilDiv(length + inStream, SEGMENT_BYTES);
@@ -148,7 +148,7 @@ final class Meter implements Conditions {
 
   @Override
   public int overheadBytes() {
-    return Costs.usualBytes(datagrams);
+    return WireCosts.usualBytes(datagrams);
   }
 
   private void count(Flow flow, int from, int to, int payload, Framing framing) {

@@ -15,7 +15,7 @@ import obligo.cli.report.Traffic;
 import obligo.language.RuleSet;
 import obligo.model.Verdict;
 import obligo.node.deployment.Settings.JournalMode;
-import obligo.node.link.Costs;
+import obligo.node.link.WireCosts;
 import obligo.testbed.bench.check.Assessment;
 import obligo.testbed.bench.check.Delays;
 import obligo.testbed.bench.check.Findings;
@@ -193,7 +193,7 @@ public final class StudyResults {
   private Report report() {
     Tally proposals = measured.of(Flow.PROPOSALS);
     long copyBytes =
-        FOLLOWERS * (proposals.bytes() + proposals.messages * Costs.BY_CONNECTION_BYTES);
+        FOLLOWERS * (proposals.bytes() + proposals.messages * WireCosts.BY_CONNECTION_BYTES);
     Traffic traffic =
         Flow.MONITORING.stream()
             .map(measured::of)

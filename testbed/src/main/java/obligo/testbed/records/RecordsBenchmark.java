@@ -10,9 +10,9 @@ import obligo.monitor.Tuning;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sizing;
 import obligo.testbed.workload.Variant;
-import obligo.verdicts.Register;
-import obligo.verdicts.Registrar;
-import obligo.verdicts.Reporter;
+import obligo.verdicts.VerdictLogServer;
+import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.VerdictStateMachine;
 
 /**
  * The bytes and the time that a payment's verdicts take, on one thread, for every n-th node of a
@@ -20,15 +20,15 @@ import obligo.verdicts.Reporter;
  *
  * <p>Arguments: the variant, the number of rules, the number of epochs, and n.
  */
-public final class RecordsBenchmark implements Registrar.Listener {
+public final class RecordsBenchmark implements VerdictLogServer.Listener {
   private static final int NODES = 400;
   private static final int WARM_UP_EPOCHS = 40;
   private static final int ROUNDS = Integer.getInteger("rounds", 4);
 
   private final Layout layout = new Layout(Collections.nCopies(NODES, 0), 1);
   private final Rulebook rulebook;
-  private final Registrar registrar;
-  private final List<Reporter> reporters = new ArrayList<>();
+  private final VerdictLogServer logServer;
+  private final List<VerdictProducer> producers = new ArrayList<>();
   private Cost cost = new Cost();
 
   private static final class Cost {
@@ -57,16 +57,16 @@ public final class RecordsBenchmark implements Registrar.Listener {
 
   private RecordsBenchmark(Rulebook rulebook) {
     this.rulebook = rulebook;
-    var register = new Register(layout, 0, rulebook);
-    registrar =
-        new Registrar(
+    var stateMachine = new VerdictStateMachine(layout, 0, rulebook);
+    logServer =
+        new VerdictLogServer(
             layout,
             0,
             Tuning.DEFAULT.epochMs(),
             (command, onReply) -> {
               long start = System.nanoTime();
               byte[] reply =
-                  register.apply(
+                  stateMachine.apply(
                       command,
                       (_, _, _, _, _, _) -> cost.verdicts++,
                       what -> {
@@ -77,7 +77,7 @@ public final class RecordsBenchmark implements Registrar.Listener {
             },
             this);
     for (int node = 0; node < NODES; node++) {
-      reporters.add(new Reporter(layout, node, 0, node, rulebook));
+      producers.add(new VerdictProducer(layout, node, 0, node, rulebook));
       report(node);
     }
   }
@@ -93,7 +93,7 @@ public final class RecordsBenchmark implements Registrar.Listener {
     var scratch = new RecordsBenchmark(rulebook);
     List<Script> scripts =
         IntStream.of(nodes)
-            .mapToObj(n -> new Script(workload, scratch.reporters.get(n).docket(), n, epochs))
+            .mapToObj(n -> new Script(workload, scratch.producers.get(n).pending(), n, epochs))
             .toList();
     for (int round = 0; round < ROUNDS; round++) {
       System.out.println(new RecordsBenchmark(rulebook).play(nodes, scripts, epochs));
@@ -103,7 +103,7 @@ public final class RecordsBenchmark implements Registrar.Listener {
   @Override
   public void send(int owner, int seat, byte[] message, boolean urgent) {
     cost.bytes += message.length;
-    reporters.get(owner).receive(message, 0);
+    producers.get(owner).receive(message, 0);
   }
 
   @Override
@@ -128,9 +128,9 @@ public final class RecordsBenchmark implements Registrar.Listener {
 
   private void play(int node, Script script, int epoch) {
     long start = System.nanoTime();
-    script.declare(reporters.get(node).docket(), epoch);
+    script.declare(producers.get(node).pending(), epoch);
     long declared = System.nanoTime();
-    script.decide(reporters.get(node).docket(), epoch);
+    script.decide(producers.get(node).pending(), epoch);
     cost.declareNs += declared - start;
     cost.decideNs += System.nanoTime() - declared;
     if (epoch % 2 == 1) {
@@ -141,15 +141,15 @@ public final class RecordsBenchmark implements Registrar.Listener {
   private void report(int node) {
     List<byte[]> messages = new ArrayList<>();
     long start = System.nanoTime();
-    reporters.get(node).drain(0, messages::add);
+    producers.get(node).drain(0, messages::add);
     cost.encodeNs += System.nanoTime() - start;
     for (byte[] message : messages) {
       cost.bytes += message.length;
-      registrar.receive(node, 0, message, 0);
+      logServer.receive(node, 0, message, 0);
     }
-    registrar.step(Long.MAX_VALUE);
-    if (reporters.get(node).deposedBecause().isPresent()) {
-      throw new IllegalStateException(reporters.get(node).deposedBecause().get());
+    logServer.step(Long.MAX_VALUE);
+    if (producers.get(node).deposedBecause().isPresent()) {
+      throw new IllegalStateException(producers.get(node).deposedBecause().get());
     }
   }
 }

@@ -14,8 +14,8 @@ import obligo.testbed.workload.Ledger;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.NodeOracle;
 import obligo.testbed.workload.Sheet;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,22 +34,23 @@ final class Script {
   private final List<IntList> met;
 
   private final List<List<Failure>> broken;
-  private final @Nullable Page[] pages;
+  private final @Nullable EpochInstances[] pendingEpochs;
   private final int[] timesAsked;
   private int askedMost;
 
-  Script(Meridian workload, Docket scratch, int node, int epochs) {
+  Script(Meridian workload, PendingInstances scratch, int node, int epochs) {
     met = Stream.<IntList>generate(IntArrayList::new).limit(epochs + LONGEST_WAIT).toList();
     broken = Stream.<List<Failure>>generate(ArrayList::new).limit(epochs + LONGEST_WAIT).toList();
-    pages = new Page[epochs];
+    pendingEpochs = new EpochInstances[epochs];
     timesAsked = new int[workload.sizing().nodes()];
     Ledger ledger = workload.ledger(node);
     NodeOracle oracle = workload.oracle();
     for (int epoch = 0; epoch < epochs; epoch++) {
       Sheet sheet = ledger.next();
       events.add(sheet.batch().events());
-      Page page = scratch.declare(epoch, events.getLast());
-      oracle.judge(sheet, page == null ? (_, _, _, _, _, _) -> {} : scheduler(page));
+      EpochInstances epochInstances = scratch.declare(epoch, events.getLast());
+      oracle.judge(
+          sheet, epochInstances == null ? (_, _, _, _, _, _) -> {} : scheduler(epochInstances));
     }
   }
 
@@ -58,28 +59,30 @@ final class Script {
     return events.get(epoch).stream().filter(event -> event.type() == type).count();
   }
 
-  void declare(Docket docket, int epoch) {
-    pages[epoch] = docket.declare(epoch, events.get(epoch));
+  void declare(PendingInstances pending, int epoch) {
+    pendingEpochs[epoch] = pending.declare(epoch, events.get(epoch));
   }
 
   @SuppressWarnings("NullAway") // Only an epoch that has a page has instances.
-  void decide(Docket docket, int epoch) {
+  void decide(PendingInstances pending, int epoch) {
     IntList due = met.get(epoch);
     for (int i = 0; i < due.size(); i += 3) {
-      docket.decide(pages[due.getInt(i)], due.getInt(i + 1), due.getInt(i + 2), Verdict.MET, null);
+      pending.decide(
+          pendingEpochs[due.getInt(i)], due.getInt(i + 1), due.getInt(i + 2), Verdict.MET, null);
     }
     for (Failure each : broken.get(epoch)) {
-      docket.decide(pages[each.epoch], each.entry, each.slot, Verdict.BROKEN, each.evidence);
+      pending.decide(
+          pendingEpochs[each.epoch], each.entry, each.slot, Verdict.BROKEN, each.evidence);
     }
   }
 
-  private Judgements scheduler(Page page) {
-    int epoch = (int) page.epoch();
-    int[] indices = new int[page.size()];
-    Arrays.setAll(indices, page::index);
+  private Judgements scheduler(EpochInstances epochInstances) {
+    int epoch = (int) epochInstances.epoch();
+    int[] indices = new int[epochInstances.size()];
+    Arrays.setAll(indices, epochInstances::index);
     return (rule, index, verdict, decidable, remote, secondRemote) -> {
       int entry = Arrays.binarySearch(indices, index);
-      int slot = page.slotOf(entry, rule);
+      int slot = epochInstances.slotOf(entry, rule);
       int known = (int) heardAt(decidable, remote, secondRemote);
       if (verdict == Verdict.MET) {
         met.get(known).addAll(IntList.of(epoch, entry, slot));

@@ -20,11 +20,12 @@ final class Arrivals {
   private record Wire(int number, Route route) {}
 
   /** What all nodes need to know of one epoch. */
-  private record Outline(long epoch, double[] meanPayments, Int2ObjectMap<List<Wire>> wiresAt) {}
+  private record PlanSummary(
+      long epoch, double[] meanPayments, Int2ObjectMap<List<Wire>> wiresAt) {}
 
   private final Sizing sizing;
   private final Geography geography;
-  private final AtomicReferenceArray<Outline> recent = new AtomicReferenceArray<>(64);
+  private final AtomicReferenceArray<PlanSummary> recent = new AtomicReferenceArray<>(64);
 
   Arrivals(Sizing sizing, Geography geography) {
     this.sizing = sizing;
@@ -33,7 +34,7 @@ final class Arrivals {
 
   /** Hands over each payment that starts in this epoch and has an event at this node. */
   void touching(int node, long epoch, Consumer<List<Entry>> payments) {
-    Outline outline = outline(epoch);
+    PlanSummary outline = outline(epoch);
     if (geography.isRegion(node)) {
       for (int settler = geography.firstSettler; settler < sizing.nodes(); settler++) {
         flow(node, settler, outline, payments);
@@ -52,7 +53,7 @@ final class Arrivals {
     }
   }
 
-  private void flow(int region, int settler, Outline outline, Consumer<List<Entry>> payments) {
+  private void flow(int region, int settler, PlanSummary outline, Consumer<List<Entry>> payments) {
     Dice dice = new Dice(sizing.seed(), Dice.Purpose.FLOW, region, settler, outline.epoch());
     double mean = outline.meanPayments()[region] * geography.routed(region, settler);
     for (int left = dice.poisson(mean * (1 - Channel.WIRE.share)); left > 0; left--) {
@@ -66,12 +67,12 @@ final class Arrivals {
         sizing.variant(), route, geography.ownCurrency(route.region()), epoch, dice);
   }
 
-  private Outline outline(long epoch) {
+  private PlanSummary outline(long epoch) {
     int slot = (int) (epoch % recent.length());
-    Outline outline = recent.get(slot);
+    PlanSummary outline = recent.get(slot);
     if (outline == null || outline.epoch() != epoch) {
       double[] meanPayments = geography.paymentsIn(epoch);
-      outline = new Outline(epoch, meanPayments, wires(epoch, meanPayments));
+      outline = new PlanSummary(epoch, meanPayments, wires(epoch, meanPayments));
       recent.set(slot, outline);
     }
     return outline;

@@ -50,13 +50,13 @@ public final class Coder {
     return reading;
   }
 
-  public int bit(Odds odds, int context, int bit) {
+  public int bit(BitModel odds, int context, int bit) {
     int coded = code(odds.chance(context), bit);
     odds.learn(context, coded);
     return coded;
   }
 
-  public boolean flag(Odds odds, int context, boolean flag) {
+  public boolean flag(BitModel odds, int context, boolean flag) {
     return bit(odds, context, flag ? 1 : 0) == 1;
   }
 
@@ -76,8 +76,8 @@ public final class Coder {
   }
 
   /** One of the spread's symbols, in a single step. */
-  public int symbol(Spread spread, int symbol) {
-    long unit = range >>> Spread.WHOLE_BITS;
+  public int symbol(SymbolModel spread, int symbol) {
+    long unit = range >>> SymbolModel.WHOLE_BITS;
     int coded = symbol;
     if (reading) {
       coded = spread.symbolAt((int) atMost(spread.start(spread.symbols()) - 1, offset / unit));
@@ -88,7 +88,7 @@ public final class Coder {
   }
 
   /** The same, for a spread whose symbols are in use only up to {@code max}. */
-  public int symbol(Spread spread, int max, int symbol) {
+  public int symbol(SymbolModel spread, int max, int symbol) {
     return (int) atMost(max, symbol(spread, symbol));
   }
 
@@ -98,7 +98,7 @@ public final class Coder {
   }
 
   /** One of so many symbols, each with odds of its own, in the contexts from {@code base} on. */
-  public int symbol(Odds odds, int base, int symbols, int symbol) {
+  public int symbol(BitModel odds, int base, int symbols, int symbol) {
     int width = width(symbols);
     int path = 1;
     for (int shift = width - 1; shift >= 0; shift--) {
@@ -112,7 +112,7 @@ public final class Coder {
    *
    * @param kind which run of {@link #NUMBER_CONTEXTS} contexts to use
    */
-  public long number(Odds odds, int kind, long value) {
+  public long number(BitModel odds, int kind, long value) {
     int base = kind * NUMBER_CONTEXTS;
     int wanted = Long.SIZE - Long.numberOfLeadingZeros(value);
     int length = 0;
@@ -129,7 +129,7 @@ public final class Coder {
   }
 
   /** A {@link #number} from 0 to {@code max}. */
-  public long number(Odds odds, int kind, long max, long value) {
+  public long number(BitModel odds, int kind, long max, long value) {
     return atMost(max, number(odds, kind, value));
   }
 
@@ -161,7 +161,7 @@ public final class Coder {
   }
 
   private int code(int chance, int given) {
-    long lower = (range >>> Odds.CHANCE_BITS) * chance;
+    long lower = (range >>> BitModel.CHANCE_BITS) * chance;
     int bit = reading ? (int) ((offset - lower) >>> 63) : given;
     // A one takes the lower part. Masks choose it, because a branch here could not be predicted.
     long zero = bit - 1L;

@@ -8,18 +8,18 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import obligo.model.Prefetch;
+import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
-import obligo.verdicts.coding.Odds;
-import obligo.verdicts.docket.Bits;
-import obligo.verdicts.docket.Decisions;
-import obligo.verdicts.docket.Entries;
-import obligo.verdicts.docket.Page;
-import obligo.verdicts.triggers.Habit;
+import obligo.verdicts.pending.Bits;
+import obligo.verdicts.pending.Decisions;
+import obligo.verdicts.pending.Entries;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.triggers.RulePrior;
 
 /**
- * Which instances of a page a record decides. Both ends know which are open and the {@link Habit}
- * of each, so a bit is spent only on a surprise: when an awaited answer came, and how far the
- * answers about deadlines have got. The same code writes and reads.
+ * Which instances of a page a record decides. Both ends know which are open and the {@link
+ * RulePrior} of each, so a bit is spent only on a surprise: when an awaited answer came, and how
+ * far the answers about deadlines have got. The same code writes and reads.
  *
  * <p>An entry's <b>outlook</b> sums up its open instances: the least packed habit, then a bit for
  * each kind of habit among them. Zero stands for one that has not been worked out. Its <b>phase</b>
@@ -34,7 +34,7 @@ final class DecisionCodec {
 
   private static final int PHASES = 4;
 
-  /** The kinds with the bit {@link Habit#AWAITS}. */
+  /** The kinds with the bit {@link RulePrior#AWAITS}. */
   private static final int AWAITING_KINDS = 0xAAAA;
 
   private static final long CLOSED = -1;
@@ -54,13 +54,13 @@ final class DecisionCodec {
   /** How many patterns of early instances are told apart. */
   private static final int PATTERNS = 256;
 
-  private final Odds sparse = new Odds(1);
-  private final Odds numbers = new Odds(2 * Coder.NUMBER_CONTEXTS);
-  private final Odds phases = new Odds(2 * AGES * PHASES);
-  private final Odds entries = new Odds(SITUATIONS * HISTORIES);
-  private final Odds slots = new Odds(Habit.KINDS * TIMINGS * HINTS * PHASES * 4);
-  private final Odds usual = new Odds(PATTERNS);
-  private final Customs customs = new Customs(PATTERNS);
+  private final BitModel sparse = new BitModel(1);
+  private final BitModel numbers = new BitModel(2 * Coder.NUMBER_CONTEXTS);
+  private final BitModel phases = new BitModel(2 * AGES * PHASES);
+  private final BitModel entries = new BitModel(SITUATIONS * HISTORIES);
+  private final BitModel slots = new BitModel(RulePrior.KINDS * TIMINGS * HINTS * PHASES * 4);
+  private final BitModel usual = new BitModel(PATTERNS);
+  private final PatternPredictor predictor = new PatternPredictor(PATTERNS);
 
   /** How entries have fared in this record, for each situation: answers lag alike on all pages. */
   private final byte[] history = new byte[SITUATIONS];
@@ -70,15 +70,15 @@ final class DecisionCodec {
 
   void save(ByteWriter out) {
     odds().forEach(each -> each.save(out));
-    customs.save(out);
+    predictor.save(out);
   }
 
   void load(ByteReader in) {
     odds().forEach(each -> each.load(in));
-    customs.load(in);
+    predictor.load(in);
   }
 
-  private List<Odds> odds() {
+  private List<BitModel> odds() {
     return List.of(sparse, numbers, phases, entries, slots, usual);
   }
 
@@ -91,10 +91,11 @@ final class DecisionCodec {
    *
    * @param epochs how many epochs after the page's own have been declared
    */
-  void code(Coder coder, Decisions decisions, int[] habits, long epochs) {
-    var pass = new Pass(coder, decisions, habits, Math.clamp(epochs, 0, Habit.MAX_DEADLINE - 1));
+  void code(Coder coder, Decisions decisions, int[] priors, long epochs) {
+    var pass =
+        new Pass(coder, decisions, priors, Math.clamp(epochs, 0, RulePrior.MAX_DEADLINE - 1));
     int touched = decisions.touched.cardinality();
-    if (coder.flag(sparse, 0, touched < decisions.page.size() / SPARSE)) {
+    if (coder.flag(sparse, 0, touched < decisions.epochInstances.size() / SPARSE)) {
       pass.list(touched);
     } else {
       pass.sweep();
@@ -104,9 +105,9 @@ final class DecisionCodec {
   /** The coding of one page. */
   private final class Pass {
     private final Coder coder;
-    private final Page page;
+    private final EpochInstances epochInstances;
     private final BitSet touched;
-    private final int[] habits;
+    private final int[] priors;
     private final long[] outlooks;
     private final int[] rules;
     private final int[] firstRule;
@@ -119,13 +120,13 @@ final class DecisionCodec {
     private int least;
     private int kinds;
 
-    Pass(Coder coder, Decisions decisions, int[] habits, int age) {
+    Pass(Coder coder, Decisions decisions, int[] priors, int age) {
       this.coder = coder;
-      this.habits = habits;
+      this.priors = priors;
       this.age = age;
-      page = decisions.page;
+      epochInstances = decisions.epochInstances;
       touched = decisions.touched;
-      Entries all = page.entries();
+      Entries all = epochInstances.entries();
       outlooks = all.outlooks();
       rules = all.rules();
       firstRule = all.firstRule();
@@ -137,9 +138,10 @@ final class DecisionCodec {
     /** The touched entries, each as the number skipped since the last. */
     void list(int count) {
       int from = 0;
-      for (long left = coder.number(numbers, 0, page.size(), count); left > 0; left--) {
+      for (long left = coder.number(numbers, 0, epochInstances.size(), count); left > 0; left--) {
         int skipped = coder.reading() ? 0 : touched.nextSetBit(from) - from;
-        int entry = from + (int) coder.number(numbers, 1, page.size() - from - 1, skipped);
+        int entry =
+            from + (int) coder.number(numbers, 1, epochInstances.size() - from - 1, skipped);
         if (outlook(entry) == CLOSED) {
           throw new BadInput("it decides an entry that is closed");
         }
@@ -234,7 +236,7 @@ final class DecisionCodec {
      */
     private long slots(long outlook, int from, long open, long given) {
       int pattern = patternOf(outlook);
-      int custom = customs.decidedKinds(pattern);
+      int custom = predictor.decidedKinds(pattern);
       long due = 0;
       long customary = 0;
       int leastLeft = least;
@@ -242,22 +244,22 @@ final class DecisionCodec {
       // No branches: none of these tests could be predicted.
       for (long left = open; left != 0; left &= left - 1) {
         int place = Long.numberOfTrailingZeros(left);
-        int habit = habits[rules[from + place]];
-        int kind = habit & (Habit.KINDS - 1);
-        int isDue = ~(age - (habit >> Habit.KIND_BITS)) >>> 31 & kind / Habit.REMOTE;
+        int prior = priors[rules[from + place]];
+        int kind = prior & (RulePrior.KINDS - 1);
+        int isDue = ~(age - (prior >> RulePrior.KIND_BITS)) >>> 31 & kind / RulePrior.REMOTE;
         int goes = (custom >> kind | isDue) & 1;
         due |= (long) isDue << place;
         customary |= (long) (goes - isDue) << place;
-        leastLeft = Math.min(leastLeft, habit | -goes >>> 1);
+        leastLeft = Math.min(leastLeft, prior | -goes >>> 1);
         kindsLeft |= (1 - goes) << kind;
       }
       if (due != open && !coder.flag(usual, pattern, (given & ~due) == customary)) {
         long coded = oneByOne(outlook, from, open, given, false);
-        customs.broken(pattern, kindsOf(from, coded & ~due));
+        predictor.broken(pattern, kindsOf(from, coded & ~due));
         addToOutlook(from, open & ~coded);
         return coded;
       }
-      customs.kept(pattern);
+      predictor.kept(pattern);
       least = leastLeft;
       kinds = kindsLeft;
       long coded = due == 0 ? 0 : oneByOne(outlook, from, due, given, customary != 0);
@@ -267,13 +269,14 @@ final class DecisionCodec {
 
     private int patternOf(long outlook) {
       int situation = Math.min(age, 2) * PHASES + phase(outlook);
-      return HashCommon.murmurHash3(situation << Habit.KINDS | (char) outlook) & (PATTERNS - 1);
+      return HashCommon.murmurHash3(situation << RulePrior.KINDS | (char) outlook) & (PATTERNS - 1);
     }
 
     private int kindsOf(int from, long slots) {
       int seen = 0;
       for (; slots != 0; slots &= slots - 1) {
-        seen |= 1 << (habits[rules[from + Long.numberOfTrailingZeros(slots)]] & (Habit.KINDS - 1));
+        seen |=
+            1 << (priors[rules[from + Long.numberOfTrailingZeros(slots)]] & (RulePrior.KINDS - 1));
       }
       return seen;
     }
@@ -283,9 +286,9 @@ final class DecisionCodec {
       long coded = 0;
       for (; open != 0; open &= open - 1) {
         int place = Long.numberOfTrailingZeros(open);
-        int habit = habits[rules[from + place]];
-        int kind = habit & (Habit.KINDS - 1);
-        int deadline = habit >> Habit.KIND_BITS;
+        int prior = priors[rules[from + place]];
+        int kind = prior & (RulePrior.KINDS - 1);
+        int deadline = prior >> RulePrior.KIND_BITS;
         int timing = deadline > age ? Math.min(age, 2) : 3 + Math.min(age - deadline, 4);
         int hint = hints.about(kind, deadline, deadline <= age);
         int context = ((kind * TIMINGS + timing) * HINTS + hint) * PHASES + phase(outlook);
@@ -323,14 +326,14 @@ final class DecisionCodec {
 
     private void addToOutlook(int from, long slots) {
       for (; slots != 0; slots &= slots - 1) {
-        int habit = habits[rules[from + Long.numberOfTrailingZeros(slots)]];
-        least = Math.min(least, habit);
-        kinds |= 1 << (habit & (Habit.KINDS - 1));
+        int prior = priors[rules[from + Long.numberOfTrailingZeros(slots)]];
+        least = Math.min(least, prior);
+        kinds |= 1 << (prior & (RulePrior.KINDS - 1));
       }
     }
 
     private long endOutlook() {
-      return kinds == 0 ? CLOSED : (long) least << Habit.KINDS | kinds;
+      return kinds == 0 ? CLOSED : (long) least << RulePrior.KINDS | kinds;
     }
 
     private int phase(long outlook) {
@@ -340,13 +343,13 @@ final class DecisionCodec {
 
     private int situation(long outlook) {
       int deadline = deadline(outlook);
-      int remote = ((int) (outlook >> Habit.KINDS) & Habit.REMOTE) / Habit.REMOTE;
+      int remote = ((int) (outlook >> RulePrior.KINDS) & RulePrior.REMOTE) / RulePrior.REMOTE;
       int epochs = deadline <= age ? age - deadline : age;
       return (phase(outlook) * 2 + remote) * AGES + Math.min(epochs, AGES - 1);
     }
 
     private static int deadline(long outlook) {
-      return (int) (outlook >> (Habit.KINDS + Habit.KIND_BITS));
+      return (int) (outlook >> (RulePrior.KINDS + RulePrior.KIND_BITS));
     }
   }
 
@@ -379,7 +382,7 @@ final class DecisionCodec {
     }
 
     private static boolean byDeadline(int kind, boolean due) {
-      return due && (kind & Habit.REMOTE) != 0;
+      return due && (kind & RulePrior.REMOTE) != 0;
     }
   }
 }

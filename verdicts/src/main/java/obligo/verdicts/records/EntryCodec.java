@@ -5,12 +5,12 @@ import java.util.Arrays;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
-import obligo.verdicts.coding.Odds;
-import obligo.verdicts.coding.Spread;
-import obligo.verdicts.docket.Page;
-import obligo.verdicts.docket.Report;
-import obligo.verdicts.triggers.Axis;
+import obligo.verdicts.coding.SymbolModel;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.Report;
+import obligo.verdicts.triggers.PredicateClasses;
 import obligo.verdicts.triggers.Triggers;
 
 /**
@@ -21,35 +21,36 @@ import obligo.verdicts.triggers.Triggers;
 public final class EntryCodec {
   private static final int SIZE = 0;
   private static final int SKIPPED = 1;
-  private static final int CELL = 2;
+  private static final int CLASS_ID = 2;
 
   /** Longer runs of events that trigger nothing are coded as numbers. */
   private static final int USUAL_SKIPS = 16;
 
   private final Triggers triggers;
-  private final Odds numbers = new Odds(3 * Coder.NUMBER_CONTEXTS);
-  private final Spread skips = new Spread(USUAL_SKIPS);
-  private final Odds inDictionary = new Odds(1);
+  private final BitModel numbers = new BitModel(3 * Coder.NUMBER_CONTEXTS);
+  private final SymbolModel skips = new SymbolModel(USUAL_SKIPS);
+  private final BitModel inDictionary = new BitModel(1);
   private final RuleListDictionary dictionary = new RuleListDictionary();
-  private final Odds types;
+  private final BitModel types;
 
   /** For each type and axis. */
-  private final Spread[][] spreads;
+  private final SymbolModel[][] symbolModels;
 
-  private final int[][] cellCounts;
-  private final Page.Builder builder = new Page.Builder();
+  private final int[][] classCounts;
+  private final EpochInstances.Builder builder = new EpochInstances.Builder();
 
   EntryCodec(Triggers triggers) {
     this.triggers = triggers;
-    types = new Odds(Coder.symbolContexts(triggers.types()));
-    cellCounts = new int[triggers.types()][];
-    spreads = new Spread[triggers.types()][];
-    for (int type = 0; type < spreads.length; type++) {
-      cellCounts[type] = Arrays.stream(triggers.axes(type)).mapToInt(Axis::cells).toArray();
-      spreads[type] =
-          Arrays.stream(cellCounts[type])
-              .mapToObj(cells -> new Spread(Math.min(cells, Spread.MOST_SYMBOLS)))
-              .toArray(Spread[]::new);
+    types = new BitModel(Coder.symbolContexts(triggers.types()));
+    classCounts = new int[triggers.types()][];
+    symbolModels = new SymbolModel[triggers.types()][];
+    for (int type = 0; type < symbolModels.length; type++) {
+      classCounts[type] =
+          Arrays.stream(triggers.dimensions(type)).mapToInt(PredicateClasses::classIds).toArray();
+      symbolModels[type] =
+          Arrays.stream(classCounts[type])
+              .mapToObj(classIds -> new SymbolModel(Math.min(classIds, SymbolModel.MOST_SYMBOLS)))
+              .toArray(SymbolModel[]::new);
     }
   }
 
@@ -58,35 +59,35 @@ public final class EntryCodec {
   }
 
   void write(Coder coder, Report.Declaration declaration) {
-    Page page = declaration.page();
-    int[] rules = page.entries().rules();
-    int[] firstRule = page.entries().firstRule();
-    IntList cells = declaration.cells();
-    dictionary.prefetch(page.size());
-    coder.number(numbers, SIZE, Page.MAX_ENTRIES, page.size() - 1);
-    for (int entry = 0, at = 0; entry < page.size(); entry++) {
-      int before = entry == 0 ? -1 : page.index(entry - 1);
-      skipped(coder, before, page.index(entry) - before - 1);
-      int type = cells.getInt(at++);
+    EpochInstances epochInstances = declaration.epochInstances();
+    int[] rules = epochInstances.entries().rules();
+    int[] firstRule = epochInstances.entries().firstRule();
+    IntList classIds = declaration.classIds();
+    dictionary.prefetch(epochInstances.size());
+    coder.number(numbers, SIZE, EpochInstances.MAX_ENTRIES, epochInstances.size() - 1);
+    for (int entry = 0, at = 0; entry < epochInstances.size(); entry++) {
+      int before = entry == 0 ? -1 : epochInstances.index(entry - 1);
+      skipped(coder, before, epochInstances.index(entry) - before - 1);
+      int type = classIds.getInt(at++);
       int number = dictionary.find(rules, firstRule[entry], firstRule[entry + 1]);
       if (coder.flag(inDictionary, 0, number != RuleListDictionary.ABSENT)) {
         dictionary.code(coder, number);
       } else {
-        coder.symbol(types, 0, spreads.length, type);
-        for (int axis = 0; axis < spreads[type].length; axis++) {
-          cell(coder, type, axis, cells.getInt(at + axis));
+        coder.symbol(types, 0, symbolModels.length, type);
+        for (int dimension = 0; dimension < symbolModels[type].length; dimension++) {
+          classId(coder, type, dimension, classIds.getInt(at + dimension));
         }
         dictionary.add(rules, firstRule[entry], firstRule[entry + 1]);
       }
-      at += spreads[type].length;
+      at += symbolModels[type].length;
     }
   }
 
-  Page.Builder read(Coder coder) {
+  EpochInstances.Builder read(Coder coder) {
     if (triggers.types() == 0) {
       throw new BadInput("it has an event, but none is declared");
     }
-    int size = 1 + (int) coder.number(numbers, SIZE, Page.MAX_ENTRIES, 0);
+    int size = 1 + (int) coder.number(numbers, SIZE, EpochInstances.MAX_ENTRIES, 0);
     dictionary.prefetch(size);
     int index = -1;
     for (int left = size; left > 0; left--) {
@@ -94,19 +95,19 @@ public final class EntryCodec {
       if (coder.flag(inDictionary, 0, false)) {
         dictionary.addEntry(builder, index, dictionary.code(coder, 0));
       } else {
-        readCells(coder, index);
+        readClassIds(coder, index);
       }
     }
     return builder;
   }
 
-  private void readCells(Coder coder, int index) {
-    int type = coder.symbol(types, 0, spreads.length, 0);
-    int[] cells = new int[spreads[type].length];
-    for (int axis = 0; axis < cells.length; axis++) {
-      cells[axis] = cell(coder, type, axis, 0);
+  private void readClassIds(Coder coder, int index) {
+    int type = coder.symbol(types, 0, symbolModels.length, 0);
+    int[] classIds = new int[symbolModels[type].length];
+    for (int dimension = 0; dimension < classIds.length; dimension++) {
+      classIds[dimension] = classId(coder, type, dimension, 0);
     }
-    int count = triggers.find(type, cells, 0);
+    int count = triggers.find(type, classIds, 0);
     if (count == 0) {
       throw new BadInput("it has an event that triggers no rule");
     }
@@ -120,7 +121,7 @@ public final class EntryCodec {
     skips.save(out);
     inDictionary.save(out);
     types.save(out);
-    Arrays.stream(spreads).flatMap(Arrays::stream).forEach(each -> each.save(out));
+    Arrays.stream(symbolModels).flatMap(Arrays::stream).forEach(each -> each.save(out));
   }
 
   void load(ByteReader in) {
@@ -129,11 +130,12 @@ public final class EntryCodec {
     skips.load(in);
     inDictionary.load(in);
     types.load(in);
-    Arrays.stream(spreads).flatMap(Arrays::stream).forEach(each -> each.load(in));
+    Arrays.stream(symbolModels).flatMap(Arrays::stream).forEach(each -> each.load(in));
   }
 
-  private int cell(Coder coder, int type, int axis, int cell) {
-    return upTo(coder, spreads[type][axis], CELL, cellCounts[type][axis] - 1, cell);
+  private int classId(Coder coder, int type, int dimension, int classId) {
+    return upTo(
+        coder, symbolModels[type][dimension], CLASS_ID, classCounts[type][dimension] - 1, classId);
   }
 
   private int skipped(Coder coder, int lastIndex, int skipped) {
@@ -141,7 +143,7 @@ public final class EntryCodec {
   }
 
   /** The spread's last symbol stands for all values from there on, which a number tells apart. */
-  private int upTo(Coder coder, Spread spread, int kind, long max, int value) {
+  private int upTo(Coder coder, SymbolModel spread, int kind, long max, int value) {
     int last = spread.symbols() - 1;
     int symbol = coder.symbol(spread, Math.min(value, last));
     if (symbol > max) {

@@ -18,12 +18,12 @@ import obligo.model.Evidence;
 import obligo.model.Field;
 import obligo.model.Schema;
 import obligo.model.Verdict;
+import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
-import obligo.verdicts.coding.Odds;
-import obligo.verdicts.coding.Recent;
-import obligo.verdicts.docket.Decisions;
-import obligo.verdicts.docket.Decisions.Failure;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.coding.RecentValues;
+import obligo.verdicts.pending.Decisions;
+import obligo.verdicts.pending.Decisions.Failure;
+import obligo.verdicts.pending.EpochInstances;
 
 /**
  * The verdicts of a page that are not met, with their evidence. An event that fails several rules
@@ -68,15 +68,15 @@ final class FailureCodec {
 
   private final BatchBytes format;
   private final int nodes;
-  private final Odds flags = new Odds(Flag.values().length);
-  private final Odds counts = new Odds(Count.values().length * Coder.NUMBER_CONTEXTS);
-  private final Odds fields = new Odds(PLACES * Coder.NUMBER_CONTEXTS);
-  private final Odds isEpoch = new Odds(PLACES);
-  private final Odds numbers = new Odds(2 * PLACES * Coder.NUMBER_CONTEXTS);
-  private final Odds letters = new Odds(Coder.symbolContexts(128));
-  private final Recent<Event> events = new Recent<>();
-  private final Recent<String> texts = new Recent<>();
-  private final Recent<List<String>> wordings = new Recent<>();
+  private final BitModel flags = new BitModel(Flag.values().length);
+  private final BitModel counts = new BitModel(Count.values().length * Coder.NUMBER_CONTEXTS);
+  private final BitModel fields = new BitModel(PLACES * Coder.NUMBER_CONTEXTS);
+  private final BitModel isEpoch = new BitModel(PLACES);
+  private final BitModel numbers = new BitModel(2 * PLACES * Coder.NUMBER_CONTEXTS);
+  private final BitModel letters = new BitModel(Coder.symbolContexts(128));
+  private final RecentValues<Event> events = new RecentValues<>();
+  private final RecentValues<String> texts = new RecentValues<>();
+  private final RecentValues<List<String>> wordings = new RecentValues<>();
 
   /** In a flood of failures, one reason follows itself. */
   private Split lastSplit = Split.of("");
@@ -88,20 +88,23 @@ final class FailureCodec {
 
   /** The schema is that of the page's version. */
   void code(Coder coder, Decisions decisions, Schema schema) {
-    Page page = decisions.page;
+    EpochInstances epochInstances = decisions.epochInstances;
     List<Failure> failures = decisions.failures;
-    int count = count(coder, Count.FAILURES, page.instances(), failures.size());
+    int count = count(coder, Count.FAILURES, epochInstances.instances(), failures.size());
     int from = 0;
     for (int i = 0; i < count; i++) {
       Failure given = coder.reading() ? new Failure(from, Verdict.BROKEN, null) : failures.get(i);
       Count kind = i == 0 ? Count.FIRST_INSTANCE : Count.NEXT_INSTANCE;
       int instance =
-          from + count(coder, kind, page.instances() - from - 1, given.instance() - from);
+          from + count(coder, kind, epochInstances.instances() - from - 1, given.instance() - from);
       boolean broken = flag(coder, Flag.BROKEN, given.verdict() == Verdict.BROKEN);
       Evidence evidence =
           flag(coder, Flag.HAS_EVIDENCE, given.evidence() != null)
               ? evidence(
-                  coder, Objects.requireNonNullElse(given.evidence(), BLANK), page.epoch(), schema)
+                  coder,
+                  Objects.requireNonNullElse(given.evidence(), BLANK),
+                  epochInstances.epoch(),
+                  schema)
               : null;
       if (coder.reading()) {
         failures.add(new Failure(instance, broken ? Verdict.BROKEN : Verdict.UNDECIDED, evidence));
@@ -129,7 +132,7 @@ final class FailureCodec {
     wordings.load(in, () -> Stream.generate(in::readText).limit(in.readCount()).toList());
   }
 
-  private List<Odds> odds() {
+  private List<BitModel> odds() {
     return List.of(flags, counts, fields, isEpoch, numbers, letters);
   }
 
@@ -214,7 +217,7 @@ final class FailureCodec {
     return (int) coder.number(counts, count.ordinal(), max, value);
   }
 
-  private static long signed(Coder coder, Odds odds, int kind, long value) {
+  private static long signed(Coder coder, BitModel odds, int kind, long value) {
     return Zigzag.decode(coder.number(odds, kind, Zigzag.encode(value)));
   }
 }

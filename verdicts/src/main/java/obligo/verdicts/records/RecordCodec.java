@@ -12,13 +12,13 @@ import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Epochs;
+import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
-import obligo.verdicts.coding.Odds;
-import obligo.verdicts.docket.Decisions;
-import obligo.verdicts.docket.Docket;
-import obligo.verdicts.docket.Entries;
-import obligo.verdicts.docket.Page;
-import obligo.verdicts.docket.Report;
+import obligo.verdicts.pending.Decisions;
+import obligo.verdicts.pending.Entries;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.pending.Report;
 import obligo.verdicts.triggers.Triggers;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordCodec {
   private static final int CHECK_BITS = 16;
   private static final int MAX_CHECKPOINT_BYTES = 1 << 28;
-  private static final int MAX_PAGES = 1 << 20;
+  private static final int MAX_EPOCHS = 1 << 20;
 
   /** The one refusal that is no fault: its owner had not heard of a change of rules in time. */
   public static final class OutdatedRules extends BadInput {
@@ -59,9 +59,9 @@ public final class RecordCodec {
     CHECKPOINT
   }
 
-  private final Docket docket;
-  private final Odds counts = new Odds(Count.values().length * Coder.NUMBER_CONTEXTS);
-  private final Odds checkpointBytes = new Odds(Coder.symbolContexts(256));
+  private final PendingInstances pending;
+  private final BitModel counts = new BitModel(Count.values().length * Coder.NUMBER_CONTEXTS);
+  private final BitModel checkpointBytes = new BitModel(Coder.symbolContexts(256));
   private final DecisionCodec decisionCodec = new DecisionCodec();
   private final FailureCodec failureCodec;
   private EntryCodec entryCodec;
@@ -69,31 +69,31 @@ public final class RecordCodec {
   /** As of the last record. */
   private long next;
 
-  public RecordCodec(Docket docket) {
-    this.docket = docket;
-    next = docket.next();
+  public RecordCodec(PendingInstances pending) {
+    this.pending = pending;
+    next = pending.next();
     // A record that was refused may have left outlooks that never came true.
-    docket.pages().forEach(Page::forgetOutlooks);
-    entryCodec = new EntryCodec(docket.triggersAt(next));
-    failureCodec = new FailureCodec(docket.rulebook().firstSchema(), docket.nodes());
+    pending.pendingEpochs().forEach(EpochInstances::forgetOutlooks);
+    entryCodec = new EntryCodec(pending.triggersAt(next));
+    failureCodec = new FailureCodec(pending.rulebook().firstSchema(), pending.nodes());
   }
 
   public byte[] encode(Report report) {
     Coder coder = Coder.writer();
     long from = next;
     head(coder, report.next(), report.started());
-    count(coder, Count.DECLARED, MAX_PAGES, report.declared().size());
+    count(coder, Count.DECLARED, MAX_EPOCHS, report.declared().size());
     for (Report.Declaration declaration : report.declared()) {
-      long key = declaredKey(coder, from, declaration.page().key());
+      long key = declaredKey(coder, from, declaration.epochInstances().key());
       from = Math.max(from, key + 1);
-      if (!docket.isHub()) {
+      if (!pending.isHub()) {
         entryCodecAt(key).write(coder, declaration);
       }
     }
-    count(coder, Count.DECIDED, MAX_PAGES, report.decided().size());
+    count(coder, Count.DECIDED, MAX_EPOCHS, report.decided().size());
     long key = next;
     for (Decisions decisions : report.decided()) {
-      key = decidedKey(coder, key, decisions.page.key());
+      key = decidedKey(coder, key, decisions.epochInstances.key());
       code(coder, decisions);
     }
     checkpoint(coder, report.checkpoint());
@@ -111,23 +111,23 @@ public final class RecordCodec {
     long from = next;
     boolean started = head(coder, next, false);
     List<Report.Declaration> declared = new ArrayList<>();
-    Map<Long, Page> fresh = new HashMap<>();
-    for (long left = count(coder, Count.DECLARED, MAX_PAGES, 0); left > 0; left--) {
+    Map<Long, EpochInstances> fresh = new HashMap<>();
+    for (long left = count(coder, Count.DECLARED, MAX_EPOCHS, 0); left > 0; left--) {
       long key = declaredKey(coder, from, 0);
       from = Math.max(from, key + 1);
-      Page page = readPage(coder, key);
-      declared.add(new Report.Declaration(page, IntList.of()));
-      fresh.put(key, page);
+      EpochInstances epochInstances = readEpoch(coder, key);
+      declared.add(new Report.Declaration(epochInstances, IntList.of()));
+      fresh.put(key, epochInstances);
     }
     List<Decisions> decided = new ArrayList<>();
     long key = next;
-    for (long left = count(coder, Count.DECIDED, MAX_PAGES, 0); left > 0; left--) {
+    for (long left = count(coder, Count.DECIDED, MAX_EPOCHS, 0); left > 0; left--) {
       key = decidedKey(coder, key, 0);
-      Page page = fresh.getOrDefault(key, docket.page(key));
-      if (page == null) {
+      EpochInstances epochInstances = fresh.getOrDefault(key, pending.epochInstances(key));
+      if (epochInstances == null) {
         throw new BadInput("it decides a page that is not open");
       }
-      decided.add(new Decisions(page));
+      decided.add(new Decisions(epochInstances));
       code(coder, decided.getLast());
     }
     var report = new Report(next, started, declared, decided, checkpoint(coder, null));
@@ -168,7 +168,7 @@ public final class RecordCodec {
   private boolean head(Coder coder, long newNext, boolean started) {
     decisionCodec.beginRecord();
     next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
-    Rulebook book = docket.rulebook();
+    Rulebook book = pending.rulebook();
     int known = (int) count(coder, Count.VERSION, Integer.MAX_VALUE, book.version());
     if (known < 1 || known > book.version()) {
       throw new BadInput("it was made with a version of the rules that the log does not have");
@@ -178,11 +178,17 @@ public final class RecordCodec {
     return count(coder, Count.STARTED, 1, started ? 1 : 0) == 1;
   }
 
-  /** Counted from 1 at the first epoch that is possible; 0 stands for {@link Page#START}. */
+  /**
+   * Counted from 1 at the first epoch that is possible; 0 stands for {@link EpochInstances#START}.
+   */
   private long declaredKey(Coder coder, long from, long key) {
     long step =
-        count(coder, Count.DECLARED_STEP, next - from, key == Page.START ? 0 : key - from + 1);
-    return step == 0 ? Page.START : from + step - 1;
+        count(
+            coder,
+            Count.DECLARED_STEP,
+            next - from,
+            key == EpochInstances.START ? 0 : key - from + 1);
+    return step == 0 ? EpochInstances.START : from + step - 1;
   }
 
   /** The first, for which {@code before} is {@link #next}, by its age; the others as steps. */
@@ -192,16 +198,17 @@ public final class RecordCodec {
         : before + 1 + count(coder, Count.DECIDED_STEP, next - 2 - before, key - before - 1);
   }
 
-  private Page readPage(Coder coder, long key) {
-    Page.Builder builder = docket.isHub() ? docket.global(key) : entryCodecAt(key).read(coder);
-    if (builder.isEmpty() || (key == Page.START && !docket.isHub())) {
+  private EpochInstances readEpoch(Coder coder, long key) {
+    EpochInstances.Builder builder =
+        pending.isHub() ? pending.global(key) : entryCodecAt(key).read(coder);
+    if (builder.isEmpty() || (key == EpochInstances.START && !pending.isHub())) {
       throw new BadInput("it declares a page that no rule asks for");
     }
     return builder.build(key);
   }
 
   private EntryCodec entryCodecAt(long epoch) {
-    Triggers triggers = docket.triggersAt(epoch);
+    Triggers triggers = pending.triggersAt(epoch);
     if (!triggers.equals(entryCodec.triggers())) {
       entryCodec = new EntryCodec(triggers);
     }
@@ -209,10 +216,10 @@ public final class RecordCodec {
   }
 
   private void code(Coder coder, Decisions decisions) {
-    long epoch = decisions.page.epoch();
-    Triggers triggers = docket.triggersAt(epoch);
-    int[] habits = triggers.catalog().habits();
-    decisionCodec.code(coder, decisions, habits, next - 1 - epoch);
+    long epoch = decisions.epochInstances.epoch();
+    Triggers triggers = pending.triggersAt(epoch);
+    int[] priors = triggers.triggerCache().priors();
+    decisionCodec.code(coder, decisions, priors, next - 1 - epoch);
     failureCodec.code(coder, decisions, triggers.version().ruleSet().schema());
   }
 
@@ -236,14 +243,14 @@ public final class RecordCodec {
   private static long check(Report report) {
     long hash = mix(report.next(), Arrays.hashCode(report.checkpoint()));
     for (Report.Declaration declaration : report.declared()) {
-      Page page = declaration.page();
-      hash = mix(hash, page.key());
-      Entries all = page.entries();
+      EpochInstances epochInstances = declaration.epochInstances();
+      hash = mix(hash, epochInstances.key());
+      Entries all = epochInstances.entries();
       hash = mix(hash, (long) Arrays.hashCode(all.rules()) << 32 ^ Arrays.hashCode(all.indices()));
       hash = mix(hash, Arrays.hashCode(all.firstRule()));
     }
     for (Decisions decisions : report.decided()) {
-      hash = mix(hash, decisions.page.key());
+      hash = mix(hash, decisions.epochInstances.key());
       for (long word : decisions.decided) {
         hash = mix(hash, word);
       }

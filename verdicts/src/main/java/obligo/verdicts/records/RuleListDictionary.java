@@ -7,8 +7,8 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Prefetch;
 import obligo.verdicts.coding.Coder;
-import obligo.verdicts.coding.Spread;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.coding.SymbolModel;
+import obligo.verdicts.pending.EpochInstances;
 
 /**
  * The lists of rules that one owner's events have triggered most often, numbered alike at both ends
@@ -36,7 +36,7 @@ final class RuleListDictionary {
   private IntArrayList starts = IntArrayList.of(0);
 
   /** It has a symbol for each list that there is room for. */
-  private Spread frequencies = new Spread(FIRST_CAPACITY);
+  private SymbolModel frequencies = new SymbolModel(FIRST_CAPACITY);
 
   /**
    * An open hash table, which only a writer ever fills. A slot has a list's number plus one, and
@@ -65,8 +65,8 @@ final class RuleListDictionary {
     return coder.symbol(frequencies, size() - 1, number);
   }
 
-  void addEntry(Page.Builder page, int index, int number) {
-    page.add(index, rules.elements(), starts.getInt(number), starts.getInt(number + 1));
+  void addEntry(EpochInstances.Builder epochInstances, int index, int number) {
+    epochInstances.add(index, rules.elements(), starts.getInt(number), starts.getInt(number + 1));
   }
 
   /** Takes a list that was absent. The others may get new numbers. */
@@ -101,7 +101,7 @@ final class RuleListDictionary {
 
   /** Fills a dictionary that is new, for a version with this many rules. */
   void load(ByteReader in, int ruleCount) {
-    frequencies = new Spread(FIRST_CAPACITY + (int) in.readAtMost(MAX_LISTS - FIRST_CAPACITY));
+    frequencies = new SymbolModel(FIRST_CAPACITY + (int) in.readAtMost(MAX_LISTS - FIRST_CAPACITY));
     frequencies.load(in);
     for (long lists = in.readAtMost(frequencies.symbols()); lists > 0; lists--) {
       for (int left = 1 + in.readBelow(MAX_LENGTH); left > 0; left--) {
@@ -137,7 +137,7 @@ final class RuleListDictionary {
       counts[size()] = frequencies.count(number);
       append(oldRules.elements(), oldStarts.getInt(number), oldStarts.getInt(number + 1));
     }
-    frequencies = new Spread(counts);
+    frequencies = new SymbolModel(counts);
     table = new int[0];
   }
 

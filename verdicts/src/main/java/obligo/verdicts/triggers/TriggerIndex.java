@@ -17,71 +17,75 @@ final class TriggerIndex {
   /** The tests that share an axis. */
   private record Key(String field, boolean ordered) {
     static Key of(FieldTest test) {
-      return new Key(test.field().name(), Axis.ordered(test));
+      return new Key(test.field().name(), PredicateClasses.ordered(test));
     }
   }
 
-  private record Placed(List<Integer> members, Sieve sieve) {}
+  private record Placed(List<Integer> members, ConditionTree tree) {}
 
-  private final List<Axis> axes;
+  private final List<PredicateClasses> dimensions;
   private final List<Placed> places = new ArrayList<>();
 
   /** Takes the triggers by the numbers of their rules. */
   TriggerIndex(SortedMap<Integer, Trigger.OnEvent> triggers) {
-    Map<Key, Axis> byKey = axesFor(triggers);
+    Map<Key, PredicateClasses> byKey = axesFor(triggers);
     // Names come first: they part the rules best, and copy none.
-    axes =
+    dimensions =
         byKey.values().stream()
             .sorted(
-                Comparator.comparingInt((Axis axis) -> axis instanceof Axis.Bands ? 1 : 0)
-                    .thenComparingInt(axis -> -axis.cells()))
+                Comparator.comparingInt(
+                        (PredicateClasses dimension) ->
+                            dimension instanceof PredicateClasses.Bands ? 1 : 0)
+                    .thenComparingInt(dimension -> -dimension.classIds()))
             .toList();
     Map<String, List<Integer>> members = new HashMap<>();
-    Map<String, List<Sieve.Candidate>> candidates = new TreeMap<>();
+    Map<String, List<ConditionTree.Candidate>> candidates = new TreeMap<>();
     triggers.forEach(
         (rule, trigger) -> {
           members.put(trigger.place().name(), trigger.place().members());
           candidates
               .computeIfAbsent(trigger.place().name(), _ -> new ArrayList<>())
-              .add(new Sieve.Candidate(rule, conditions(trigger, byKey), 1));
+              .add(new ConditionTree.Candidate(rule, conditions(trigger, byKey), 1));
         });
     candidates.forEach(
         (place, rules) ->
-            places.add(new Placed(members.getOrDefault(place, List.of()), new Sieve(rules))));
+            places.add(
+                new Placed(members.getOrDefault(place, List.of()), new ConditionTree(rules))));
   }
 
-  Axis[] axes() {
-    return axes.toArray(Axis[]::new);
+  PredicateClasses[] dimensions() {
+    return dimensions.toArray(PredicateClasses[]::new);
   }
 
   /** The sieves of the places that a node is in. */
-  Sieve[] sievesAt(int node) {
+  ConditionTree[] treesAt(int node) {
     return places.stream()
         .filter(place -> Collections.binarySearch(place.members, node) >= 0)
-        .map(Placed::sieve)
-        .toArray(Sieve[]::new);
+        .map(Placed::tree)
+        .toArray(ConditionTree[]::new);
   }
 
-  private static Map<Key, Axis> axesFor(SortedMap<Integer, Trigger.OnEvent> triggers) {
+  private static Map<Key, PredicateClasses> axesFor(SortedMap<Integer, Trigger.OnEvent> triggers) {
     Map<Key, List<FieldTest>> tests = new LinkedHashMap<>();
     for (Trigger.OnEvent trigger : triggers.values()) {
       for (FieldTest test : trigger.tests()) {
         tests.computeIfAbsent(Key.of(test), _ -> new ArrayList<>()).add(test);
       }
     }
-    Map<Key, Axis> byKey = new LinkedHashMap<>();
-    tests.forEach((key, sharing) -> byKey.put(key, Axis.of(sharing)));
+    Map<Key, PredicateClasses> byKey = new LinkedHashMap<>();
+    tests.forEach((key, sharing) -> byKey.put(key, PredicateClasses.of(sharing)));
     return byKey;
   }
 
-  private List<Sieve.Condition> conditions(Trigger.OnEvent trigger, Map<Key, Axis> byKey) {
+  private List<ConditionTree.Condition> conditions(
+      Trigger.OnEvent trigger, Map<Key, PredicateClasses> byKey) {
     Map<Integer, int[]> edges = new TreeMap<>();
     for (FieldTest test : trigger.tests()) {
-      int axis = axes.indexOf(byKey.get(Key.of(test)));
-      edges.merge(axis, axes.get(axis).passing(test), Axis::intersect);
+      int dimension = dimensions.indexOf(byKey.get(Key.of(test)));
+      edges.merge(dimension, dimensions.get(dimension).passing(test), PredicateClasses::intersect);
     }
     return edges.entrySet().stream()
-        .map(entry -> new Sieve.Condition(entry.getKey(), entry.getValue()))
+        .map(entry -> new ConditionTree.Condition(entry.getKey(), entry.getValue()))
         .toList();
   }
 }

@@ -17,24 +17,30 @@ public final class Triggers {
   private static final int FEW = 24;
 
   private final Rulebook.Version version;
-  private final Catalog catalog;
-  private final Axis[][] axes;
-  private final Sieve[][] sieves;
+  private final TriggerCache triggerCache;
+  private final PredicateClasses[][] dimensions;
+  private final ConditionTree[][] trees;
   private final int[] onEpoch;
   private final int[] onStart;
 
-  private final int[] cells;
+  private final int[] classIds;
   private final int[] floors;
   private int[] sifted = {};
   private int[] found = {};
 
   public Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Version version) {
     this.version = version;
-    catalog = Catalog.of(version.ruleSet());
-    axes = catalog.indexes().stream().map(TriggerIndex::axes).toArray(Axis[][]::new);
-    sieves = catalog.indexes().stream().map(each -> each.sievesAt(owner)).toArray(Sieve[][]::new);
-    cells = new int[Arrays.stream(axes).mapToInt(each -> each.length).max().orElse(0)];
-    floors = new int[cells.length];
+    triggerCache = TriggerCache.of(version.ruleSet());
+    dimensions =
+        triggerCache.indexes().stream()
+            .map(TriggerIndex::dimensions)
+            .toArray(PredicateClasses[][]::new);
+    trees =
+        triggerCache.indexes().stream()
+            .map(each -> each.treesAt(owner))
+            .toArray(ConditionTree[][]::new);
+    classIds = new int[Arrays.stream(dimensions).mapToInt(each -> each.length).max().orElse(0)];
+    floors = new int[classIds.length];
     Map<String, Rule> before = new HashMap<>();
     if (layout.isHub(owner) && version.start() > 0) {
       for (Rule rule : rulebook.inForceAt(version.start() - 1).ruleSet().rules()) {
@@ -55,20 +61,20 @@ public final class Triggers {
     return version;
   }
 
-  public Catalog catalog() {
-    return catalog;
+  public TriggerCache triggerCache() {
+    return triggerCache;
   }
 
   public int types() {
-    return axes.length;
+    return dimensions.length;
   }
 
   public int mostAxes() {
-    return cells.length;
+    return classIds.length;
   }
 
-  public Axis[] axes(int type) {
-    return axes[type];
+  public PredicateClasses[] dimensions(int type) {
+    return dimensions[type];
   }
 
   /** The rules of {@code on start} that begin with this version. */
@@ -86,9 +92,9 @@ public final class Triggers {
 
   /** For so many events. */
   public void prefetch(int events) {
-    for (Sieve[] ofType : sieves) {
-      for (Sieve sieve : ofType) {
-        sieve.prefetch(events);
+    for (ConditionTree[] ofType : trees) {
+      for (ConditionTree tree : ofType) {
+        tree.prefetch(events);
       }
     }
   }
@@ -97,7 +103,7 @@ public final class Triggers {
   public int[] rulesOf(Event event) {
     List<Event> alone = List.of(event);
     int[] places = placesWithRules(alone);
-    int count = places.length == 0 ? 0 : find(event.type(), cellsOf(alone, places), 0);
+    int count = places.length == 0 ? 0 : find(event.type(), classIdsOf(alone, places), 0);
     return Arrays.copyOf(found, count);
   }
 
@@ -108,7 +114,7 @@ public final class Triggers {
     for (int place = 0; place < places.length; place++) {
       int type = events.get(place).type();
       places[count] = place;
-      count += type < 0 || type >= sieves.length ? 0 : -sieves[type].length >>> 31;
+      count += type < 0 || type >= trees.length ? 0 : -trees[type].length >>> 31;
     }
     return Arrays.copyOf(places, count);
   }
@@ -117,13 +123,14 @@ public final class Triggers {
    * The cells of the events at these places, {@link #mostAxes} for each. It takes an axis at a
    * time, so that the searches of many events overlap.
    */
-  public int[] cellsOf(List<Event> events, int[] places) {
-    int[] all = new int[Math.multiplyExact(places.length, cells.length)];
-    for (int axis = 0; axis < cells.length; axis++) {
+  public int[] classIdsOf(List<Event> events, int[] places) {
+    int[] all = new int[Math.multiplyExact(places.length, classIds.length)];
+    for (int dimension = 0; dimension < classIds.length; dimension++) {
       for (int i = 0; i < places.length; i++) {
         Event event = events.get(places[i]);
-        if (axis < axes[event.type()].length) {
-          all[i * cells.length + axis] = axes[event.type()][axis].cellOf(event);
+        if (dimension < dimensions[event.type()].length) {
+          all[i * classIds.length + dimension] =
+              dimensions[event.type()][dimension].classIdOf(event);
         }
       }
     }
@@ -135,15 +142,15 @@ public final class Triggers {
    * they are. Its cells are those from {@code from} on.
    */
   public int find(int type, int[] at, int from) {
-    System.arraycopy(at, from, cells, 0, axes[type].length);
+    System.arraycopy(at, from, classIds, 0, dimensions[type].length);
     Arrays.fill(floors, 0);
     int count = 0;
-    for (Sieve sieve : sieves[type]) {
-      if (sifted.length < count + sieve.room()) {
-        sifted = Arrays.copyOf(sifted, count + sieve.room());
+    for (ConditionTree tree : trees[type]) {
+      if (sifted.length < count + tree.room()) {
+        sifted = Arrays.copyOf(sifted, count + tree.room());
         found = new int[sifted.length];
       }
-      count = sieve.sift(cells, floors, sifted, count);
+      count = tree.sift(classIds, floors, sifted, count);
     }
     sort(sifted, count, found);
     return count;
@@ -155,8 +162,8 @@ public final class Triggers {
   }
 
   /** The lowest cell of an axis that stands for the event that was looked up last. */
-  public int floor(int axis) {
-    return floors[axis];
+  public int floor(int dimension) {
+    return floors[dimension];
   }
 
   /** A few distinct numbers are sorted fastest by counting, which has no branch to mispredict. */

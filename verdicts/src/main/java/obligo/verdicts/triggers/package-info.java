@@ -1,5 +1,6 @@
 /**
  * What is worked out once from a version of the rules, above all which rules an event triggers: an
- * {@code Axis} cuts a field into cells, and a {@code Sieve} turns cells into rules.
+ * {@code PredicateClasses} cuts a field into cells, and a {@code ConditionTree} turns cells into
+ * rules.
  */
 package obligo.verdicts.triggers;

@@ -20,20 +20,20 @@ class CoderTest {
 
   @Test
   void aSpreadForgetsWhatNoLongerComes() {
-    var spread = new Spread(100);
+    var spread = new SymbolModel(100);
     Coder coder = Coder.writer();
     for (int i = 0; i < 100_000; i++) {
       coder.symbol(spread, i < 50_000 ? 3 : 7);
     }
 
-    assertThat(spread.start(8) - spread.start(7)).isGreaterThan(Spread.WHOLE / 100 * 99);
+    assertThat(spread.start(8) - spread.start(7)).isGreaterThan(SymbolModel.WHOLE / 100 * 99);
   }
 
   /** A reader is given zeros. Runs of the highest values make the carries long. */
   private static long[] play(Coder coder, int seed) {
     var random = new SplittableRandom(seed);
-    var odds = new Odds(1);
-    var spread = new Spread(1 + random.nextInt(300));
+    var odds = new BitModel(1);
+    var spread = new SymbolModel(1 + random.nextInt(300));
     long[] coded = new long[random.nextInt(60)];
     for (int i = 0; i < coded.length; i++) {
       long drawn = random.nextInt(3) == 0 ? random.nextLong() : -1;

@@ -13,7 +13,7 @@ import obligo.formats.Format;
 import obligo.formats.Sha256;
 import obligo.golden.Golden;
 import obligo.verdicts.coding.Coder;
-import obligo.verdicts.docket.Page;
+import obligo.verdicts.pending.EpochInstances;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,9 +55,9 @@ class GoldenDictionaryTest {
       Coder in = Coder.reader(bytes);
       for (int i = 0; i < found.length; i++) {
         if (found[i]) {
-          var page = new Page.Builder();
-          reader.addEntry(page, 0, reader.code(in, 0));
-          assertThat(page.build(0).rules(0)).isEqualTo(lists.get(i));
+          var epochInstances = new EpochInstances.Builder();
+          reader.addEntry(epochInstances, 0, reader.code(in, 0));
+          assertThat(epochInstances.build(0).rules(0)).isEqualTo(lists.get(i));
         } else {
           reader.add(lists.get(i), 0, lists.get(i).length);
         }

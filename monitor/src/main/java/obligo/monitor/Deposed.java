@@ -1,8 +1,0 @@
-package obligo.monitor;
-
-/** A monitor has lost its lease. If its replica still leads, it must be replaced by a new one. */
-public final class Deposed extends RuntimeException {
-  public Deposed(String message) {
-    super(message);
-  }
-}

@@ -1,0 +1,154 @@
+package obligo.monitor.explain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import obligo.formats.EventJson;
+import obligo.formats.Format;
+import obligo.formats.Vocabulary;
+import obligo.language.FieldTest;
+import obligo.language.Literal;
+import obligo.language.RuleSet;
+import obligo.language.State;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.SavedEpochs;
+import obligo.monitor.explain.JournalAnswer.Match;
+import obligo.monitor.explain.JournalAnswer.Rest;
+import obligo.monitor.explain.JournalAnswer.Span;
+import obligo.monitor.logic.MatchSeries;
+import obligo.monitor.plan.AtomQuery;
+import obligo.monitor.plan.Digests;
+import obligo.monitor.settler.SettlerCheckpoint;
+import obligo.monitor.settler.States;
+
+/**
+ * Puts one instance's obligations to one node's journal, and changes nothing. Events are found by
+ * reading each epoch once, which takes no memory. States need all that went before, so they are
+ * taken up from the journal's checkpoint.
+ */
+public final class JournalQuery {
+  private static final int MOST_SIGHTINGS = 2048;
+  private static final int EVENTS_QUOTED = 16;
+
+  private record Compiled(Lookup lookup, SingleRulePlan rule) {
+    AtomQuery query() {
+      return rule.queries().getFirst();
+    }
+  }
+
+  private final SavedEpochs journal;
+  private final BooleanSupplier mayGoOn;
+  private final List<Compiled> lookups;
+  private final EventJson json;
+  private final List<State> states;
+  private final List<Match> sightings = new ArrayList<>();
+  private final List<Span> gaps = new ArrayList<>();
+
+  /**
+   * Any version will do as {@code declared}. {@code mayGoOn} is asked before each epoch is read.
+   */
+  public JournalQuery(
+      RuleSet declared, List<Lookup> lookups, SavedEpochs journal, BooleanSupplier mayGoOn) {
+    this.journal = journal;
+    this.mayGoOn = mayGoOn;
+    this.states = declared.states();
+    this.json = new EventJson(new Vocabulary(declared.schema(), declared.topology()));
+    this.lookups =
+        lookups.stream().map(each -> new Compiled(each, each.compile(declared))).toList();
+  }
+
+  /** Answers for these epochs, or for as many of them as it may read. */
+  public JournalAnswer hear(Span asked) {
+    boolean closed = journal.closed();
+    long saved = journal.next() - 1;
+    long firstKept = journal.first();
+    long wanted = Math.min(asked.to(), saved);
+    long through = readStates(readEvents(Math.max(asked.from(), firstKept), wanted), closed);
+    Rest rest =
+        through < wanted
+            ? Rest.NOT_READ
+            : through < saved ? Rest.NOT_ASKED : closed ? Rest.CLOSED : Rest.NOT_SAVED;
+    sightings.removeIf(each -> each.epoch() > through && rest != Rest.CLOSED);
+    return new JournalAnswer(firstKept, through, rest, gaps, sightings);
+  }
+
+  private boolean hasRoom() {
+    return sightings.size() < MOST_SIGHTINGS && mayGoOn.getAsBoolean();
+  }
+
+  /** Returns how far it came. */
+  private long readEvents(long first, long last) {
+    for (long next = first; next <= last; ) {
+      if (!hasRoom()) {
+        return next - 1;
+      }
+      Batch epoch = journal.read(next);
+      if (epoch.end() != Batch.End.SEAL) {
+        boolean goesOn = !gaps.isEmpty() && gaps.getLast().to() == next - 1;
+        gaps.add(new Span(goesOn ? gaps.removeLast().from() : next, epoch.through()));
+      }
+      for (Compiled each : lookups) {
+        if (!each.query().index().ofState() && each.lookup.covers(next)) {
+          count(epoch, each.lookup.query(), each.query());
+        }
+      }
+      next = epoch.through() + 1;
+    }
+    return last;
+  }
+
+  private void count(Batch epoch, int query, AtomQuery target) {
+    int count = 0;
+    int first = 0;
+    for (int index = 0; index < epoch.events().size(); index++) {
+      Event event = epoch.events().get(index);
+      if (event.type() == target.index().type().id()
+          && FieldTests.passes(target.atom().tests(), event, Event.UNDECLARED)) {
+        first = count++ == 0 ? index : first;
+      }
+    }
+    if (count > 0) {
+      var quoted =
+          sightings.size() < EVENTS_QUOTED ? json.members(epoch.events().get(first)) : null;
+      sightings.add(new Match(epoch.epoch(), query, count, first, quoted));
+    }
+  }
+
+  /** Returns how far it came. */
+  private long readStates(long last, boolean closed) {
+    List<Compiled> asked = lookups.stream().filter(each -> each.query().index().ofState()).toList();
+    if (asked.isEmpty()) {
+      return last;
+    }
+    SettlerCheckpoint start =
+        journal
+            .checkpoint()
+            .map(bytes -> SettlerCheckpoint.read(states, Format.CHECKPOINT.open(bytes)))
+            .orElseGet(() -> new SettlerCheckpoint(0, -1, new States(states, new Digests(0))));
+    long next = start.next();
+    while (next <= last && hasRoom()) {
+      Batch epoch = journal.read(next);
+      start.states().follow(epoch);
+      next = epoch.through() + 1;
+    }
+    if (closed && next == journal.next()) {
+      start.states().close(next);
+    }
+    asked.forEach(each -> readState(start.states(), each));
+    return Math.min(last, next - 1);
+  }
+
+  private void readState(States values, Compiled each) {
+    List<Literal> key =
+        each.query().atom().tests().stream()
+            .map(test -> ((FieldTest.Constant) test).value())
+            .toList();
+    MatchSeries changes =
+        values.changesOf(each.query().index().state(), key, each.lookup.from(), each.lookup.to());
+    for (int i = 0; i < changes.size() && changes.epoch(i) <= each.lookup.to(); i++) {
+      sightings.add(
+          new Match(changes.epoch(i), each.lookup.query(), changes.amount(i), null, null));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package obligo.monitor.explain;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.language.Rule;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.monitor.plan.AtomQuery;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.RulePlan;
+
+/**
+ * One rule, compiled as if there were no others. Its queries then ask just what it needs, and every
+ * process numbers them alike.
+ */
+public final class SingleRulePlan {
+
+  final Plan plan;
+  final RulePlan compiled;
+  final FormulaPrinter wording;
+
+  public SingleRulePlan(RuleSet among, Rule rule) {
+    RuleSet alone =
+        new RuleSet(among.topology(), among.schema(), among.states(), List.of(rule), List.of());
+    plan = new Plans(Rulebook.of(alone)).version(1);
+    compiled = plan.rules().getFirst();
+    wording = new FormulaPrinter(plan, rule.trigger());
+  }
+
+  public Rule rule() {
+    return plan.written(0);
+  }
+
+  public String triggerText() {
+    return wording.trigger();
+  }
+
+  /** The formula as it is monitored, which may be simpler than it was written. */
+  public String formulaText() {
+    return wording.of(compiled.formula());
+  }
+
+  List<AtomQuery> queries() {
+    return IntStream.range(0, plan.queries())
+        .mapToObj(plan::query)
+        .filter(AtomQuery.class::isInstance)
+        .map(AtomQuery.class::cast)
+        .toList();
+  }
+}

@@ -1,0 +1,133 @@
+package obligo.monitor.owner;
+
+import static java.util.Objects.requireNonNull;
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import obligo.monitor.plan.NodeSet;
+
+/**
+ * What waits for nodes that are far behind, until one of them is near enough to be asked. A group
+ * of instances that waits for nothing else has left memory, and takes a few bytes here.
+ */
+final class SpillStore {
+  /** Instances that have left the evaluator. */
+  interface Item {
+    /** Gives them back to it. Returns its work. */
+    long resume(InstanceEvaluator evaluator);
+
+    void countWaits(long watermark, long late, Map<String, Long> byRule);
+  }
+
+  /** A group that could not be read from the journal again, and so is kept, without its answers. */
+  record KeptGroup(InstanceGroup group) implements Item {
+    @Override
+    public long resume(InstanceEvaluator evaluator) {
+      if (!group.isLive && group.open > 0) {
+        evaluator.open(group);
+      }
+      return 1;
+    }
+
+    @Override
+    public void countWaits(long watermark, long late, Map<String, Long> byRule) {
+      group.countWaits(watermark, late, byRule);
+    }
+  }
+
+  private static final class Section {
+    final WaitQueue parked;
+    final NavigableMap<Long, List<Item>> items = new TreeMap<>();
+
+    Section(NodeSet nodes) {
+      parked = new WaitQueue(nodes, null, false);
+    }
+
+    long firstWanted() {
+      return Math.min(parked.firstDue(), items.isEmpty() ? Long.MAX_VALUE : items.firstKey());
+    }
+  }
+
+  private final LaggingNodes laggingNodes;
+  private final Map<NodeSet, Section> sections = new LinkedHashMap<>();
+
+  SpillStore(LaggingNodes laggingNodes) {
+    this.laggingNodes = laggingNodes;
+  }
+
+  boolean isEmpty() {
+    return sections.isEmpty();
+  }
+
+  /** Keeps the dependency of a live group, whose obligation has not been sent. */
+  void park(Dependency dependency) {
+    OwnedObligation parked = dependency.obligation;
+    sectionOf(parked.nodes()).parked.add(dependency, parked.from());
+  }
+
+  void add(NodeSet nodes, long from, Item item) {
+    itemsAt(nodes, from).add(item);
+  }
+
+  /** The items that wait for these nodes to be near this epoch. More may be added to the list. */
+  List<Item> itemsAt(NodeSet nodes, long from) {
+    return sectionOf(nodes).items.computeIfAbsent(from, _ -> new ArrayList<>(1));
+  }
+
+  /**
+   * Resumes some of what can be, oldest first, and has the lagging nodes say when the rest can.
+   * Returns its work, or 0. Parked obligations are sent even if there is no room, since their
+   * answers make some.
+   */
+  long resumeSome(InstanceEvaluator evaluator, long budget, boolean hasRoom) {
+    long work = 0;
+    sections.values().removeIf(section -> section.firstWanted() == Long.MAX_VALUE);
+    for (Section section : List.copyOf(sections.values())) {
+      NodeSet nodes = section.parked.nodes;
+      long limit = nodes.stream().mapToLong(laggingNodes::limitOf).max().orElseThrow();
+      for (; work < budget && section.parked.firstDue() <= Math.min(limit, FOREVER); work++) {
+        evaluator.unpark(requireNonNull(section.parked.poll(limit)));
+      }
+      while (hasRoom
+          && work < budget
+          && !section.items.isEmpty()
+          && section.items.firstKey() <= limit) {
+        for (Item item : section.items.pollFirstEntry().getValue()) {
+          work += item.resume(evaluator);
+        }
+      }
+      long wanted = hasRoom ? section.firstWanted() : section.parked.firstDue();
+      if (wanted > limit) {
+        nodes.stream().forEach(node -> laggingNodes.want(node, wanted));
+      }
+    }
+    return work;
+  }
+
+  void countWaits(long late, Waits waits) {
+    sections.forEach(
+        (nodes, section) -> {
+          long watermark = nodes.stream().mapToLong(laggingNodes::watermarkOf).min().orElseThrow();
+          Map<String, Long> byRule = new HashMap<>();
+          section
+              .items
+              .values()
+              .forEach(items -> items.forEach(item -> item.countWaits(watermark, late, byRule)));
+          section.parked.forEachDueBefore(
+              FOREVER, each -> each.group.countWaits(watermark, late, byRule));
+          nodes.stream()
+              .filter(laggingNodes::contains)
+              .forEach(node -> waits.add(node, laggingNodes.watermarkOf(node), byRule));
+        });
+  }
+
+  private Section sectionOf(NodeSet nodes) {
+    return sections.computeIfAbsent(nodes, Section::new);
+  }
+}

@@ -1,0 +1,82 @@
+package obligo.monitor.plan;
+
+import obligo.language.Formula;
+
+/** An atom, compiled: the join that brings its events, and the tests that pick them out. */
+public final class AtomQuery implements Query {
+  /**
+   * How the rules use an atom.
+   *
+   * @param first the first epoch that any of them reads, counted from the instance's own
+   * @param mostNodes the highest number of nodes that one counts to, or 0 if they count events
+   */
+  public record Use(long first, long last, long mostNodes) {
+    Use merge(Use other) {
+      return new Use(
+          Math.min(first, other.first),
+          Math.max(last, other.last),
+          Math.max(mostNodes, other.mostNodes));
+    }
+  }
+
+  private final int id;
+  private final Formula.Atom atom;
+  private final Join join;
+  private final Index index;
+  private final RowTest[] tests;
+  private final long fields;
+  private final Use use;
+
+  AtomQuery(
+      int id, Formula.Atom atom, Join join, Index index, RowTest[] tests, long fields, Use use) {
+    this.id = id;
+    this.atom = atom;
+    this.join = join;
+    this.index = index;
+    this.tests = tests;
+    this.fields = fields;
+    this.use = use;
+  }
+
+  @Override
+  public int id() {
+    return id;
+  }
+
+  public Formula.Atom atom() {
+    return atom;
+  }
+
+  /** The event's or the state's. */
+  public String name() {
+    return index.name();
+  }
+
+  @Override
+  public Join join() {
+    return join;
+  }
+
+  public Index index() {
+    return index;
+  }
+
+  /** The {@linkplain Index#bit values} that its tests read. */
+  public long fields() {
+    return fields;
+  }
+
+  public Use use() {
+    return use;
+  }
+
+  /** Whether an event with the right key passes the other tests. Its row begins at {@code at}. */
+  public boolean accepts(long[] rows, int at, long[] bindings) {
+    for (RowTest test : tests) {
+      if (!test.passes(rows, at, bindings)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,109 @@
+package obligo.node.link;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import obligo.model.BadInput;
+import obligo.monitor.Address;
+import obligo.monitor.Wire;
+import obligo.node.deployment.Seats;
+import obligo.node.link.Frames.Frame;
+
+/**
+ * Carries packets between monitors. A frame's tag is its route: which of the sender's seats it
+ * comes from, and which of the receiver's it is for. That takes one byte, and leaves a process no
+ * way to name a seat that is not its own.
+ */
+public final class PacketProtocol {
+  private static final long MAX_QUEUED_BYTES = 16L * Wire.MAX_PACKET_BYTES;
+  private static final int QUEUE_ENTRY_BYTES = 128;
+
+  /** Takes the packets for this process's seats. It must not block. */
+  @FunctionalInterface
+  public interface Receiver {
+    void receive(Address from, Address to, byte[] packet);
+  }
+
+  private final Links links;
+  private final Seats seats;
+  private final String self;
+  private final Receiver receiver;
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** Starts listening. */
+  public PacketProtocol(Links links, Seats seats, Receiver receiver) {
+    this.links = links;
+    this.seats = seats;
+    this.self = links.credentials().process();
+    this.receiver = receiver;
+    links.listen(new Inbound(seats, self, receiver));
+  }
+
+  /** The wire of the monitor in one of this process's seats. */
+  public Wire wire(Address from) {
+    return new Wire() {
+      @Override
+      public void send(Address to, byte[] packet) {
+        List<String> processes = seats.of(to.participant());
+        for (int seat = 0; seat < processes.size(); seat++) {
+          if (to.seat() == seat || to.seat() == Address.EVERY_SEAT) {
+            post(from, new Address(to.participant(), seat), processes.get(seat), packet);
+          }
+        }
+      }
+
+      @Override
+      public boolean prepare(Address to) {
+        List<String> processes = seats.of(to.participant());
+        // Where the leader is not known, the first seat is the likeliest.
+        String process = processes.get(Math.clamp(to.seat(), 0, processes.size() - 1));
+        return process.equals(self) || links.prepare(process);
+      }
+
+      @Override
+      public int overheadBytes() {
+        return WireCosts.usualBytes(links.hasDatagrams());
+      }
+    };
+  }
+
+  private void post(Address from, Address to, String process, byte[] packet) {
+    if (process.equals(self)) {
+      receiver.receive(from, to, packet);
+      return;
+    }
+    List<Address> theirs = seats.heldBy(process);
+    long route = (long) seats.heldBy(self).indexOf(from) * theirs.size() + theirs.indexOf(to);
+    long cost = (long) packet.length + QUEUE_ENTRY_BYTES;
+    if (queuedBytes.get() < MAX_QUEUED_BYTES) {
+      queuedBytes.addAndGet(cost);
+      links.run(
+          () -> {
+            queuedBytes.addAndGet(-cost);
+            links.to(process).send(new Frame(route, packet));
+          });
+    }
+  }
+
+  record Inbound(Seats seats, String self, Receiver receiver) implements Protocol {
+    @Override
+    public int maxBodyBytes() {
+      return Wire.MAX_PACKET_BYTES;
+    }
+
+    @Override
+    public void receive(String peer, Connection via, Frame frame) {
+      route(peer, frame);
+    }
+
+    void route(String peer, Frame frame) {
+      List<Address> theirs = seats.heldBy(peer);
+      List<Address> ours = seats.heldBy(self);
+      if (frame.tag() >= (long) theirs.size() * ours.size()) {
+        throw new BadInput(peer + " sent a packet from a seat that it does not hold");
+      }
+      int route = (int) frame.tag();
+      receiver.receive(
+          theirs.get(route / ours.size()), ours.get(route % ours.size()), frame.body());
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package obligo.verdicts;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.VerdictSink;
+import obligo.verdicts.Message.Envelope;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.pending.PendingSnapshot;
+import obligo.verdicts.pending.Report;
+import obligo.verdicts.records.RecordCodec;
+import org.jspecify.annotations.Nullable;
+
+/** What a register keeps for one owner: its docket, its lease, and how far its stream has come. */
+final class OwnerState {
+  private static final int MAX_RECORD_BYTES = 1 << 29;
+  private static final int MAX_NONCES = 64;
+  private static final String SUCCEEDED = "a later monitor has taken the lease";
+
+  private final int owner;
+  private final PendingInstances pending;
+  private final RuleVersionLog versionLog;
+  private byte @Nullable [] checkpoint;
+
+  private int fencingToken;
+  private int seat;
+  private long term = Long.MIN_VALUE;
+
+  /** Of the latest monitors that had the lease in this term. The last is the holder's. */
+  private final LongArrayList nonces = new LongArrayList();
+
+  /** Why the lease was taken from its holder, or empty if it stands. */
+  private String revoked = "";
+
+  private long offset;
+  private RecordCodec codec;
+
+  /** The length of the record that is arriving, then as much of it as has come. */
+  private ByteWriter partial = new ByteWriter();
+
+  /** The size that {@link #partial} must reach before it is worth reading again. */
+  private int awaited;
+
+  /** Whether the first record in {@link #partial} waits for a change of rules to be settled. */
+  private boolean held;
+
+  OwnerState(int owner, PendingInstances pending, RuleVersionLog versionLog) {
+    this.owner = owner;
+    this.pending = pending;
+    this.versionLog = versionLog;
+    codec = new RecordCodec(pending);
+  }
+
+  long next() {
+    return pending.next();
+  }
+
+  Envelope holder() {
+    return new Envelope(owner, seat, new Message.Holder(fencingToken));
+  }
+
+  void request(int fromSeat, Message.Request request, Consumer<Envelope> reply) {
+    int known = request.term() == term ? nonces.indexOf(request.nonce()) : -1;
+    boolean holds = known >= 0 && known == nonces.size() - 1 && revoked.isEmpty();
+    if (request.term() < term || (known >= 0 && !holds)) {
+      reply.accept(new Envelope(owner, fromSeat, new Message.Denied(request.nonce())));
+      return;
+    }
+    if (!holds) {
+      if (fencingToken > 0) {
+        reply.accept(new Envelope(owner, seat, new Message.Fenced(fencingToken, SUCCEEDED)));
+      }
+      lease(fromSeat, request);
+    }
+    // Once the holder has sent anything, it has the docket, and this is an old request.
+    if (offset == 0) {
+      var out = new ByteWriter();
+      writePending(out);
+      var grant =
+          new Message.Grant(
+              request.nonce(),
+              fencingToken,
+              pending.rulebook().version(),
+              out.size(),
+              0,
+              out.toByteArray());
+      reply.accept(new Envelope(owner, seat, grant));
+    }
+  }
+
+  /** Takes what is new of a segment, unless something before it is missing. */
+  Message append(Message.Segment segment, VerdictSink sink, Consumer<String> onRejected) {
+    if (segment.fencingToken() != fencingToken) {
+      return new Message.Fenced(Math.min(segment.fencingToken(), fencingToken - 1), SUCCEEDED);
+    }
+    long known = offset - segment.offset();
+    if (revoked.isEmpty() && known >= 0 && known < segment.bytes().length) {
+      int length = segment.bytes().length - (int) known;
+      partial.writeRaw(segment.bytes(), (int) known, length);
+      offset += length;
+      if (partial.size() >= awaited) {
+        applyWholeRecords(sink, onRejected);
+      }
+    }
+    return receipt();
+  }
+
+  /** Takes up a new version, if there is one, and tries again what was held back. */
+  void resume(VerdictSink sink, Consumer<String> onRejected, Consumer<Envelope> reply) {
+    pending.learn(versionLog.rulebook());
+    if (held) {
+      applyWholeRecords(sink, onRejected);
+      reply.accept(new Envelope(owner, seat, receipt()));
+    }
+  }
+
+  private Message receipt() {
+    return revoked.isEmpty()
+        ? new Message.Ack(fencingToken, held ? offset - partial.size() : offset)
+        : new Message.Fenced(fencingToken, revoked);
+  }
+
+  void save(ByteWriter out) {
+    writePending(out);
+    out.writeVarint(fencingToken);
+    out.writeVarint(seat);
+    out.writeLong(term);
+    out.writeVarint(nonces.size());
+    nonces.forEach(out::writeLong);
+    out.writeText(revoked);
+    out.writeVarint(offset);
+    out.writeBool(held);
+    out.writeBytes(partial.toByteArray());
+    codec.save(out);
+  }
+
+  void load(ByteReader in) {
+    PendingSnapshot.read(in, pending);
+    checkpoint = in.readBool() ? in.readBytes() : null;
+    fencingToken = in.readInt();
+    seat = in.readInt();
+    term = in.readLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      nonces.add(in.readLong());
+    }
+    revoked = in.readText();
+    offset = in.readVarint();
+    held = in.readBool();
+    byte[] bytes = in.readBytes();
+    partial.writeRaw(bytes, 0, bytes.length);
+    codec = new RecordCodec(pending);
+    codec.load(in);
+  }
+
+  private void writePending(ByteWriter out) {
+    PendingSnapshot.write(pending, out);
+    out.writeBool(checkpoint != null);
+    if (checkpoint != null) {
+      out.writeBytes(checkpoint);
+    }
+  }
+
+  private void lease(int newSeat, Message.Request request) {
+    if (request.term() > term) {
+      nonces.clear();
+    } else if (nonces.size() == MAX_NONCES) {
+      nonces.removeLong(0);
+    }
+    nonces.add(request.nonce());
+    term = request.term();
+    seat = newSeat;
+    fencingToken++;
+    restartStream("");
+  }
+
+  private void restartStream(String whyRevoked) {
+    revoked = whyRevoked;
+    offset = 0;
+    partial = new ByteWriter();
+    awaited = 0;
+    held = false;
+    codec = new RecordCodec(pending);
+  }
+
+  private void applyWholeRecords(VerdictSink sink, Consumer<String> onRejected) {
+    byte[] bytes = partial.toByteArray();
+    int from = 0;
+    awaited = 0;
+    held = false;
+    while (hasLength(bytes, from)) {
+      Report report;
+      try {
+        var in = new ByteReader(bytes, from, bytes.length - from);
+        int length = in.readBelow(MAX_RECORD_BYTES);
+        if (length > in.remaining()) {
+          awaited = in.position() - from + length;
+          break;
+        }
+        byte[] record = in.readRaw(length);
+        held = codec.goesBeyond(versionLog.limit(), record);
+        if (held) {
+          break;
+        }
+        report = codec.decode(record);
+        pending.check(report);
+        from = in.position();
+      } catch (RecordCodec.OutdatedRules e) {
+        // The docket is untouched, but the codec has lost step. A new lease starts a new one.
+        restartStream("the log refused a record: " + e.getMessage());
+        return;
+      } catch (RuntimeException e) {
+        // Not only BadInput: a record that threw here would stop every replica after every restart.
+        onRejected.accept("a record of participant " + owner + ": " + e);
+        restartStream("the log could not read a record");
+        return;
+      }
+      pending.follow(report, sink);
+      if (report.checkpoint() != null) {
+        checkpoint = report.checkpoint();
+      }
+    }
+    partial = new ByteWriter();
+    partial.writeRaw(bytes, from, bytes.length - from);
+  }
+
+  /** Whether a whole varint starts here, or more bytes than a length can have. */
+  private static boolean hasLength(byte[] bytes, int from) {
+    int at = from;
+    while (at < bytes.length && bytes[at] < 0) {
+      at++;
+    }
+    return at < bytes.length || at - from > 10;
+  }
+}

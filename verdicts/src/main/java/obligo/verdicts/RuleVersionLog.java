@@ -1,0 +1,110 @@
+package obligo.verdicts;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
+
+/** A register's versions after the first, and its part in the attempt to add one. */
+final class RuleVersionLog {
+  private final List<Message.Version> versions = new ArrayList<>();
+  private Rulebook rulebook;
+  private int attempt;
+  private long limit = FOREVER;
+
+  RuleVersionLog(Rulebook first) {
+    rulebook = first;
+  }
+
+  Rulebook rulebook() {
+    return rulebook;
+  }
+
+  List<Message.Version> versions() {
+    return versions;
+  }
+
+  /** No docket may get beyond this until the attempt is over: its version may be due by then. */
+  long limit() {
+    return limit;
+  }
+
+  Message.ChangeStatus status() {
+    return new Message.ChangeStatus(attempt, rulebook.version(), limit);
+  }
+
+  /**
+   * Follows a motion, unless it is old, or comes before a version that is missing here.
+   *
+   * @param furthest the first epoch that no docket has declared
+   */
+  void apply(Message.ChangeRequest change, long furthest, Consumer<String> onRejected) {
+    switch (change) {
+      case Message.Prepare(int number, int version, int margin) -> {
+        if (number > attempt && version == rulebook.version()) {
+          attempt = number;
+          limit = Math.min(furthest + margin, FOREVER - 1);
+        }
+      }
+      case Message.Finish(int number, int version) -> {
+        if (number >= attempt && version == rulebook.version()) {
+          attempt = number;
+          limit = FOREVER;
+        }
+      }
+      case Message.Commit(int number, Message.Version version) -> {
+        if (number == attempt && limit != FOREVER && version.notice() >= limit) {
+          try {
+            add(version);
+            limit = FOREVER;
+          } catch (BadInput e) {
+            onRejected.accept("version " + version.number() + " of the rules: " + e.getMessage());
+          }
+        }
+      }
+    }
+  }
+
+  void save(ByteWriter out) {
+    out.writeVarint(attempt);
+    out.writeVarint(limit);
+    out.writeVarint(versions.size());
+    versions.forEach(version -> out.writeBytes(version.toBytes()));
+  }
+
+  /** Fills one that is new. */
+  void load(ByteReader in) {
+    attempt = in.readInt();
+    limit = in.readAtMost(FOREVER);
+    for (int left = in.readCount(); left > 0; left--) {
+      if (!(Message.parse(in.readBytes()) instanceof Message.Version version)) {
+        throw in.bad("a version cannot be read");
+      }
+      add(version);
+    }
+  }
+
+  /**
+   * A book with one more version.
+   *
+   * @throws BadInput unless it is whole, and can follow the book's last
+   */
+  static Rulebook extend(Rulebook book, Message.Version version) {
+    if (version.number() != book.version() + 1
+        || version.notice() <= book.versions().getLast().start()
+        || version.start() < version.notice()) {
+      throw new BadInput("Version " + version.number() + " is out of order");
+    }
+    return book.extend(version.notice(), version.start(), version.text());
+  }
+
+  private void add(Message.Version version) {
+    rulebook = extend(rulebook, version);
+    versions.add(version);
+  }
+}

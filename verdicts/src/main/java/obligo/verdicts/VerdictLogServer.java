@@ -1,0 +1,265 @@
+package obligo.verdicts;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.verdicts.Message.Envelope;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hub's end: it gathers what owners send into commands for the {@link VerdictStateMachine}, and
+ * passes on the replies. It spreads new versions too. It keeps nothing that matters, so owners keep
+ * their leases when the hub moves.
+ */
+public final class VerdictLogServer {
+  /** What a registrar needs of its hub. */
+  public interface Listener {
+    /** A message that is not urgent may wait up to 300 ms for company. */
+    void send(int owner, int seat, byte[] message, boolean urgent);
+
+    /** Sends a message, at once, to the registrar of another partition, wherever that runs. */
+    void sendToHub(int hub, byte[] message);
+
+    /** Called on each grant, and at the start for every lease that exists. */
+    void leased(int owner, int seat, int fencingToken);
+  }
+
+  private static final int GATHER_MS = 12;
+
+  /** A partition that has had no record for so long is idle, and needs no margin. */
+  private static final int IDLE_MS = 1_000;
+
+  private static final int FULL_COMMAND_BYTES = 1 << 19;
+  private static final int BULK_BYTES = 1 << 16;
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 3 << 18;
+
+  /** While this much waits for a slow log, more is dropped. Its owners will send it again. */
+  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+
+  private final Layout layout;
+  private final int partition;
+  private final Partition log;
+  private final Listener listener;
+
+  /** Those after the first, as the register has told of them. */
+  private final List<Message.Version> versions = new ArrayList<>();
+
+  private final VersionDistributor distributor;
+  private final RuleChangeCoordinator coordinator;
+  private Message.@Nullable ChangeStatus status;
+
+  /** By owner: the request that is on its way through the log. */
+  private final Map<Integer, Message.Request> asked = new HashMap<>();
+
+  /** By owner: a grant with the whole docket, until a record shows that it has arrived. */
+  private final Map<Integer, Message.Grant> transfers = new HashMap<>();
+
+  private final Backoff chunks = new Backoff();
+
+  /** By owner: how many bytes of records it has been told are committed. */
+  private final Map<Integer, Long> acknowledged = new HashMap<>();
+
+  private final ByteWriter command = new ByteWriter();
+  private long dueMs = Long.MIN_VALUE;
+  private long uncommittedBytes;
+  private long lastMs;
+  private long lastRecordMs = Long.MIN_VALUE;
+
+  public VerdictLogServer(
+      Layout layout, int partition, int epochMs, Partition log, Listener listener) {
+    this.layout = layout;
+    this.partition = partition;
+    this.log = log;
+    this.listener = listener;
+    distributor = new VersionDistributor(versions, listener);
+    coordinator = new RuleChangeCoordinator(layout.partitions(), epochMs, versions, this::move);
+    new Envelope(0, 0, new Message.ListLeases()).write(command);
+  }
+
+  /**
+   * Takes a message from an owner's {@link VerdictProducer}, or from another hub's registrar. Call
+   * {@link #step} afterwards.
+   *
+   * @throws BadInput if it is malformed
+   */
+  public void receive(int owner, int seat, byte[] message, long nowMs) {
+    if (owner < 0 || owner >= layout.participants() || seat < 0) {
+      throw new BadInput("Partition " + partition + " knows no participant " + owner);
+    }
+    if (message.length > MAX_MESSAGE_BYTES) {
+      throw new BadInput("Participant " + owner + " sent a message that is too long");
+    }
+    lastMs = nowMs;
+    int sender = layout.partitionOf(owner);
+    boolean fromOtherHub = layout.isHub(owner) && sender != partition;
+    switch (Message.parse(message)) {
+      case Message.ChangeRequest change when fromOtherHub && sender == 0 -> move(partition, change);
+      case Message.ChangeStatus theirs when fromOtherHub && partition == 0 ->
+          coordinator.hear(sender, theirs, nowMs);
+      case Message.VersionAck knows -> distributor.hear(owner, seat, knows, nowMs);
+      case Message.Request request -> {
+        if (hasRoom() && needsTheLog(owner, seat, request)) {
+          gather(new Envelope(owner, seat, request));
+        }
+      }
+      case Message.Segment segment -> {
+        lastRecordMs = nowMs;
+        if (hasRoom()) {
+          gather(new Envelope(owner, seat, segment));
+        }
+      }
+      default -> throw new BadInput("Participant " + owner + " sent what is not its to say");
+    }
+  }
+
+  /**
+   * Tries to change the rules. Only the registrar of partition 0 can. Call {@link #step}
+   * afterwards. If the lead is lost first, {@code done} may never be called; making the same
+   * proposal again then tells what became of it.
+   */
+  public void amend(Proposal proposal, long nowMs, Consumer<Proposal.Outcome> done) {
+    if (partition != 0) {
+      throw new IllegalStateException("Partition " + partition + " cannot change the rules");
+    }
+    lastMs = nowMs;
+    coordinator.propose(proposal, nowMs, done);
+  }
+
+  /** Whether no version after this version exists, or can come without this partition's word. */
+  public boolean isSettledAt(int version) {
+    return status != null && !status.isOpen() && status.version() == version;
+  }
+
+  /** Proposes what has waited long enough. Returns when to call again, or Long.MAX_VALUE. */
+  public long step(long nowMs) {
+    lastMs = nowMs;
+    if (nowMs >= dueMs) {
+      propose();
+    }
+    long nextMs = Math.min(distributor.step(nowMs), coordinator.step(nowMs));
+    return Math.min(nextMs, dueMs);
+  }
+
+  private boolean hasRoom() {
+    return uncommittedBytes <= MAX_UNCOMMITTED_BYTES;
+  }
+
+  private void gather(Envelope envelope) {
+    envelope.write(command);
+    dueMs = Math.min(dueMs, lastMs + GATHER_MS);
+    if (command.size() >= FULL_COMMAND_BYTES) {
+      propose();
+    }
+  }
+
+  private void move(int to, Message.ChangeRequest change) {
+    if (to != partition) {
+      listener.sendToHub(layout.hub(to), change.toBytes());
+    } else if (partition == 0 || hasRoom()) {
+      boolean idle = lastMs - IDLE_MS >= lastRecordMs;
+      Message own =
+          idle && change instanceof Message.Prepare(int attempt, int version, _)
+              ? new Message.Prepare(attempt, version, 0)
+              : change;
+      gather(new Envelope(layout.hub(partition), 0, own));
+    }
+  }
+
+  private void stand(Message.ChangeStatus taken) {
+    if (status == null) {
+      lastRecordMs = lastMs; // The owners may not have found this hub yet.
+    }
+    status = taken;
+    if (partition == 0) {
+      coordinator.hear(0, taken, lastMs);
+    } else if (taken.attempt() > 0) {
+      listener.sendToHub(layout.hub(0), taken.toBytes());
+    }
+  }
+
+  private void leased(int owner, int seat, int fencingToken) {
+    listener.leased(owner, seat, fencingToken);
+    distributor.leased(owner, seat, fencingToken);
+  }
+
+  private boolean needsTheLog(int owner, int seat, Message.Request request) {
+    Message.Grant grant = transfers.get(owner);
+    if (grant != null && grant.nonce() == request.nonce()) {
+      sendChunk(owner, seat, grant, request.offset());
+      return false;
+    }
+    Message.Request before = asked.put(owner, request);
+    return before == null || before.nonce() != request.nonce();
+  }
+
+  private void propose() {
+    byte[] bytes = command.toByteArray();
+    command.clear();
+    dueMs = Long.MAX_VALUE;
+    uncommittedBytes += bytes.length;
+    int length = bytes.length;
+    log.propose(
+        bytes,
+        reply -> {
+          uncommittedBytes -= length;
+          for (var in = new ByteReader(reply); in.hasMore(); ) {
+            pass(Envelope.read(in));
+          }
+        });
+  }
+
+  private void pass(Envelope envelope) {
+    int owner = envelope.owner();
+    int seat = envelope.seat();
+    Message message = envelope.message();
+    switch (message) {
+      case Message.Holder(int fencingToken) -> leased(owner, seat, fencingToken);
+      case Message.ChangeStatus taken -> stand(taken);
+      case Message.Version version -> {
+        if (version.number() == versions.size() + 2) {
+          versions.add(version);
+          distributor.announce();
+        }
+      }
+      case Message.Grant grant -> {
+        leased(owner, seat, grant.fencingToken());
+        transfers.put(owner, grant);
+        Message.Request request = asked.remove(owner);
+        int offset = request != null && request.nonce() == grant.nonce() ? request.offset() : 0;
+        sendChunk(owner, seat, grant, offset);
+      }
+      case Message.Ack ack -> {
+        transfers.remove(owner);
+        // An owner with much to report may be waiting for room in its window.
+        Long before = acknowledged.put(owner, ack.offset());
+        listener.send(
+            owner, seat, message.toBytes(), before != null && ack.offset() - before >= BULK_BYTES);
+      }
+      default -> {
+        asked.remove(owner);
+        listener.send(owner, seat, message.toBytes(), true);
+      }
+    }
+  }
+
+  private void sendChunk(int owner, int seat, Message.Grant whole, int offset) {
+    int from = offset <= whole.total() ? offset : 0;
+    int to = from + Math.min(CHUNK_BYTES, whole.total() - from);
+    if (!chunks.allows(owner, whole.nonce() + from, to - from, lastMs)) {
+      return;
+    }
+    byte[] bytes = Arrays.copyOfRange(whole.bytes(), from, to);
+    var chunk =
+        new Message.Grant(
+            whole.nonce(), whole.fencingToken(), whole.version(), whole.total(), from, bytes);
+    listener.send(owner, seat, chunk.toBytes(), true);
+  }
+}

@@ -1,0 +1,262 @@
+package obligo.verdicts;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.pending.PendingSnapshot;
+import obligo.verdicts.pending.Report;
+import obligo.verdicts.records.RecordCodec;
+import obligo.verdicts.triggers.RuleSetHash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's end: it takes the lease, and then reports what happens to the docket that came with
+ * it. Its messages, and the hub's, may be dropped, repeated and reordered.
+ */
+public final class VerdictProducer {
+  /** A lease that has been granted, with all of its docket. */
+  private record Lease(PendingInstances pending, RecordCodec codec) {}
+
+  private final Layout layout;
+  private final int owner;
+  private final long term;
+  private final long nonce;
+  private final long rulesHash;
+  private final Outbox outbox = new Outbox();
+
+  private Rulebook rulebook;
+  private boolean owesVersion;
+  private long requestAtMs;
+  private int fencingToken;
+  private ByteWriter image = new ByteWriter();
+  private @Nullable Lease lease;
+  private byte @Nullable [] checkpoint;
+  private @Nullable String deposedBecause;
+  private @Nullable String refusal;
+
+  /**
+   * Makes a reporter that has no lease yet.
+   *
+   * @param term never below that of the owner's earlier monitors, or the lease is denied
+   * @param nonce different for each monitor
+   */
+  public VerdictProducer(Layout layout, int owner, long term, long nonce, Rulebook rulebook) {
+    this.layout = layout;
+    this.owner = owner;
+    this.term = term;
+    this.nonce = nonce;
+    this.rulebook = rulebook;
+    rulesHash = RuleSetHash.of(layout, rulebook);
+  }
+
+  /**
+   * Takes a message from the {@link VerdictLogServer}. It may bring {@link #retryAtMs} forward.
+   *
+   * @throws BadInput if it is malformed
+   */
+  public void receive(byte[] message, long nowMs) {
+    switch (Message.parse(message)) {
+      case Message.Grant grant -> {
+        if (grant.nonce() == nonce && lease == null && !stopped()) {
+          assemble(grant);
+        }
+      }
+      case Message.Ack(int of, long offset) -> {
+        if (of == fencingToken) {
+          outbox.acknowledge(offset, nowMs);
+        }
+      }
+      case Message.Fenced(int through, String reason) -> {
+        if (fencingToken > 0 && fencingToken <= through) {
+          deposedBecause = reason;
+        }
+      }
+      case Message.Denied(long denied) -> {
+        if (denied == nonce) {
+          deposedBecause = "a later monitor has the lease";
+        }
+      }
+      case Message.Refused(long refused, String reason) -> {
+        if (refused == nonce) {
+          refusal = reason;
+        }
+      }
+      case Message.VersionQuery _ -> owesVersion = true;
+      case Message.Version version -> {
+        if (version.number() == rulebook.version() + 1 && !stopped()) {
+          learn(version);
+        }
+      }
+      default -> throw new BadInput("A hub sent what only an owner may say");
+    }
+  }
+
+  /**
+   * Cuts a record from the news, if there is any, and sends what is due, in messages under 1 MiB.
+   */
+  public void drain(long nowMs, Consumer<byte[]> toHub) {
+    if (stopped()) {
+      return;
+    }
+    if (owesVersion) {
+      owesVersion = false;
+      toHub.accept(new Message.VersionAck(fencingToken, rulebook.version()).toBytes());
+    }
+    if (lease != null) {
+      if (hasNews()) {
+        cut(lease);
+      }
+      outbox.send(fencingToken, nowMs, toHub);
+    } else if (nowMs >= requestAtMs) {
+      requestAtMs = nowMs + Outbox.RESEND_MS;
+      toHub.accept(new Message.Request(term, nonce, rulesHash, image.size()).toBytes());
+    }
+  }
+
+  /** Whether anything has been declared, decided or checkpointed since the last record. */
+  public boolean hasNews() {
+    return lease != null && !lease.pending.changes().isEmpty();
+  }
+
+  /** When {@link #drain} must be called even without news: 0 for now, Long.MAX_VALUE for never. */
+  public long retryAtMs() {
+    if (stopped()) {
+      return Long.MAX_VALUE;
+    }
+    if (owesVersion) {
+      return 0;
+    }
+    return lease == null ? requestAtMs : outbox.dueMs();
+  }
+
+  /** Whether what is due should go to every seat of the hub, because none is known to answer. */
+  public boolean seeksHub(long nowMs) {
+    return lease == null || owesVersion || outbox.isOverdue(nowMs);
+  }
+
+  /** Makes all that is not acknowledged due again, as when the hub has moved. */
+  public void resendNow() {
+    requestAtMs = 0;
+    outbox.rewind();
+  }
+
+  /** Whether the lease and its docket have come. This stays true when it is deposed. */
+  public boolean leased() {
+    return lease != null;
+  }
+
+  /** The number of the lease, counted from 1 for each owner. */
+  public int fencingToken() {
+    return fencingToken;
+  }
+
+  /** The docket, once {@link #leased}. */
+  public PendingInstances pending() {
+    if (lease == null) {
+      throw new IllegalStateException("There is no docket before the lease");
+    }
+    return lease.pending;
+  }
+
+  /** The versions that the log has told of. With the lease come all that its docket needs. */
+  public Rulebook rulebook() {
+    return rulebook;
+  }
+
+  /** Whether the log takes nothing more from this reporter. A new one may do better. */
+  public boolean deposed() {
+    return deposedBecause != null;
+  }
+
+  public Optional<String> deposedBecause() {
+    return Optional.ofNullable(deposedBecause);
+  }
+
+  /** Why no reporter with these rules and this layout will get the lease, for an operator. */
+  public Optional<String> refusal() {
+    return Optional.ofNullable(refusal);
+  }
+
+  /** Whether so much is not acknowledged that the owner should declare no more. */
+  public boolean congested() {
+    return outbox.congested();
+  }
+
+  /** Names all that has been declared, decided and checkpointed so far, for {@link #logged}. */
+  public long newsStamp() {
+    return outbox.cuts() + (hasNews() ? 1 : 0);
+  }
+
+  /** Whether all that a stamp names is committed. */
+  public boolean logged(long stamp) {
+    return outbox.acknowledgedCuts() >= stamp;
+  }
+
+  /** Logs a checkpoint, which is never committed before the decisions made so far. */
+  public void saveCheckpoint(byte[] blob) {
+    pending().changes().checkpoint(blob);
+  }
+
+  /** The newest checkpoint that was committed when the lease was granted. */
+  public Optional<byte[]> checkpoint() {
+    return Optional.ofNullable(checkpoint);
+  }
+
+  private boolean stopped() {
+    return deposedBecause != null || refusal != null;
+  }
+
+  private void learn(Message.Version version) {
+    if (lease != null && lease.pending.next() > version.notice()) {
+      deposedBecause = "it learnt of version " + version.number() + " of the rules too late";
+      return;
+    }
+    rulebook = RuleVersionLog.extend(rulebook, version);
+    owesVersion = true;
+    if (lease != null) {
+      lease.pending.learn(rulebook);
+    } else {
+      requestAtMs = 0;
+    }
+  }
+
+  private void assemble(Message.Grant grant) {
+    if (grant.fencingToken() > fencingToken) {
+      fencingToken = grant.fencingToken();
+      image.clear();
+    }
+    if (grant.fencingToken() < fencingToken || grant.offset() != image.size()) {
+      return;
+    }
+    image.writeRaw(grant.bytes(), 0, grant.bytes().length);
+    if (image.size() < grant.total()) {
+      requestAtMs = 0;
+      return;
+    }
+    if (rulebook.version() < grant.version()) {
+      return; // The versions are on their way, and the next request will be answered with no bytes.
+    }
+    var in = new ByteReader(image.toByteArray());
+    image = new ByteWriter();
+    var pending = new PendingInstances(layout, owner, rulebook);
+    PendingSnapshot.read(in, pending);
+    byte[] blob = in.readBool() ? in.readBytes() : null;
+    in.expectEnd();
+    checkpoint = blob;
+    lease = new Lease(pending, new RecordCodec(pending));
+  }
+
+  private void cut(Lease held) {
+    PendingInstances pending = held.pending;
+    var out = new ByteWriter();
+    for (Report report : pending.changes().cut(pending.next(), pending.started())) {
+      out.writeBytes(held.codec.encode(report));
+    }
+    outbox.add(out.toByteArray());
+  }
+}

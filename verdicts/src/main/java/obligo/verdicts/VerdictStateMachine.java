@@ -1,0 +1,190 @@
+package obligo.verdicts;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.Format;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
+import obligo.model.Layout;
+import obligo.model.VerdictSink;
+import obligo.verdicts.Message.Envelope;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.triggers.RuleSetHash;
+import obligo.verdicts.triggers.TriggerCache;
+
+/**
+ * The replicated state of one partition: the versions, and each owner's lease and docket. It is
+ * deterministic, and lets each instance's verdict through once.
+ */
+public final class VerdictStateMachine {
+
+  private final Layout layout;
+  private final int partition;
+  private final Rulebook first;
+  private final long rulesHash;
+  private RuleVersionLog versionLog;
+  private SortedMap<Integer, OwnerState> ownerStates = new TreeMap<>();
+
+  public VerdictStateMachine(Layout layout, int partition, Rulebook first) {
+    this.layout = layout;
+    this.partition = partition;
+    this.first = first;
+    versionLog = new RuleVersionLog(first);
+    rulesHash = RuleSetHash.of(layout, first);
+  }
+
+  /**
+   * Applies a committed command, gives its verdicts to the sink, and returns the reply. Never
+   * throws: a malformed command does nothing, and a malformed record costs its sender the lease.
+   *
+   * @param onRejected told of each thing that could not be read. Either its sender is at fault, or
+   *     this build reads it otherwise than the build that first applied it. Only the caller can
+   *     tell which, by comparing with what the leader made of the same command
+   */
+  public byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected) {
+    var reply = new ByteWriter();
+    for (Envelope envelope : parse(command, onRejected)) {
+      apply(envelope, sink, onRejected, answer -> answer.write(reply));
+    }
+    return reply.toByteArray();
+  }
+
+  /** The versions that this partition knows. */
+  public Rulebook rulebook() {
+    return versionLog.rulebook();
+  }
+
+  /** Works out, on any thread, what registers and dockets will need from a version's start. */
+  public static void prepareFor(Rulebook.Version version) {
+    var _ = TriggerCache.of(version.ruleSet());
+  }
+
+  public void save(OutputStream snapshot) throws IOException {
+    var out = new DataOutputStream(snapshot);
+    out.writeInt(Format.VERDICT_RECORDS.version());
+    out.writeLong(rulesHash);
+    var bytes = new ByteWriter();
+    versionLog.save(bytes);
+    out.writeInt(bytes.size());
+    bytes.writeTo(out);
+    out.writeInt(ownerStates.size());
+    for (var entry : ownerStates.entrySet()) {
+      bytes.clear();
+      bytes.writeVarint(entry.getKey());
+      entry.getValue().save(bytes);
+      out.writeInt(bytes.size());
+      bytes.writeTo(out);
+    }
+    out.flush();
+  }
+
+  /** Replaces this register's state with what {@link #save} wrote, or throws {@link BadInput}. */
+  public void load(InputStream snapshot) throws IOException {
+    var in = new DataInputStream(snapshot);
+    Format.VERDICT_RECORDS.require(in.readInt());
+    if (in.readLong() != rulesHash) {
+      throw new BadInput(mismatch("this process"));
+    }
+    SortedMap<Integer, OwnerState> loaded = new TreeMap<>();
+    var amended = new RuleVersionLog(first);
+    amended.load(readPart(in));
+    for (int left = in.readInt(); left > 0; left--) {
+      ByteReader bytes = readPart(in);
+      int owner = bytes.readBelow(layout.participants());
+      loaded.computeIfAbsent(owner, _ -> newOwnerState(owner, amended)).load(bytes);
+      bytes.expectEnd();
+    }
+
+    versionLog = amended;
+    ownerStates = loaded;
+  }
+
+  private static ByteReader readPart(DataInputStream in) throws IOException {
+    return new ByteReader(in.readNBytes(Math.max(0, in.readInt())));
+  }
+
+  private void apply(
+      Envelope envelope, VerdictSink sink, Consumer<String> onRejected, Consumer<Envelope> reply) {
+    int owner = envelope.owner();
+    int seat = envelope.seat();
+    switch (envelope.message()) {
+      case Message.ListLeases _ -> {
+        ownerStates.values().forEach(each -> reply.accept(each.holder()));
+        sendStatus(0, reply);
+      }
+      case Message.ChangeRequest change -> {
+        int known = versionLog.versions().size();
+        versionLog.apply(
+            change,
+            ownerStates.values().stream().mapToLong(OwnerState::next).max().orElse(0),
+            onRejected);
+        sendStatus(known, reply);
+        ownerStates.values().forEach(each -> each.resume(sink, onRejected, reply));
+      }
+      case Message.Request request when request.rulesHash() != rulesHash || !serves(owner) -> {
+        var refused = new Message.Refused(request.nonce(), mismatch("participant " + owner));
+        reply.accept(new Envelope(owner, seat, refused));
+      }
+      case Message.Request request ->
+          ownerStates
+              .computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog))
+              .request(seat, request, reply);
+      case Message.Segment segment -> {
+        OwnerState ownerState = ownerStates.get(owner);
+        if (ownerState != null) {
+          reply.accept(new Envelope(owner, seat, ownerState.append(segment, sink, onRejected)));
+        }
+      }
+      default ->
+          onRejected.accept(
+              "a message that is not for the log: "
+                  + envelope.message().getClass().getSimpleName());
+    }
+  }
+
+  private boolean serves(int owner) {
+    return owner < layout.participants() && layout.partitionOf(owner) == partition;
+  }
+
+  /** Tells the registrar of the versions that it lacks, and then where this partition stands. */
+  private void sendStatus(int known, Consumer<Envelope> reply) {
+    int hub = layout.hub(partition);
+    versionLog.versions().stream()
+        .skip(known)
+        .forEach(each -> reply.accept(new Envelope(hub, 0, each)));
+    reply.accept(new Envelope(hub, 0, versionLog.status()));
+  }
+
+  private OwnerState newOwnerState(int owner, RuleVersionLog of) {
+    return new OwnerState(owner, new PendingInstances(layout, owner, of.rulebook()), of);
+  }
+
+  private String mismatch(String who) {
+    return ("The rules, topology or placement of %s differ from those of partition %d of the verdict"
+            + " log. Start every process with the files that the cluster was first started with.")
+        .formatted(who, partition);
+  }
+
+  private static List<Envelope> parse(byte[] command, Consumer<String> onRejected) {
+    List<Envelope> envelopes = new ArrayList<>();
+    try {
+      for (var in = new ByteReader(command); in.hasMore(); ) {
+        envelopes.add(Envelope.read(in));
+      }
+    } catch (BadInput e) {
+      onRejected.accept("a command: " + e.getMessage());
+      return List.of();
+    }
+    return envelopes;
+  }
+}

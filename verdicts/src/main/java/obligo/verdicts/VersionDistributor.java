@@ -1,0 +1,68 @@
+package obligo.verdicts;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Sees to it that each owner of a partition has every version. It asks those that may lack one
+ * until they say otherwise, and sends a version only to an owner that has just answered.
+ */
+final class VersionDistributor {
+  private record Holder(int seat, int fencingToken, int version) {}
+
+  private final List<Message.Version> versions;
+  private final VerdictLogServer.Listener listener;
+  private final Map<Integer, Holder> holders = new TreeMap<>();
+  private final Backoff backoff = new Backoff();
+  private long dueMs = Long.MAX_VALUE;
+
+  /** The list holds the versions after the first, and grows. */
+  VersionDistributor(List<Message.Version> versions, VerdictLogServer.Listener listener) {
+    this.versions = versions;
+    this.listener = listener;
+  }
+
+  void leased(int owner, int seat, int fencingToken) {
+    Holder known = holders.get(owner);
+    if (known == null || known.fencingToken < fencingToken) {
+      holders.put(owner, new Holder(seat, fencingToken, 1));
+      announce();
+    }
+  }
+
+  void announce() {
+    dueMs = 0;
+  }
+
+  void hear(int owner, int seat, Message.VersionAck knows, long nowMs) {
+    holders.computeIfPresent(
+        owner,
+        (_, holder) ->
+            holder.fencingToken == knows.fencingToken() && holder.version < knows.version()
+                ? new Holder(holder.seat, holder.fencingToken, knows.version())
+                : holder);
+    if (knows.version() >= 1 && knows.version() <= versions.size()) {
+      Message.Version next = versions.get(knows.version() - 1);
+      long what = (long) knows.fencingToken() << 32 | next.number();
+      if (backoff.allows(owner, what, next.text().length, nowMs)) {
+        listener.send(owner, seat, next.toBytes(), true);
+      }
+    }
+  }
+
+  /** Returns when to call again. */
+  long step(long nowMs) {
+    if (nowMs >= dueMs) {
+      dueMs = Long.MAX_VALUE;
+      holders.forEach(
+          (owner, holder) -> {
+            if (holder.version <= versions.size()) {
+              listener.send(owner, holder.seat, new Message.VersionQuery().toBytes(), true);
+              dueMs = nowMs + Outbox.RESEND_MS;
+            }
+          });
+    }
+    return dueMs;
+  }
+}

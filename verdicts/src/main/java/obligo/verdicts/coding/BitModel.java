@@ -1,0 +1,57 @@
+package obligo.verdicts.coding;
+
+import java.util.stream.IntStream;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/**
+ * For each of some contexts, the chance that the next bit there is a one, learnt from the bits so
+ * far. It learns fast at first and then settles. Integers only, so all replicas learn alike.
+ */
+public final class BitModel {
+  /** A chance is a number of 65,536ths. */
+  static final int CHANCE_BITS = 16;
+
+  private static final int MAX_COUNT = 255;
+  private static final int SUREST = (32_768 - 24) << 8;
+  private static final int[] STEPS =
+      IntStream.rangeClosed(0, MAX_COUNT).map(count -> 131_072 / (2 * count + 3)).toArray();
+
+  /** The chance less one half, in 24 bits, then how many bits it was learnt from, in 8. */
+  private final int[] states;
+
+  public BitModel(int contexts) {
+    states = new int[contexts];
+  }
+
+  public BitModel copy() {
+    var copy = new BitModel(states.length);
+    System.arraycopy(states, 0, copy.states, 0, states.length);
+    return copy;
+  }
+
+  int chance(int context) {
+    return (states[context] >> 16) + 32_768;
+  }
+
+  void learn(int context, int bit) {
+    int state = states[context];
+    int count = state & MAX_COUNT;
+    int lean = state >> 8;
+    long miss = (2L * bit - 1) * SUREST - lean;
+    lean += (int) ((miss * STEPS[count]) >> 16);
+    states[context] = lean << 8 | Math.min(count + 1, MAX_COUNT);
+  }
+
+  public void save(ByteWriter out) {
+    for (int state : states) {
+      out.writeZigzag(state);
+    }
+  }
+
+  public void load(ByteReader in) {
+    for (int context = 0; context < states.length; context++) {
+      states[context] = (int) in.readZigzag();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package obligo.verdicts.coding;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+
+/** The values that were coded last, latest first, so that one that comes again is only named. */
+public final class RecentValues<T> {
+  private static final int CAPACITY = 128;
+
+  private final List<T> values = new ArrayList<>();
+  private final BitModel ranks = new BitModel(Coder.NUMBER_CONTEXTS);
+
+  /** Codes a value by its rank, or else through {@code inFull}. */
+  public T code(Coder coder, T value, UnaryOperator<T> inFull) {
+    int wanted = coder.reading() ? 0 : values.indexOf(value) + 1;
+    int rank = (int) coder.number(ranks, 0, values.size(), wanted);
+    values.addFirst(rank == 0 ? inFull.apply(value) : values.remove(rank - 1));
+    if (values.size() > CAPACITY) {
+      values.removeLast();
+    }
+    return values.getFirst();
+  }
+
+  public void save(ByteWriter out, Consumer<T> writer) {
+    ranks.save(out);
+    out.writeVarint(values.size());
+    values.forEach(writer);
+  }
+
+  public void load(ByteReader in, Supplier<T> reader) {
+    ranks.load(in);
+    for (int left = in.readBelow(CAPACITY + 1); left > 0; left--) {
+      values.add(reader.get());
+    }
+  }
+}

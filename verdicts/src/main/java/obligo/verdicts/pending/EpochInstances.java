@@ -1,0 +1,241 @@
+package obligo.verdicts.pending;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's instances of one epoch. An <b>entry</b> is a triggering event with at least one rule,
+ * and a <b>slot</b> is a place among those rules. A hub's page has one entry, with no index.
+ *
+ * <p>A page that stays open for long, as when a node is away, is kept as a {@link CompactedEpoch}
+ * until it is next used. Otherwise one open entry would hold the memory of all the closed ones.
+ */
+public final class EpochInstances {
+  public static final int MAX_ENTRIES = 1 << 24;
+
+  /** The key of the page of {@code on start} rules that shares epoch 0 with another. */
+  public static final long START = -1;
+
+  static final int MAX_INSTANCES = 1 << 30;
+
+  /** Most pages are closed by this age. */
+  private static final int COMPACT_AFTER_EPOCHS = 64;
+
+  private static final long NOT_SET = -1;
+
+  private final long key;
+  private @Nullable Entries entries;
+  private @Nullable CompactedEpoch compacted;
+  private int openEntries;
+
+  /** Doubles whenever it is unfolded, so that a page in use is not folded over and over. */
+  private long compactAfterEpochs = COMPACT_AFTER_EPOCHS;
+
+  private long compactAt = NOT_SET;
+
+  /** On the owner's side, what was decided since the last record. */
+  @Nullable Decisions unreported;
+
+  private EpochInstances(long key, int[] indices, int[] rules, int[] firstInstance) {
+    int instances = firstInstance[indices.length];
+    long[] open = Bits.row(instances);
+    Arrays.fill(open, 0, instances >>> 6, -1L);
+    open[instances >>> 6] = (1L << instances) - 1;
+    this.key = key;
+    entries =
+        new Entries(indices, rules, firstInstance, firstInstance, open, new long[indices.length]);
+    openEntries = indices.length;
+  }
+
+  EpochInstances(long key, CompactedEpoch compacted) {
+    this.key = key;
+    this.compacted = compacted;
+    openEntries = compacted.openEntries();
+  }
+
+  public long epoch() {
+    return Math.max(key, 0);
+  }
+
+  /** The number of entries, open or not. */
+  public int size() {
+    return entries().size();
+  }
+
+  /** The index of an open entry's event in its epoch. That of a closed one only keeps the order. */
+  public int index(int entry) {
+    return entries().indices()[entry];
+  }
+
+  /** How many rules an open entry has. */
+  public int slots(int entry) {
+    return entries().slots(entry);
+  }
+
+  /** An open entry's rules ascend, by their numbers in the version in force at the epoch. */
+  public int rule(int entry, int slot) {
+    Entries all = entries();
+    return all.rules()[all.firstRule()[entry] + Objects.checkIndex(slot, all.slots(entry))];
+  }
+
+  /** Negative if the open entry lacks this rule. */
+  public int slotOf(int entry, int rule) {
+    Entries all = entries();
+    int first = all.firstRule()[entry];
+    return Arrays.binarySearch(all.rules(), first, first + all.slots(entry), rule) - first;
+  }
+
+  /** A copy of an open entry's rules. */
+  public int[] rules(int entry) {
+    Entries all = entries();
+    return Arrays.copyOfRange(all.rules(), all.firstRule()[entry], all.firstRule()[entry + 1]);
+  }
+
+  public boolean isOpen(int entry, int slot) {
+    return Bits.get(open(), instance(entry, slot));
+  }
+
+  /** A bit for each of an entry's slots, up to 64 from {@code from} on, set if it is open. */
+  public long openSlots(int entry, int from) {
+    return Bits.read(open(), firstInstance(entry) + from, firstInstance(entry + 1));
+  }
+
+  /** Reads what a turn of this entry will: see {@link obligo.model.Prefetch}. */
+  public long prefetch(int entry) {
+    Entries all = entries();
+    return all.open()[all.firstInstance()[entry] >>> 6]
+        + all.rules()[all.firstRule()[entry]]
+        + all.rules()[all.firstRule()[entry + 1] - 1];
+  }
+
+  public boolean isOpen(int entry) {
+    return entries().isOpen(entry);
+  }
+
+  public boolean isOpen() {
+    return openEntries > 0;
+  }
+
+  /** The epoch, or {@link #START}. */
+  public long key() {
+    return key;
+  }
+
+  public int instances() {
+    return entries().instances();
+  }
+
+  int firstInstance(int entry) {
+    return entries().firstInstance()[entry];
+  }
+
+  int instance(int entry, int slot) {
+    int first = firstInstance(entry);
+    return first + Objects.checkIndex(slot, firstInstance(entry + 1) - first);
+  }
+
+  /** A bit for each instance. */
+  long[] open() {
+    return entries().open();
+  }
+
+  /** What the {@link DecisionCodec} remembers of each entry can always be worked out anew. */
+  public void forgetOutlooks() {
+    if (entries != null) {
+      Arrays.fill(entries.outlooks(), 0);
+    }
+  }
+
+  int openEntries() {
+    return openEntries;
+  }
+
+  int openInstances() {
+    return compacted != null ? compacted.openInstances() : Bits.count(open());
+  }
+
+  CompactedEpoch asCompacted() {
+    return compacted != null ? compacted : CompactedEpoch.of(entries());
+  }
+
+  /** Says that the docket has come to this epoch. The next record needs the entries just closed. */
+  void compactIfDue(long epoch) {
+    if (compactAt == NOT_SET) {
+      compactAt = epoch + compactAfterEpochs;
+    } else if (epoch >= compactAt && unreported == null) {
+      compacted = asCompacted();
+      entries = null;
+    }
+  }
+
+  public Entries entries() {
+    return entries != null ? entries : unfold();
+  }
+
+  private Entries unfold() {
+    entries = Objects.requireNonNull(compacted).unfold();
+    compacted = null;
+    compactAt = NOT_SET;
+    compactAfterEpochs *= 2;
+    return entries;
+  }
+
+  /** Clears an open instance's bit, and says whether it was the last of its entry. */
+  boolean close(int entry, int instance) {
+    long[] open = open();
+    Bits.flip(open, instance);
+    // Slots are mostly decided in order, so the next one is nearly always still open.
+    boolean nextIsOpen = instance + 1 < firstInstance(entry + 1) && Bits.get(open, instance + 1);
+    return !nextIsOpen && retireIfClosed(entry);
+  }
+
+  /** Counts an entry as closed if its last bit has just been cleared, and says whether it was. */
+  boolean retireIfClosed(int entry) {
+    if (isOpen(entry)) {
+      return false;
+    }
+    openEntries--;
+    return true;
+  }
+
+  /** Gathers the entries of a page, by ascending index. */
+  public static final class Builder {
+    /** Room for more rules than this is given back after use. */
+    private static final int KEPT_ROOM = 1 << 14;
+
+    private final IntArrayList indices = new IntArrayList();
+    private final IntArrayList firstRule = IntArrayList.of(0);
+    private final IntArrayList rules = new IntArrayList();
+
+    /** Adds an entry, whose rules lie between two places of the array. */
+    public Builder add(int index, int[] triggered, int from, int to) {
+      if (to - from > MAX_INSTANCES - rules.size()) {
+        throw new BadInput("One epoch of a node starts over " + MAX_INSTANCES + " instances");
+      }
+      indices.add(index);
+      rules.addElements(rules.size(), triggered, from, to - from);
+      firstRule.add(rules.size());
+      return this;
+    }
+
+    public boolean isEmpty() {
+      return rules.isEmpty();
+    }
+
+    /** Leaves it empty, to be used again. */
+    public EpochInstances build(long key) {
+      EpochInstances epochInstances =
+          new EpochInstances(key, indices.toIntArray(), rules.toIntArray(), firstRule.toIntArray());
+      for (IntArrayList column : List.of(indices, firstRule, rules)) {
+        column.clear();
+        column.trim(KEPT_ROOM);
+      }
+      firstRule.add(0);
+      return epochInstances;
+    }
+  }
+}

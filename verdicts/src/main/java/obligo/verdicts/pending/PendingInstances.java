@@ -1,0 +1,356 @@
+package obligo.verdicts.pending;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import obligo.formats.EvidenceTexts;
+import obligo.language.Rulebook;
+import obligo.model.BadInput;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Layout;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.verdicts.triggers.Triggers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One owner's open instances. The owner declares and decides them here, and the register follows on
+ * its own copy, one {@link Report} at a time.
+ */
+public final class PendingInstances {
+  private static final int EPOCHS_BETWEEN_COMPACTIONS = 32;
+  private static final int MAX_SHARED_REASONS = 1024;
+
+  private final Layout layout;
+  private final int owner;
+  private final Int2ObjectMap<Triggers> triggersByVersion = new Int2ObjectArrayMap<>();
+
+  /** A skip list, so that a caller may decide pages while it goes through them. */
+  private final NavigableMap<Long, EpochInstances> pendingEpochs = new ConcurrentSkipListMap<>();
+
+  private final UnreportedChanges changes = new UnreportedChanges();
+  private final EpochInstances.Builder nextEpochInstances = new EpochInstances.Builder();
+
+  /** Millions of failures may wait for one record, and most give the same few reasons. */
+  private final Map<String, String> reasons = new HashMap<>();
+
+  private Rulebook rulebook;
+  private long next;
+  private long nextCompaction;
+  private boolean started;
+  private long openInstances;
+  private long openEntries;
+
+  /** An event's rules are mostly decided in a row, and then its long texts are hashed only once. */
+  private Event lastTrigger = Event.UNDECLARED;
+
+  private Event lastTriggerCut = Event.UNDECLARED;
+
+  public PendingInstances(Layout layout, int owner, Rulebook rulebook) {
+    this.layout = layout;
+    this.owner = owner;
+    this.rulebook = rulebook;
+  }
+
+  /** The first epoch that is not yet declared. */
+  public long next() {
+    return next;
+  }
+
+  /**
+   * Declares a node's epoch, and that those skipped since {@link #next} held nothing. Returns null
+   * if no event triggers a rule.
+   */
+  public @Nullable EpochInstances declare(long epoch, List<Event> events) {
+    if (epoch < next || (isHub() && !events.isEmpty())) {
+      throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
+    }
+    Triggers triggers = triggersAt(epoch);
+    int[] places = triggers.placesWithRules(events);
+    int[] classIds = triggers.classIdsOf(events, places);
+    triggers.prefetch(places.length);
+    IntList floors = new IntArrayList(places.length + classIds.length);
+    for (int i = 0; i < places.length; i++) {
+      int type = events.get(places[i]).type();
+      int count = triggers.find(type, classIds, i * triggers.mostAxes());
+      if (count > 0) {
+        nextEpochInstances.add(places[i], triggers.found(), 0, count);
+        floors.add(type);
+        for (int dimension = 0; dimension < triggers.dimensions(type).length; dimension++) {
+          floors.add(triggers.floor(dimension));
+        }
+      }
+    }
+    next = epoch + 1;
+    return announce(nextEpochInstances, epoch, floors);
+  }
+
+  /**
+   * Declares a hub's next epoch: its rules of {@code on epoch}, and those of {@code on start} that
+   * a later version brings. Returns null if there are none.
+   */
+  public @Nullable EpochInstances declareGlobal(long epoch) {
+    if (epoch != next || !isHub()) {
+      throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
+    }
+    next = epoch + 1;
+    return announce(global(epoch), epoch, IntList.of());
+  }
+
+  /**
+   * Declares a hub's rules of {@code on start} at epoch 0, which exist even if no epoch ever ends.
+   * Returns null if there are none, or if they have been declared before.
+   */
+  public @Nullable EpochInstances declareStart() {
+    if (started) {
+      return null;
+    }
+    started = true;
+    return announce(global(EpochInstances.START), EpochInstances.START, IntList.of());
+  }
+
+  /** Declares that a hub has no instances in the epochs from {@link #next} up to this one. */
+  public void skipTo(long epoch) {
+    if (epoch > next) {
+      next = epoch;
+      changes.advanced();
+    }
+  }
+
+  /** Whether this event triggers exactly the entry's rules. */
+  public boolean triggers(EpochInstances epochInstances, int entry, Event event) {
+    return Arrays.equals(
+        epochInstances.rules(entry), triggersAt(epochInstances.epoch()).rulesOf(event));
+  }
+
+  /** The page from {@link #declare} or {@link #declareGlobal}, while it is open. */
+  public @Nullable EpochInstances epochInstances(long epoch) {
+    return pendingEpochs.get(epoch);
+  }
+
+  /** A view of the open pages, oldest first. They may be decided while it is gone through. */
+  public Collection<EpochInstances> pendingEpochs() {
+    return Collections.unmodifiableCollection(pendingEpochs.values());
+  }
+
+  /**
+   * Gives an open instance its verdict. The evidence of a met one is dropped, and long texts in
+   * that of others are cut.
+   */
+  public void decide(
+      EpochInstances epochInstances,
+      int entry,
+      int slot,
+      Verdict verdict,
+      @Nullable Evidence evidence) {
+    int instance = epochInstances.instance(entry, slot);
+    if (!Bits.get(epochInstances.open(), instance)) {
+      throw new IllegalStateException(
+          "An instance of epoch " + epochInstances.epoch() + " is decided twice");
+    }
+    Decisions decisions = changes.about(epochInstances);
+    decisions.add(entry, instance);
+    if (verdict != Verdict.MET) {
+      decisions.failures.add(new Decisions.Failure(instance, verdict, bounded(evidence)));
+    }
+    openInstances--;
+    if (epochInstances.close(entry, instance)) {
+      retired(epochInstances);
+    }
+  }
+
+  /**
+   * Gives the verdict met to some of the {@linkplain EpochInstances#openSlots open slots} of an
+   * entry.
+   */
+  public void meet(EpochInstances epochInstances, int entry, int from, long slots) {
+    if (slots == 0 || (slots & ~epochInstances.openSlots(entry, from)) != 0) {
+      throw new IllegalStateException(
+          "An instance of epoch " + epochInstances.epoch() + " is decided twice");
+    }
+    int first = epochInstances.firstInstance(entry) + from;
+    Decisions decisions = changes.about(epochInstances);
+    Bits.set(decisions.decided, first, slots);
+    decisions.touched.set(entry);
+    Bits.clear(epochInstances.open(), first, slots);
+    openInstances -= Long.bitCount(slots);
+    if (epochInstances.retireIfClosed(entry)) {
+      retired(epochInstances);
+    }
+  }
+
+  public long openInstances() {
+    return openInstances;
+  }
+
+  public long openEntries() {
+    return openEntries;
+  }
+
+  public boolean isHub() {
+    return layout.isHub(owner);
+  }
+
+  public int nodes() {
+    return layout.nodes();
+  }
+
+  public boolean started() {
+    return started;
+  }
+
+  public Rulebook rulebook() {
+    return rulebook;
+  }
+
+  /** Takes a longer book. Nothing that its new versions govern may have been declared. */
+  public void learn(Rulebook longer) {
+    rulebook = longer;
+  }
+
+  public UnreportedChanges changes() {
+    return changes;
+  }
+
+  public Triggers triggersAt(long epoch) {
+    Rulebook.Version version = rulebook.inForceAt(Math.max(epoch, 0));
+    Triggers triggers = triggersByVersion.get(version.number());
+    if (triggers == null) {
+      triggers = new Triggers(layout, owner, rulebook, version);
+      triggersByVersion.put(version.number(), triggers);
+    }
+    return triggers;
+  }
+
+  /** The entry of a hub's page with this key, if it has any rules. */
+  public EpochInstances.Builder global(long key) {
+    Triggers triggers = triggersAt(key);
+    int[] rules = key == EpochInstances.START ? triggers.onStart() : triggers.globalAt(key);
+    return new EpochInstances.Builder().add(VerdictSink.NONE, rules, 0, rules.length);
+  }
+
+  /** Takes over what a saved docket or a report has declared. */
+  void adopt(long newNext, boolean newStarted, List<EpochInstances> newEpochs) {
+    next = newNext;
+    started = newStarted;
+    newEpochs.forEach(this::file);
+  }
+
+  /**
+   * Refuses a report that would declare an instance again, or decide one that is not open. This
+   * does not rely on the codec: it is the last guard of "exactly one verdict".
+   */
+  public void check(Report report) {
+    require(report.next() >= next && (report.started() || !started), "goes back in time");
+    Map<Long, EpochInstances> fresh = new HashMap<>();
+    for (Report.Declaration declaration : report.declared()) {
+      long key = declaration.epochInstances().key();
+      boolean isNew =
+          key == EpochInstances.START
+              ? report.started() && !started
+              : key >= next && key < report.next();
+      require(
+          isNew && fresh.put(key, declaration.epochInstances()) == null, "declares an epoch again");
+    }
+    long last = Long.MIN_VALUE;
+    for (Decisions decisions : report.decided()) {
+      long key = decisions.epochInstances.key();
+      boolean known =
+          decisions.epochInstances.equals(fresh.getOrDefault(key, pendingEpochs.get(key)));
+      require(key > last && known && decisions.areSound(), "decides what is not open");
+      last = key;
+    }
+  }
+
+  /** Follows a report that has passed {@link #check}, and gives out its verdicts. */
+  public void follow(Report report, VerdictSink sink) {
+    List<EpochInstances> declared = new ArrayList<>();
+    report.declared().forEach(declaration -> declared.add(declaration.epochInstances()));
+    adopt(report.next(), report.started(), declared);
+    for (Decisions decisions : report.decided()) {
+      EpochInstances epochInstances = decisions.epochInstances;
+      for (int word = 0; word < epochInstances.open().length; word++) {
+        epochInstances.open()[word] &= ~decisions.decided[word];
+        openInstances -= Long.bitCount(decisions.decided[word]);
+      }
+      var touched = decisions.touched;
+      for (int entry = touched.nextSetBit(0); entry >= 0; entry = touched.nextSetBit(entry + 1)) {
+        if (epochInstances.retireIfClosed(entry)) {
+          retired(epochInstances);
+        }
+      }
+      decisions.announce(isHub() ? VerdictSink.NONE : owner, sink);
+    }
+    compactOldEpochs();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // To compare long texts would cost as much as to cut them.
+  private @Nullable Evidence bounded(@Nullable Evidence evidence) {
+    Event trigger = evidence == null ? null : evidence.trigger();
+    if (evidence == null || trigger == null) {
+      return evidence;
+    }
+    if (trigger != lastTrigger) {
+      lastTrigger = trigger;
+      lastTriggerCut = EvidenceTexts.cut(trigger);
+    }
+    if (reasons.size() > MAX_SHARED_REASONS) {
+      reasons.clear();
+    }
+    return new Evidence(lastTriggerCut, reasons.computeIfAbsent(evidence.reason(), same -> same));
+  }
+
+  private void compactOldEpochs() {
+    if (next >= nextCompaction) {
+      // Each folding visits every page, so with very many it must come less often.
+      nextCompaction =
+          next
+              + Math.max(
+                  EPOCHS_BETWEEN_COMPACTIONS, pendingEpochs.size() / EPOCHS_BETWEEN_COMPACTIONS);
+      pendingEpochs.values().forEach(epochInstances -> epochInstances.compactIfDue(next));
+    }
+  }
+
+  private @Nullable EpochInstances announce(
+      EpochInstances.Builder builder, long key, IntList classIds) {
+    changes.advanced();
+    compactOldEpochs();
+    if (builder.isEmpty()) {
+      return null;
+    }
+    EpochInstances epochInstances = builder.build(key);
+    file(epochInstances);
+    changes.declared(new Report.Declaration(epochInstances, classIds));
+    return epochInstances;
+  }
+
+  private void file(EpochInstances epochInstances) {
+    pendingEpochs.put(epochInstances.key(), epochInstances);
+    openInstances += epochInstances.openInstances();
+    openEntries += epochInstances.openEntries();
+  }
+
+  private void retired(EpochInstances epochInstances) {
+    openEntries--;
+    if (!epochInstances.isOpen()) {
+      pendingEpochs.remove(epochInstances.key());
+    }
+  }
+
+  private static void require(boolean holds, String fault) {
+    if (!holds) {
+      throw new BadInput("A record " + fault);
+    }
+  }
+}

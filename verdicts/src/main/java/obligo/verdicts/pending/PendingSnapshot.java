@@ -1,0 +1,42 @@
+package obligo.verdicts.pending;
+
+import java.util.ArrayList;
+import java.util.List;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Epochs;
+
+/**
+ * A whole docket as bytes, for a new monitor or a snapshot. Equal dockets give equal bytes, so a
+ * transfer that one leader began can be finished by the next.
+ *
+ * <pre>
+ * docket = next started count (key length {@link CompactedEpoch fold})...
+ * </pre>
+ */
+public final class PendingSnapshot {
+  private PendingSnapshot() {}
+
+  public static void write(PendingInstances pending, ByteWriter out) {
+    out.writeVarint(pending.next());
+    out.writeBool(pending.started());
+    out.writeVarint(pending.pendingEpochs().size());
+    for (EpochInstances epochInstances : pending.pendingEpochs()) {
+      out.writeVarint(epochInstances.key() - EpochInstances.START);
+      epochInstances.asCompacted().write(out);
+    }
+  }
+
+  /** Fills a new docket. */
+  public static void read(ByteReader in, PendingInstances pending) {
+    long next = in.readAtMost(Epochs.FOREVER);
+    boolean started = in.readBool();
+    List<EpochInstances> pendingEpochs = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      long key = in.readAtMost(next) + EpochInstances.START;
+      int ruleCount = pending.triggersAt(key).version().ruleSet().rules().size();
+      pendingEpochs.add(new EpochInstances(key, CompactedEpoch.read(in, ruleCount)));
+    }
+    pending.adopt(next, started, pendingEpochs);
+  }
+}

@@ -1,0 +1,29 @@
+package obligo.verdicts.pending;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one record says: the changes to an owner's docket since the record before.
+ *
+ * @param next the first epoch that is still not declared
+ * @param started whether the rules of {@code on start} have been declared, by now
+ * @param declared new pages, by ascending key
+ * @param decided by ascending key, for old pages and new ones
+ */
+public record Report(
+    long next,
+    boolean started,
+    List<Declaration> declared,
+    List<Decisions> decided,
+    byte @Nullable [] checkpoint) {
+
+  /**
+   * A new page.
+   *
+   * @param classIds for each entry of a node's page, the event's type and then its cell on each
+   *     axis
+   */
+  public record Declaration(EpochInstances epochInstances, IntList classIds) {}
+}

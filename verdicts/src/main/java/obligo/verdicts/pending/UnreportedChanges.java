@@ -1,0 +1,93 @@
+package obligo.verdicts.pending;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an owner has done to its docket since its last record. */
+public final class UnreportedChanges {
+  /** A report takes no more pages once it has this many entries and failures. */
+  private static final int REPORT_WEIGHT = 1 << 16;
+
+  private final List<Report.Declaration> declared = new ArrayList<>();
+  private final List<Decisions> decided = new ArrayList<>();
+  private byte @Nullable [] checkpoint;
+  private boolean advanced;
+
+  public boolean isEmpty() {
+    return !advanced && decided.isEmpty() && checkpoint == null;
+  }
+
+  void advanced() {
+    advanced = true;
+  }
+
+  void declared(Report.Declaration declaration) {
+    declared.add(declaration);
+  }
+
+  public void checkpoint(byte[] blob) {
+    checkpoint = blob;
+  }
+
+  Decisions about(EpochInstances epochInstances) {
+    Decisions decisions = epochInstances.unreported;
+    if (decisions == null) {
+      decisions = new Decisions(epochInstances);
+      epochInstances.unreported = decisions;
+      decided.add(decisions);
+    }
+    return decisions;
+  }
+
+  /** Takes all the news, as one report unless that would keep the register busy for long. */
+  public List<Report> cut(long next, boolean started) {
+    declared.sort(Comparator.comparingLong(declaration -> declaration.epochInstances().key()));
+    decided.sort(Comparator.comparingLong(decisions -> decisions.epochInstances.key()));
+    var cutter = new Cutter(started);
+    for (Report.Declaration declaration : declared) {
+      cutter.makeRoom(declaration.epochInstances().size(), declaration.epochInstances().epoch());
+      cutter.declared.add(declaration);
+    }
+    for (Decisions decisions : decided) {
+      decisions.epochInstances.unreported = null;
+      decisions.failures.sort(Comparator.comparingInt(Decisions.Failure::instance));
+      cutter.makeRoom(decisions.touched.cardinality() + decisions.failures.size(), next);
+      cutter.decided.add(decisions);
+    }
+    cutter.finish(next, checkpoint);
+    declared.clear();
+    decided.clear();
+    checkpoint = null;
+    advanced = false;
+    return cutter.reports;
+  }
+
+  private static final class Cutter {
+    final List<Report> reports = new ArrayList<>();
+    final List<Report.Declaration> declared = new ArrayList<>();
+    final List<Decisions> decided = new ArrayList<>();
+    private final boolean started;
+    private int weight;
+
+    Cutter(boolean started) {
+      this.started = started;
+    }
+
+    void makeRoom(int more, long next) {
+      if (weight >= REPORT_WEIGHT) {
+        finish(next, null);
+      }
+      weight += more;
+    }
+
+    void finish(long next, byte @Nullable [] checkpoint) {
+      reports.add(
+          new Report(next, started, List.copyOf(declared), List.copyOf(decided), checkpoint));
+      declared.clear();
+      decided.clear();
+      weight = 0;
+    }
+  }
+}

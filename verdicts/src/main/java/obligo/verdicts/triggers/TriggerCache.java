@@ -1,0 +1,68 @@
+package obligo.verdicts.triggers;
+
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import obligo.language.RuleSet;
+import obligo.language.Trigger;
+import org.jspecify.annotations.Nullable;
+
+/** What is worked out once for a rule set, and then shared by all dockets of a process. */
+public final class TriggerCache {
+  private record Known(WeakReference<RuleSet> ruleSet, TriggerCache triggerCache) {}
+
+  /** Searched by identity, because to hash a rule set is to read all of it. */
+  private static final List<Known> KNOWN = new ArrayList<>();
+
+  private final List<TriggerIndex> indexes;
+  private final int[] priors;
+  private @Nullable Long rulesHash;
+
+  private TriggerCache(RuleSet ruleSet) {
+    List<SortedMap<Integer, Trigger.OnEvent>> byType =
+        Stream.<SortedMap<Integer, Trigger.OnEvent>>generate(TreeMap::new)
+            .limit(ruleSet.schema().types().size())
+            .toList();
+    for (int rule = 0; rule < ruleSet.rules().size(); rule++) {
+      if (ruleSet.rules().get(rule).trigger() instanceof Trigger.OnEvent trigger) {
+        byType.get(trigger.type().id()).put(rule, trigger);
+      }
+    }
+    priors =
+        ruleSet.rules().stream().mapToInt(rule -> RulePrior.of(rule.formula()).packed()).toArray();
+    indexes = byType.stream().map(TriggerIndex::new).toList();
+  }
+
+  public static synchronized TriggerCache of(RuleSet ruleSet) {
+    KNOWN.removeIf(known -> known.ruleSet.refersTo(null));
+    for (Known known : KNOWN) {
+      if (known.ruleSet.refersTo(ruleSet)) {
+        return known.triggerCache;
+      }
+    }
+    KNOWN.add(new Known(new WeakReference<>(ruleSet), new TriggerCache(ruleSet)));
+    return KNOWN.getLast().triggerCache;
+  }
+
+  /** Only a first version's is ever asked for. */
+  static synchronized long rulesHashOf(RuleSet ruleSet) {
+    TriggerCache triggerCache = of(ruleSet);
+    if (triggerCache.rulesHash == null) {
+      triggerCache.rulesHash = RuleSetHash.of(ruleSet);
+    }
+    return triggerCache.rulesHash;
+  }
+
+  /** The {@linkplain RulePrior#packed packed} habit of each rule. */
+  public int[] priors() {
+    return priors;
+  }
+
+  /** The index of each type of event, at the place of its id. */
+  List<TriggerIndex> indexes() {
+    return indexes;
+  }
+}

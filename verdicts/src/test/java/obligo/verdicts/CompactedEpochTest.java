@@ -1,0 +1,108 @@
+package obligo.verdicts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import obligo.formats.ByteWriter;
+import obligo.language.Rulebook;
+import obligo.model.Verdict;
+import obligo.verdicts.pending.EpochInstances;
+import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.pending.PendingSnapshot;
+import obligo.verdicts.pending.Report;
+import obligo.verdicts.records.RecordCodec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CompactedEpochTest {
+  private static final int EPOCHS = 400;
+
+  static IntStream seeds() {
+    return IntStream.range(0, 10);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void pagesThatWaitForLongAreDecidedAlikeOnBothSides(int seed) {
+    var random = new Random(seed);
+    Rulebook rulebook = Rulebook.of(Samples.rules(random, 30));
+    var owner = new PendingInstances(Samples.LAYOUT, 0, rulebook);
+    var stateMachine = new PendingInstances(Samples.LAYOUT, 0, rulebook);
+    var writer = new RecordCodec(owner);
+    var reader = new RecordCodec(stateMachine);
+    List<String> decided = new ArrayList<>();
+    List<String> logged = new ArrayList<>();
+
+    for (int epoch = 0; epoch <= EPOCHS; epoch++) {
+      owner.declare(epoch, Samples.events(random, random.nextInt(40)));
+      for (EpochInstances epochInstances : owner.pendingEpochs()) {
+        if (epoch == EPOCHS || epochInstances.epoch() == epoch || random.nextInt(150) == 0) {
+          decide(owner, epochInstances, epoch == EPOCHS ? 1 : 0.7, random, decided);
+        }
+      }
+      // Records are sometimes held back for longer than it takes a page to be folded.
+      if (epoch < 150 || epoch > 300) {
+        for (Report report : owner.changes().cut(owner.next(), false)) {
+          Report read = reader.decode(writer.encode(report));
+          stateMachine.check(read);
+          stateMachine.follow(
+              read, (rule, _, at, index, _, _) -> logged.add(rule + " " + at + " " + index));
+        }
+        assertThat(image(stateMachine)).isEqualTo(image(owner));
+      }
+    }
+
+    assertThat(logged.stream().sorted()).isEqualTo(decided.stream().sorted().toList());
+    assertThat(stateMachine.openEntries()).isZero();
+  }
+
+  @Test
+  void anOldPageLetsGoOfItsClosedEntries() {
+    var random = new Random(1);
+    var pending = new PendingInstances(Samples.LAYOUT, 0, Rulebook.of(Samples.rules(random, 30)));
+    pending.declare(0, Samples.events(random, 5000));
+    EpochInstances epochInstances = pending.pendingEpochs().iterator().next();
+    int last = epochInstances.size() - 1;
+    int[] rules = epochInstances.rules(last);
+    for (int entry = 0; entry < last; entry++) {
+      for (int slot = 0; slot < epochInstances.rules(entry).length; slot++) {
+        pending.decide(epochInstances, entry, slot, Verdict.MET, null);
+      }
+    }
+    pending.changes().cut(pending.next(), false);
+
+    IntStream.range(1, 200).forEach(epoch -> pending.declare(epoch, List.of()));
+
+    assertThat(image(pending)).hasSizeLessThan(100);
+    assertThat(epochInstances.rules(0)).isEmpty();
+    assertThat(epochInstances.rules(last)).isEqualTo(rules);
+  }
+
+  private static void decide(
+      PendingInstances pending,
+      EpochInstances epochInstances,
+      double share,
+      Random random,
+      List<String> decided) {
+    for (int entry = 0; entry < epochInstances.size(); entry++) {
+      int[] rules = epochInstances.rules(entry);
+      for (int slot = 0; slot < rules.length; slot++) {
+        if (epochInstances.isOpen(entry, slot) && random.nextDouble() < share) {
+          decided.add(
+              rules[slot] + " " + epochInstances.epoch() + " " + epochInstances.index(entry));
+          pending.decide(epochInstances, entry, slot, Verdict.MET, null);
+        }
+      }
+    }
+  }
+
+  private static byte[] image(PendingInstances pending) {
+    var out = new ByteWriter();
+    PendingSnapshot.write(pending, out);
+    return out.toByteArray();
+  }
+}
