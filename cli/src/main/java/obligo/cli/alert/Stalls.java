@@ -49,6 +49,14 @@ final class Stalls {
                     .formatted(node.name(), node.aheadEpochs())));
       }
     }
+    // When all ledgers stop together, no node falls behind another.
+    List<Overview.Node> open = overview.nodes().stream().filter(node -> !node.closed()).toList();
+    if (open.stream().anyMatch(Overview.Node::silent)
+        && open.stream().allMatch(node -> node.silent() || trouble(node).isPresent())) {
+      causes.put(
+          Map.of("alertname", "ObligoLedgersSilent"),
+          Map.of("summary", "No ledger is sending, so no deadline passes"));
+    }
     for (var partition : overview.partitions()) {
       if (partition.ledBy() == null) {
         causes.put(

@@ -47,6 +47,31 @@ class StallsTest {
         .containsExactly("ObligoLedgerAhead");
   }
 
+  @Test
+  void itIsAnAlertWhenEveryOpenLedgerIsSilent() {
+    Overview stopped = overview(0, node("a", false, true), node("b", true, false));
+    stalls.look(stopped, 0);
+
+    assertThat(stalls.look(stopped, 1))
+        .map(alert -> alert.labels().get("alertname"))
+        .containsExactly("ObligoLedgersSilent");
+    assertThat(stalls.look(overview(0, node("a", false, true), node("b", false, false)), 2))
+        .singleElement()
+        .matches(alert -> alert.endsMs() == 2);
+  }
+
+  @Test
+  void ledgersThatHaveAllClosedAreNotSilent() {
+    Overview closed = overview(0, node("a", true, false));
+    stalls.look(closed, 0);
+
+    assertThat(stalls.look(closed, 1)).isEmpty();
+  }
+
+  private static Overview.Node node(String name, boolean closed, boolean silent) {
+    return new Overview.Node(name, "east", name, closed, silent, 0L, 0L, 0, 0L, 0, 0, Map.of());
+  }
+
   private static Overview behind(long epochs) {
     return overview(epochs, 0);
   }
@@ -55,13 +80,17 @@ class StallsTest {
     var node =
         new Overview.Node(
             "a", "east", "a", false, false, 0L, epochs, aheadEpochs, 0L, 0, 0, Map.of());
+    return overview(epochs, node);
+  }
+
+  private static Overview overview(long epochs, Overview.Node... nodes) {
     return new Overview(
         "local",
         100,
         epochs,
         1,
         List.of(),
-        List.of(node),
+        List.of(nodes),
         List.of(),
         List.of(),
         List.of(),
