@@ -27,7 +27,9 @@ all would be simpler, but one machine opened 3,000 connections a second here, wh
 the worst case is 64 times the body, so an ordinary 4 MB would have been refused. The readers now report each event, and are stopped midway.
 
 **No token may hold more than it leaves free.** Equal fixed shares waste nearly everything, since a process has hundreds of tokens and one to three that
-are busy. With this rule one token gets half, a second greedy one a quarter, and so on. The price is that eight or so hostile tokens together can leave too little for a request.
+are busy. With this rule one token gets half, a second greedy one a quarter, and so on. By that rule alone, eight or so hostile tokens together left too little for a request.
+So a token that wants no more than an equal share, among those that hold any, evicts requests of the one that holds the most, as connections do. A reserve for each token would have
+needed no evictions, but 400 tokens would take all the memory for one request each. An evicted request keeps its memory until its thread notices, so evictions pause while those hold a quarter.
 
 **The node comes from the first 4 KiB.** A JSON body that names its node only after its events must be read, within its token's share, but is only
 skimmed. A ledger's token names its node, so its larger bodies are redirected before any byte is read.

@@ -46,7 +46,7 @@ final class Request implements AutoCloseable {
     this.response = response;
     this.tokens = tokens;
     this.grant = bearer().flatMap(this::lookUp).orElse(null);
-    this.memory = grant == null ? null : new RequestMemory(quota, token());
+    this.memory = grant == null ? null : new RequestMemory(quota.capacity(), reserveFrom(quota));
   }
 
   private static URI parse(String target) {
@@ -141,6 +141,11 @@ final class Request implements AutoCloseable {
       throw unauthorized();
     }
     return memory;
+  }
+
+  /** Opens a reservation for this request's token. If it is evicted, the connection is closed. */
+  TokenQuota.Reservation reserveFrom(TokenQuota quota) {
+    return quota.open(token(), response::abort);
   }
 
   boolean authenticated() {

@@ -11,15 +11,15 @@ final class RequestMemory implements AutoCloseable {
   /** Reservations are rounded up by this, so that the quota is not locked for each event. */
   private static final long STEP_BYTES = 64 << 10;
 
-  private final TokenQuota quota;
-  private final String token;
+  private final long capacity;
+  private final TokenQuota.Reservation reservation;
   private long reserved;
   private long acquired;
 
   /** Throws a 429 if this token's other requests leave no room for one more. */
-  RequestMemory(TokenQuota quota, String token) {
-    this.quota = quota;
-    this.token = token;
+  RequestMemory(long capacity, TokenQuota.Reservation reservation) {
+    this.capacity = capacity;
+    this.reservation = reservation;
     reserve(BASE_BYTES);
   }
 
@@ -30,14 +30,14 @@ final class RequestMemory implements AutoCloseable {
       return;
     }
     // Less than the half that a token may hold, or others' requests could keep it out for ever.
-    long limit = quota.capacity() / 3;
+    long limit = capacity / 3;
     if (reserved > limit) {
       throw Problem.tooLarge(
           "a request may take %d MiB of this process's memory once it is decoded; send less at a time"
               .formatted(limit >> 20));
     }
     long more = Math.min(reserved + STEP_BYTES, limit) - acquired;
-    if (!quota.tryAcquire(token, more)) {
+    if (!reservation.tryAcquire(more)) {
       throw noRoom();
     }
     acquired += more;
@@ -48,7 +48,7 @@ final class RequestMemory implements AutoCloseable {
    * left of its token's share, and only the next is refused.
    */
   void reserveAnswer(long bytes) {
-    long granted = quota.acquireUpTo(token, bytes);
+    long granted = reservation.acquireUpTo(bytes);
     reserved += granted;
     acquired += granted;
     if (granted < Math.min(bytes, BASE_BYTES)) {
@@ -67,13 +67,13 @@ final class RequestMemory implements AutoCloseable {
 
   @Override
   public void close() {
-    quota.release(token, acquired);
+    reservation.close();
     acquired = 0;
   }
 
   private Problem noRoom() {
     return Problem.busy(
         "this token's requests hold its share of the %d MiB that this process has for requests; send fewer at once"
-            .formatted(quota.capacity() >> 20));
+            .formatted(capacity >> 20));
   }
 }

@@ -22,6 +22,7 @@ import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import obligo.node.net.ConnectionLimit;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one request, as the request's thread writes it. */
@@ -93,6 +94,11 @@ final class Response {
     if (lastWrite != null) {
       await(lastWrite);
     }
+  }
+
+  /** Closes the connection, from any thread. */
+  void abort() {
+    ConnectionLimit.closeAtOnce(channel);
   }
 
   private static void await(ChannelFuture write) throws IOException {

@@ -54,19 +54,19 @@ final class Verdicts {
     var _ = query.filter(cluster.vocabulary().topology(), new Versions());
     int partitionsRead = query.partition().isPresent() ? 1 : cluster.layout().partitions();
     long bytes = Subscription.heapBytes(partitionsRead) + Response.STREAM_BYTES;
-    if (!memory.tryAcquire(request.token(), bytes)) {
+    TokenQuota.Reservation reservation = request.reserveFrom(memory);
+    if (!reservation.tryAcquire(bytes)) {
       throw Problem.busy(
           "this process has no memory for more subscribers with this token; any other will do as well");
     }
-    try (Subscription subscription = new Subscription(start.partitions())) {
+    try (reservation;
+        Subscription subscription = new Subscription(start.partitions())) {
       open(subscription, request, query);
       if (request.header("Accept").orElse("").contains(VerdictFrame.CONTENT_TYPE)) {
         sendFrames(subscription, request.stream(VerdictFrame.CONTENT_TYPE));
       } else {
         sendLines(subscription, start, request.stream(VerdictJson.CONTENT_TYPE));
       }
-    } finally {
-      memory.release(request.token(), bytes);
     }
   }
 

@@ -1,6 +1,7 @@
 package obligo.node.net;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,11 +43,18 @@ public final class ConnectionLimit {
           Collections.max(byClient.values(), Comparator.comparingInt(SequencedSet::size))
               .getFirst();
       remove(evicted);
-      // Beneath TLS, whose farewell a peer that does not read could hold up.
-      var _ = evicted.pipeline().firstContext().close();
+      closeAtOnce(evicted);
     }
     clients.put(channel, client);
     byClient.computeIfAbsent(client, _ -> new LinkedHashSet<>()).add(channel);
+  }
+
+  /** Closes a connection beneath TLS, whose farewell a peer that does not read could hold up. */
+  public static void closeAtOnce(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      var _ = first.close();
+    }
   }
 
   /** Stops counting a connection, if it was counted. */

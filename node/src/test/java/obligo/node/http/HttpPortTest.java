@@ -268,6 +268,22 @@ class HttpPortTest {
   }
 
   @Test
+  void manyGreedyTokensGiveWayToOneThatHoldsLess() throws IOException {
+    listen(LONG, LONG, 1000);
+    for (int i = 0; i < 10; i++) {
+      String greedy = tokens.issue(new Grant.Reader());
+      // A request that is told to continue has its memory, and keeps it while its body is missing.
+      String stalled = head("POST /echo", greedy, "Content-Length: 9", "Expect: 100-continue");
+      for (int tries = 0, status = 100; tries < 40 && status == 100; tries++) {
+        status = connect().send(stalled).answer().status();
+      }
+    }
+
+    assertThat(connect().send(post("/count", token, "x".repeat(400_000))).answer().status())
+        .isEqualTo(200);
+  }
+
+  @Test
   void largeAnswersThatAreNotReadCountAgainstTheirToken() throws IOException {
     listen(LONG, LONG);
 
@@ -283,7 +299,11 @@ class HttpPortTest {
   }
 
   private void listen(Duration anonymous, Duration known) {
-    var limits = new HttpLimits(CONNECTIONS, CONNECTIONS, anonymous, known, known, MEMORY);
+    listen(anonymous, known, CONNECTIONS);
+  }
+
+  private void listen(Duration anonymous, Duration known, int connections) {
+    var limits = new HttpLimits(connections, connections, anonymous, known, known, MEMORY);
     var http = new HttpPort(limits, tokens, this::answer);
     opened.add(http);
     var bound = http.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
