@@ -8,6 +8,8 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import obligo.cli.traffic.Floorplan;
+import obligo.language.EpochReader;
 import obligo.language.RuleSet;
 import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
@@ -18,7 +20,6 @@ import obligo.testbed.bench.check.Assessment;
 import obligo.testbed.bench.check.RecordCheck;
 import obligo.testbed.bench.check.VerdictRecord;
 import obligo.testbed.bench.plan.Phases;
-import obligo.testbed.oracle.EpochReader;
 import obligo.testbed.workload.FolderTrace;
 
 /** A workload folder, read as it runs. Its verdicts are checked afterwards, by their checksum. */

@@ -3,6 +3,7 @@ package obligo.testbed.load;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import obligo.cli.traffic.Floorplan;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.VerdictSink;

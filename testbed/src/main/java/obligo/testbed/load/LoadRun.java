@@ -13,6 +13,9 @@ import obligo.backtest.Completion;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
+import obligo.cli.traffic.Floorplan;
+import obligo.cli.traffic.MeteredNetwork;
+import obligo.cli.traffic.Sites;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -52,7 +55,7 @@ final class LoadRun {
   private final Load load;
   private final Layout layout;
   private final VirtualTime time = new VirtualTime();
-  private final Meter meter;
+  private final MeteredNetwork meter;
   private final VirtualCluster cluster;
   private final SplittableRandom saveTimes;
   private final BatchBytes codec;
@@ -68,7 +71,8 @@ final class LoadRun {
     Floorplan floorplan = load.floorplan();
     this.load = load;
     this.layout = floorplan.layout();
-    this.meter = new Meter(layout, floorplan.sites(), time, settings.datagrams(), capacity);
+    this.meter =
+        new MeteredNetwork(layout, floorplan.sites(), time, settings.datagrams(), capacity);
     this.cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(load.rules(), layout, settings.tuning(), load.seed(), parallel),
@@ -144,8 +148,7 @@ final class LoadRun {
         events[node] += sent.get(node).baseline().events();
         events[layout.hubOf(node)] += sent.get(node).baseline().events();
       }
-      // Disks do not finish in step, and a relay would gain unfairly if they did.
-      long saveMs = Sites.SAVE_MS / 2L * saveTimes.nextInt(1, 5);
+      long saveMs = Sites.saveMs(saveTimes);
       time.after(
           saveMs, () -> sent.get(node).batches().forEach(batch -> cluster.save(node, batch)));
     }
@@ -176,7 +179,7 @@ final class LoadRun {
     return layout;
   }
 
-  Meter meter() {
+  MeteredNetwork meter() {
     return meter;
   }
 

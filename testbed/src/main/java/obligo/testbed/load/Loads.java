@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import obligo.cli.traffic.MeteredNetwork;
 import obligo.model.Layout;
 
 /** A table of what each kind of participant bears, taken while a run is still under load. */
@@ -65,11 +66,11 @@ final class Loads {
         IntStream.range(0, WEIGHED)
             .map(i -> all[Math.min(all.length - 1, i * all.length / (WEIGHED - 1))])
             .toArray();
-    Meter meter = run.meter();
+    MeteredNetwork meter = run.meter();
     return ROW.formatted(
         name,
         spread(all, "%,.0f", each -> run.events(each) / seconds),
-        spread(all, "%,.0f", each -> meter.portOf(each).traffic().messages / seconds),
+        spread(all, "%,.0f", each -> meter.portOf(each).traffic().messages() / seconds),
         spread(all, "%,.0f", each -> meter.portOf(each).traffic().bytes() / 1e3 / seconds),
         spread(all, "%,.0f", each -> meter.portOf(each).peers().cardinality()),
         spread(all, "%,.0f", each -> run.cpu().measuredNanos(each) / 1e6 / seconds),

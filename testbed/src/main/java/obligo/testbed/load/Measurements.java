@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
+import obligo.cli.traffic.MeteredNetwork.Flow;
+import obligo.cli.traffic.MeteredNetwork.Tally;
 import obligo.model.Layout;
 import obligo.node.baseline.Baseline;
-import obligo.testbed.load.Meter.Flow;
-import obligo.testbed.load.Meter.Tally;
 
 /**
  * What was measured in a {@link LoadRun}. It does not keep the cluster alive, so that the oracle

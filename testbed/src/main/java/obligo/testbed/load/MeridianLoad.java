@@ -6,11 +6,14 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import obligo.cli.traffic.Floorplan;
 import obligo.language.RuleSet;
 import obligo.model.VerdictSink;
 import obligo.node.baseline.Collector;
+import obligo.node.deployment.Machine;
 import obligo.testbed.bench.check.Assessment;
 import obligo.testbed.bench.check.Scorecard;
+import obligo.testbed.bench.plan.Homes;
 import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.workload.Ledger;
 import obligo.testbed.workload.Meridian;
@@ -47,7 +50,8 @@ final class MeridianLoad implements Load {
 
   @Override
   public Floorplan floorplan() {
-    return Floorplan.of(workload);
+    List<Machine> machines = Floorplan.machinesFor(workload.topology());
+    return Floorplan.of(Homes.spread(workload, machines), machines);
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.util.Locale;
 import java.util.Optional;
 import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
+import obligo.cli.traffic.MeteredNetwork.Flow;
+import obligo.cli.traffic.MeteredNetwork.Tally;
 import obligo.language.RuleSet;
 import obligo.model.Verdict;
 import obligo.node.deployment.Settings.JournalMode;
@@ -23,8 +25,6 @@ import obligo.testbed.bench.check.Histograms;
 import obligo.testbed.bench.check.Late;
 import obligo.testbed.bench.plan.Phases;
 import obligo.testbed.bench.results.Documents;
-import obligo.testbed.load.Meter.Flow;
-import obligo.testbed.load.Meter.Tally;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -137,8 +137,8 @@ public final class StudyResults {
           line(
               "%-14s %,10.0f %14.3f %12.3f %8.2f%%",
               nameOf(flow).replace('_', ' '),
-              tally.messages / measured.seconds(),
-              perEvent(tally.payloadBytes),
+              tally.messages() / measured.seconds(),
+              perEvent(tally.payloadBytes()),
               perEvent(tally.bytes()),
               100.0 * tally.bytes() / measured.baseline().centralBytes()));
     }
@@ -187,18 +187,18 @@ public final class StudyResults {
   }
 
   private long packets() {
-    return Flow.MONITORING.stream().mapToLong(flow -> measured.of(flow).packets).sum();
+    return Flow.MONITORING.stream().mapToLong(flow -> measured.of(flow).packets()).sum();
   }
 
   private Report report() {
     Tally proposals = measured.of(Flow.PROPOSALS);
     long copyBytes =
-        FOLLOWERS * (proposals.bytes() + proposals.messages * WireCosts.BY_CONNECTION_BYTES);
+        FOLLOWERS * (proposals.bytes() + proposals.messages() * WireCosts.BY_CONNECTION_BYTES);
     Traffic traffic =
         Flow.MONITORING.stream()
             .map(measured::of)
-            .map(tally -> new Traffic(tally.messages, tally.bytes(), 0))
-            .reduce(new Traffic(2 * FOLLOWERS * proposals.messages, 0, copyBytes), Traffic::plus);
+            .map(tally -> new Traffic(tally.messages(), tally.bytes(), 0))
+            .reduce(new Traffic(2 * FOLLOWERS * proposals.messages(), 0, copyBytes), Traffic::plus);
     return new Report(
         JournalMode.LOCAL, assessment.findings().steadyExpected(), measured.baseline(), traffic);
   }

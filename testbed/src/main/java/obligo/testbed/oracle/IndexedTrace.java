@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.language.EpochReader;
 import obligo.language.Place;
 import obligo.language.RuleSet;
 import obligo.model.BadInput;

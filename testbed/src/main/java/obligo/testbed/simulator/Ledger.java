@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.cli.traffic.Sites;
 import obligo.model.Batch;
-import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Knowledge;
 
 /** Sends one node its batches as their epochs end, and remembers when each was saved. */

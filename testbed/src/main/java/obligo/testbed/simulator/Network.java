@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
+import obligo.cli.traffic.Sites;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
-import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;
 
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */

@@ -10,10 +10,10 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.cli.traffic.Sites;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
-import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.Dice;
 
 /** How a cluster is deployed, and all that goes wrong with it. */

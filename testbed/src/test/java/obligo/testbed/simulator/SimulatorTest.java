@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
+import obligo.cli.traffic.Sites;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
-import obligo.testbed.load.Sites;
 import obligo.testbed.oracle.RandomCase;
 import org.junit.jupiter.api.Test;
 

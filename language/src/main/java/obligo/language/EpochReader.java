@@ -1,4 +1,4 @@
-package obligo.testbed.oracle;
+package obligo.language;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package obligo.testbed.load;
+package obligo.cli.traffic;
 
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -14,9 +14,9 @@ import obligo.monitor.Address;
 import obligo.node.link.WireCosts;
 
 /** A healthy network that counts what crosses it. */
-final class Meter implements Conditions {
+public class MeteredNetwork implements Conditions {
   /** The first five are monitoring traffic; the last two are what replicas would have to copy. */
-  enum Flow {
+  public enum Flow {
     NODE_TO_NODE,
     NODE_TO_HUB,
     HUB_TO_NODE,
@@ -25,7 +25,7 @@ final class Meter implements Conditions {
     PROPOSALS,
     CHECKPOINTS;
 
-    static final List<Flow> MONITORING =
+    public static final List<Flow> MONITORING =
         List.of(NODE_TO_NODE, NODE_TO_HUB, HUB_TO_NODE, HUB_TO_HUB, BARE_RECEIPTS);
   }
 
@@ -60,10 +60,10 @@ final class Meter implements Conditions {
   }
 
   /** Some messages. */
-  static final class Tally {
-    long messages;
-    long packets;
-    long payloadBytes;
+  public static final class Tally {
+    private long messages;
+    private long packets;
+    private long payloadBytes;
     private long overheadBytes;
 
     void add(int payload, Framing framing) {
@@ -73,13 +73,25 @@ final class Meter implements Conditions {
       overheadBytes += framing.overheadBytes;
     }
 
-    long bytes() {
+    public long messages() {
+      return messages;
+    }
+
+    public long packets() {
+      return packets;
+    }
+
+    public long payloadBytes() {
+      return payloadBytes;
+    }
+
+    public long bytes() {
       return payloadBytes + overheadBytes;
     }
   }
 
   /** What one participant sends and receives, and with whom. */
-  record Port(Tally traffic, BitSet peers) {
+  public record Port(Tally traffic, BitSet peers) {
     void add(int peer, int payload, Framing framing) {
       traffic.add(payload, framing);
       peers.set(peer);
@@ -92,13 +104,14 @@ final class Meter implements Conditions {
   private final List<Port> ports;
   private final VirtualTime time;
   private final boolean datagrams;
-  private final Lanes lanes =
-      new Lanes((from, to) -> count(Flow.BARE_RECEIPTS, from, to, 0, Framing.BARE_RECEIPT));
+  private final DatagramLinks links =
+      new DatagramLinks((from, to) -> count(Flow.BARE_RECEIPTS, from, to, 0, Framing.BARE_RECEIPT));
   private final Capacity capacity;
   private boolean counting;
   private long bytesEver;
 
-  Meter(Layout layout, Sites sites, VirtualTime time, boolean datagrams, Capacity capacity) {
+  public MeteredNetwork(
+      Layout layout, Sites sites, VirtualTime time, boolean datagrams, Capacity capacity) {
     this.capacity = capacity;
     this.time = time;
     this.datagrams = datagrams;
@@ -110,16 +123,16 @@ final class Meter implements Conditions {
             .toList();
   }
 
-  void count(boolean on) {
+  public void count(boolean on) {
     counting = on;
   }
 
-  Tally of(Flow flow) {
+  public Tally of(Flow flow) {
     return flows.computeIfAbsent(flow, _ -> new Tally());
   }
 
   /** All monitoring bytes so far, those of the warm-up too. */
-  long bytesEver() {
+  public long bytesEver() {
     return bytesEver;
   }
 
@@ -128,7 +141,7 @@ final class Meter implements Conditions {
     return capacity;
   }
 
-  Port portOf(int participant) {
+  public Port portOf(int participant) {
     return ports.get(participant);
   }
 
@@ -139,7 +152,7 @@ final class Meter implements Conditions {
     long delayMs = sites.delayMs(sender, receiver);
     boolean byDatagram =
         datagrams
-            && lanes.send(sender, receiver, packet.length, time.nowMs(), time.nowMs() + delayMs);
+            && links.send(sender, receiver, packet.length, time.nowMs(), time.nowMs() + delayMs);
     Framing framing =
         byDatagram ? Framing.ofDatagrams(packet.length) : Framing.ofConnection(packet.length);
     count(flow(sender, receiver), sender, receiver, packet.length, framing);

@@ -1,6 +1,7 @@
-package obligo.testbed.load;
+package obligo.cli.traffic;
 
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** Where participants run, and how long things take there when all is well. */
 public record Sites(List<Integer> ofParticipant) {
@@ -15,6 +16,11 @@ public record Sites(List<Integer> ofParticipant) {
 
   private static final int BETWEEN_SITES_MS = 20;
   private static final int WITHIN_SITE_MS = 1;
+
+  /** How long one save takes. Disks do not finish in step, and a relay would gain if they did. */
+  public static long saveMs(SplittableRandom random) {
+    return SAVE_MS / 2L * random.nextInt(1, 5);
+  }
 
   /** How long a packet takes, one way. */
   public long delayMs(int from, int to) {

@@ -1,4 +1,4 @@
-package obligo.testbed.load;
+package obligo.cli.traffic;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -8,8 +8,8 @@ import obligo.node.link.WireCosts;
  * Estimates which packets would be datagrams, and which would draw a bare receipt. It leaves out
  * handshakes and losses, and takes the path to carry each packet whole.
  */
-final class Lanes {
-  /** About how busy a link must be to gain a lane. */
+final class DatagramLinks {
+  /** About how busy a link must be before it agrees on keys for datagrams. */
   private static final int MOST_MS_A_PACKET = 1000;
 
   /** Hears of bare receipts, some time after they would have left. */
@@ -23,7 +23,7 @@ final class Lanes {
   private final Map<Ends, Way> ways = new HashMap<>();
   private final Receipts receipts;
 
-  Lanes(Receipts receipts) {
+  DatagramLinks(Receipts receipts) {
     this.receipts = receipts;
   }
 
