@@ -91,7 +91,7 @@ Other wrong guesses:
 ## The fault check
 
 The whole suite ran once on 4507756, with seed 2, on one overloaded machine. No verdict was wrong, and the storm that had failed held, though with 7 changes of rules
-where it had made 15. Two of 35 scenarios failed, and neither is mended:
+where it had made 15. Two of 35 scenarios failed. [The last faults of hostile input](what-was-left-of-hostile-input.md) says how each was mended.
 
 - `closing`: a version began at an epoch in which the last open node saved events and closed without sealing. Its three `on start` rules were owed `undecided`, and got
   no verdict. We do not know whether the first engine did the same.

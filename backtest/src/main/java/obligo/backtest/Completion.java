@@ -3,8 +3,6 @@ package obligo.backtest;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import obligo.language.Rule;
-import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Layout;
 import obligo.monitor.MonitorStatus;
@@ -59,26 +57,14 @@ public final class Completion {
                 node -> cluster.offset().internal(cluster.journal(node).position().epoch()) - 1)
             .max()
             .orElse(-1);
-    return cluster.rulebook(0).versions().stream()
-        .filter(version -> version.start() <= lastEnded)
-        .mapToLong(version -> lastEpochUnder(version, participant, lastEnded))
-        .max()
-        .orElse(-1);
-  }
-
-  private long lastEpochUnder(Rulebook.Version version, int hub, long lastEnded) {
-    return version.ruleSet().rules().stream()
-        .filter(rule -> layout.ownerOfGlobalRule(rule.name()) == hub)
-        .map(Rule::trigger)
-        .mapToLong(
-            trigger ->
-                switch (trigger) {
-                  case Trigger.OnEvent _ -> -1;
-                  case Trigger.OnEpoch _ -> lastEnded;
-                  // Those of the first version are open before any epoch has ended.
-                  case Trigger.OnStart _ -> version.number() == 1 ? -1 : version.start();
-                })
-        .max()
-        .orElse(-1);
+    boolean judgesEpochs =
+        cluster.rulebook(0).versions().stream()
+            .filter(version -> version.start() <= lastEnded)
+            .flatMap(version -> version.ruleSet().rules().stream())
+            .anyMatch(
+                rule ->
+                    rule.trigger() instanceof Trigger.OnEpoch
+                        && layout.ownerOfGlobalRule(rule.name()) == participant);
+    return judgesEpochs ? lastEnded : -1;
   }
 }

@@ -29,7 +29,7 @@ public enum Format {
    * What owners send to the verdict log, and the register's state in a snapshot. Records refer to
    * the coder's learnt odds and to compiled triggers, so those are part of this format.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 2),
+  VERDICT_RECORDS(Scope.STORED, 'R', 3),
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 1),

@@ -142,7 +142,11 @@ public final class HubMonitor implements Monitor {
 
   @Override
   public MonitorStatus status() {
-    return owner == null ? Reports.recovering() : Reports.status(producer, evaluator);
+    if (owner == null) {
+      return Reports.recovering();
+    }
+    // A version that is on its way may bring instances of "on start", whatever the ledgers do.
+    return Reports.status(producer, evaluator, logServer.isSettledAt(producer.pending().started()));
   }
 
   private GlobalOwner recover() {
@@ -186,7 +190,7 @@ public final class HubMonitor implements Monitor {
     boolean isLeft = producer.congested();
     if (!isLeft) {
       long end = context.throttle().allow(producer.pending().next(), membership.ended() + 1);
-      isLeft = owner.declare(end - 1, membership.hasBegun());
+      isLeft = owner.declare(end - 1, membership.anyClosed());
       policy.epochEnded(producer.pending().next() - 1);
     }
     if (!transport.lacksCredit(policy.nowMs())) {

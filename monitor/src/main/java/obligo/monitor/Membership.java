@@ -63,11 +63,6 @@ final class Membership {
     return anyClosed;
   }
 
-  /** Whether any node has ended an epoch, or closed. */
-  boolean hasBegun() {
-    return ended >= 0 || anyClosed;
-  }
-
   void add(Notices.Lease lease) {
     Notices.Lease known = leases.get(lease.participant());
     if (known != null && known.incarnation() >= lease.incarnation()) {

@@ -9,6 +9,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.Rulebook;
+import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
@@ -176,7 +177,9 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public MonitorStatus status() {
-    return owner == null ? Reports.recovering() : Reports.status(producer, evaluator);
+    return owner == null
+        ? Reports.recovering()
+        : Reports.status(producer, evaluator, /* knowsAllInstances= */ true);
   }
 
   private void judge(IncomingObligation subformula) {
@@ -184,6 +187,11 @@ public final class NodeMonitor implements Monitor {
   }
 
   private EventOwner recover() {
+    if (producer.pending().next() < journal.first()) {
+      throw new BadInput(
+          "its journal no longer has the epochs that the verdict log lacks, so the log was restored"
+              + " from an older copy. Restore every process from the same copy");
+    }
     plans.follow(producer.rulebook());
     transport.open(producer.fencingToken(), policy.nowMs());
     var recovered =

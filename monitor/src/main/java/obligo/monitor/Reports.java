@@ -29,7 +29,8 @@ final class Reports {
     }
   }
 
-  static MonitorStatus status(VerdictProducer producer, InstanceEvaluator evaluator) {
+  static MonitorStatus status(
+      VerdictProducer producer, InstanceEvaluator evaluator, boolean knowsAllInstances) {
     List<MonitorStatus.Wait> behind =
         evaluator.waits().all().stream()
             .map(each -> new MonitorStatus.Wait(each.node(), each.watermark(), each.instances()))
@@ -38,7 +39,7 @@ final class Reports {
         true,
         producer.pending().next() - 1,
         producer.pending().openInstances(),
-        producer.logged(producer.newsStamp()),
+        knowsAllInstances && producer.logged(producer.newsStamp()),
         behind,
         evaluator.costlyRules());
   }

@@ -12,8 +12,14 @@ sealed interface Message {
   /** Asks for the lease, and for the docket's bytes from {@code offset} on. */
   record Request(long term, long nonce, long rulesHash, int offset) implements FromOwner {}
 
-  /** A piece of a lease's stream, in which each record follows its length. */
-  record Segment(int fencingToken, long offset, byte[] bytes) implements FromOwner {}
+  /**
+   * A piece of a lease's stream, in which each record follows its length.
+   *
+   * @param followsAck whether all before it has been acknowledged. A log that lacks any of that has
+   *     lost what it had committed
+   */
+  record Segment(int fencingToken, long offset, boolean followsAck, byte[] bytes)
+      implements FromOwner {}
 
   /** The lease, with a piece of the docket: {@code total} bytes, to be read under this version. */
   record Grant(long nonce, int fencingToken, int version, int total, int offset, byte[] bytes)
@@ -113,8 +119,8 @@ sealed interface Message {
         out.writeLong(rulesHash);
         out.writeVarint(offset);
       }
-      case Segment(int fencingToken, long offset, byte[] bytes) -> {
-        out.writeByte(1);
+      case Segment(int fencingToken, long offset, boolean followsAck, byte[] bytes) -> {
+        out.writeByte(followsAck ? 16 : 1);
         out.writeVarint(fencingToken);
         out.writeVarint(offset);
         out.writeBytes(bytes);
@@ -191,10 +197,18 @@ sealed interface Message {
     return new Version(in.readInt(), readEpoch(in), readEpoch(in), in.readBytes());
   }
 
+  private static Segment readSegment(ByteReader in, boolean followsAck) {
+    return new Segment(
+        in.readBelow(Integer.MAX_VALUE / 2),
+        in.readAtMost(Long.MAX_VALUE / 2),
+        followsAck,
+        in.readBytes());
+  }
+
   private static Message read(ByteReader in) {
     return switch (in.readByte()) {
       case 0 -> new Request(in.readZigzag(), in.readLong(), in.readLong(), in.readInt());
-      case 1 -> new Segment(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2), in.readBytes());
+      case 1 -> readSegment(in, false);
       case 2 ->
           new Grant(
               in.readLong(),
@@ -216,6 +230,7 @@ sealed interface Message {
       case 13 -> new Commit(in.readInt(), readVersion(in));
       case 14 -> new Finish(in.readInt(), in.readInt());
       case 15 -> new ChangeStatus(in.readInt(), in.readInt(), readEpoch(in));
+      case 16 -> readSegment(in, true);
       default -> throw in.bad("no message about verdicts is of this kind");
     };
   }

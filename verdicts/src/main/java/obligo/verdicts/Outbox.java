@@ -86,13 +86,14 @@ final class Outbox {
       resendAtMs = nowMs + RESEND_MS;
       byte[] probe = slice(acknowledged, (int) Math.min(PROBE_BYTES, sent - acknowledged));
       probeEnd = acknowledged + probe.length;
-      toHub.accept(new Message.Segment(fencingToken, acknowledged, probe).toBytes());
+      toHub.accept(new Message.Segment(fencingToken, acknowledged, true, probe).toBytes());
     }
     while (maySend()) {
       if (sent == acknowledged) {
         resendAtMs = nowMs + RESEND_MS;
       }
-      var segment = new Message.Segment(fencingToken, sent, slice(sent, SEGMENT_BYTES));
+      var segment =
+          new Message.Segment(fencingToken, sent, sent == acknowledged, slice(sent, SEGMENT_BYTES));
       sent += segment.bytes().length;
       toHub.accept(segment.toBytes());
     }

@@ -17,6 +17,9 @@ final class OwnerState {
   private static final int MAX_RECORD_BYTES = 1 << 29;
   private static final int MAX_NONCES = 64;
   private static final String SUCCEEDED = "a later monitor has taken the lease";
+  private static final String RESTORED =
+      "it follows what the log has lost, so the log was restored from an older copy while this"
+          + " monitor ran. A new monitor will start from what the log has";
 
   private final int owner;
   private final PendingInstances pending;
@@ -91,6 +94,12 @@ final class OwnerState {
 
   /** Takes what is new of a segment, unless something before it is missing. */
   Message append(Message.Segment segment, VerdictSink sink, Consumer<String> onRejected) {
+    if (isAheadOfTheLog(segment)) {
+      onRejected.accept("a record of participant " + owner + ": " + RESTORED);
+      // Peers ignore a monitor whose token is not above the last that they saw.
+      fencingToken = segment.fencingToken();
+      restartStream(RESTORED);
+    }
     if (segment.fencingToken() != fencingToken) {
       return new Message.Fenced(Math.min(segment.fencingToken(), fencingToken - 1), SUCCEEDED);
     }
@@ -104,6 +113,14 @@ final class OwnerState {
       }
     }
     return receipt();
+  }
+
+  private boolean isAheadOfTheLog(Message.Segment segment) {
+    return segment.fencingToken() > fencingToken
+        || (segment.fencingToken() == fencingToken
+            && revoked.isEmpty()
+            && segment.followsAck()
+            && segment.offset() > offset);
   }
 
   /** Takes up a new version, if there is one, and tries again what was held back. */

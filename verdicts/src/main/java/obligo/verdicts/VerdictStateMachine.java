@@ -140,8 +140,9 @@ public final class VerdictStateMachine {
               .computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog))
               .request(seat, request, reply);
       case Message.Segment segment -> {
-        OwnerState ownerState = ownerStates.get(owner);
-        if (ownerState != null) {
+        if (serves(owner)) {
+          OwnerState ownerState =
+              ownerStates.computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog));
           reply.accept(new Envelope(owner, seat, ownerState.append(segment, sink, onRejected)));
         }
       }

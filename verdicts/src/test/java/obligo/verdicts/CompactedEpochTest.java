@@ -46,7 +46,7 @@ class CompactedEpochTest {
       }
       // Records are sometimes held back for longer than it takes a page to be folded.
       if (epoch < 150 || epoch > 300) {
-        for (Report report : owner.changes().cut(owner.next(), false)) {
+        for (Report report : owner.changes().cut(owner.next(), 0)) {
           Report read = reader.decode(writer.encode(report));
           stateMachine.check(read);
           stateMachine.follow(
@@ -73,7 +73,7 @@ class CompactedEpochTest {
         pending.decide(epochInstances, entry, slot, Verdict.MET, null);
       }
     }
-    pending.changes().cut(pending.next(), false);
+    pending.changes().cut(pending.next(), 0);
 
     IntStream.range(1, 200).forEach(epoch -> pending.declare(epoch, List.of()));
 

@@ -109,7 +109,7 @@ class FuzzTest {
     var log = new Log(Rulebook.of(Samples.rules(new Random(1), 5)));
     log.lease(0, 1, 1);
 
-    log.apply(command(0, new Message.Segment(1, 0, new byte[] {3, 0, 0, 0})));
+    log.apply(command(0, new Message.Segment(1, 0, true, new byte[] {3, 0, 0, 0})));
     log.apply(new byte[] {0, 0, 99});
     log.apply(new Message.Prepare(1, 1, 0));
     log.apply(new Message.Commit(1, new Message.Version(2, 5, 5, new byte[] {1})));
@@ -128,10 +128,10 @@ class FuzzTest {
         Objects.requireNonNull(
             pending.declare(0, List.of(Samples.hold(random), Samples.hold(random))));
     pending.decide(epochInstances, 0, 0, Verdict.MET, null);
-    Report again = pending.changes().cut(1, false).getFirst();
+    Report again = pending.changes().cut(1, 0).getFirst();
 
     assertThatThrownBy(() -> pending.check(again)).hasMessageContaining("declares an epoch again");
-    assertThatThrownBy(() -> pending.check(new Report(1, false, List.of(), again.decided(), null)))
+    assertThatThrownBy(() -> pending.check(new Report(1, 0, List.of(), again.decided(), null)))
         .hasMessageContaining("decides what is not open");
   }
 

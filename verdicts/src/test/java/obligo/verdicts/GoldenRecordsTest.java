@@ -86,7 +86,8 @@ class GoldenRecordsTest {
     List<Message> messages =
         List.of(
             new Message.Request(1, 2, 3, 4),
-            new Message.Segment(1, 2, new byte[] {3}),
+            new Message.Segment(1, 2, false, new byte[] {3}),
+            new Message.Segment(1, 2, true, new byte[] {3}),
             new Message.Grant(1, 2, 3, 4, 5, new byte[] {6}),
             new Message.Ack(1, 2),
             new Message.Fenced(1, "why"),

@@ -15,6 +15,8 @@ import obligo.model.Verdict;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseTest {
   private static final String RULE = "rule r on h: hold at all expect eventually[0,%d] ping at b";
@@ -37,6 +39,26 @@ class LeaseTest {
     assertThat(log.verdicts).isEmpty();
     assertThat(second.fencingToken()).isEqualTo(2);
     assertThat(second.pending().openInstances()).isEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "a copy with {0} of its leases")
+  @ValueSource(ints = {0, 1, 2})
+  void aLogThatWasRestoredEndsTheLeaseOfAMonitorThatIsAheadOfIt(int leasesInCopy) {
+    List<byte[]> copies = new ArrayList<>(List.of(log.snapshot()));
+    log.lease(0, 1, 11);
+    copies.add(log.snapshot());
+    VerdictProducer running = log.lease(0, 2, 12);
+    copies.add(log.snapshot());
+    declareOne(running);
+    log.serve(0, running);
+    log.restore(copies.get(leasesInCopy));
+    declareOne(running);
+
+    assertThat(log.serve(0, running).deposedBecause().orElse("")).contains("restored");
+    assertThat(log.rejected).singleElement().asString().contains("restored");
+    VerdictProducer next = log.lease(0, 2, 13);
+    assertThat(next.pending().next()).isZero();
+    assertThat(next.fencingToken()).isGreaterThan(running.fencingToken());
   }
 
   @Test

@@ -64,7 +64,10 @@ final class Log {
   }
 
   void restartFromSnapshot() {
-    byte[] snapshot = snapshot();
+    restore(snapshot());
+  }
+
+  void restore(byte[] snapshot) {
     stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
     try {
       stateMachine.load(new ByteArrayInputStream(snapshot));

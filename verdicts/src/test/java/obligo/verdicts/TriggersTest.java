@@ -63,12 +63,14 @@ class TriggersTest {
       pending.declareGlobal(epoch);
       pending.declareStart();
     }
-    assertThat(pending.pendingEpochs()).map(EpochInstances::epoch).containsExactly(0L, 0L, 1L, 2L);
+    assertThat(pending.pendingEpochs())
+        .map(EpochInstances::epoch)
+        .containsExactly(1L, 0L, 0L, 1L, 2L);
     assertThat(
             pending.pendingEpochs().stream()
                 .map(epochInstances -> epochInstances.rules(0))
                 .toArray(int[][]::new))
-        .isDeepEqualTo(new int[][] {{0, 1}, {2}, {1, 2}, {2}});
+        .isDeepEqualTo(new int[][] {{1}, {0, 1}, {2}, {2}, {2}});
   }
 
   /** The lowest cells that stand for the event must find the same: they are what a record holds. */

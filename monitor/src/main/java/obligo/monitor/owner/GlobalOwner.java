@@ -4,8 +4,10 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -53,7 +55,9 @@ public final class GlobalOwner {
   /** After a restart, the groups that have yet to ask. The newest come first. */
   private final Deque<GlobalInstances> unopened = new ArrayDeque<>();
 
-  private @Nullable EpochInstances start;
+  /** The instances of {@code on start} that are declared, but may not be judged yet. */
+  private final List<EpochInstances> starts = new ArrayList<>();
+
   private int versionsSeen;
   private long preparedThrough = -1;
 
@@ -73,16 +77,13 @@ public final class GlobalOwner {
     this.isMine = isMine;
     this.evaluator = evaluator;
     this.blockEpochs = LAGS_A_BLOCK * lagEpochs;
-    pending.declareStart();
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
-      start = epochInstances.key() == EpochInstances.START ? epochInstances : start;
-      forEachOpen(
-          epochInstances,
-          group -> {
-            if (epochInstances.key() != EpochInstances.START) {
-              group.declared(epochInstances);
-            }
-          });
+      if (epochInstances.key() >= 0) {
+        forEachOpen(epochInstances, group -> group.declared(epochInstances));
+      } else {
+        starts.add(epochInstances);
+        forEachOpen(epochInstances, _ -> {});
+      }
     }
     if (checkpoint != null) {
       load(checkpoint);
@@ -94,16 +95,11 @@ public final class GlobalOwner {
    * Starts the instances of epochs that have ended.
    *
    * @param ended the last epoch whose instances may be started
-   * @param hasBegun whether any node has ended an epoch, or closed
+   * @param anyClosed whether any node has closed, which ends all its later epochs
    * @return whether such epochs are left
    */
-  public boolean declare(long ended, boolean hasBegun) {
+  public boolean declare(long ended, boolean anyClosed) {
     followVersions(ended);
-    // Even an instance that is true whatever happens is not judged before its own epoch is over.
-    if (start != null && (hasBegun || pending.next() > 0)) {
-      adopt(start);
-      start = null;
-    }
     pending.skipTo(Math.min(firstOwnEpoch, ended + 1));
     long last = Math.min(ended, pending.next() + MOST_EPOCHS_A_STEP);
     while (pending.next() <= last && hasRoom()) {
@@ -113,6 +109,7 @@ public final class GlobalOwner {
       }
     }
     evaluator.advanceTo(pending.next() - 1);
+    declareStarts(anyClosed ? FOREVER : Math.max(ended, pending.next() - 1));
     askAhead();
     return pending.next() <= ended && hasRoom();
   }
@@ -166,6 +163,26 @@ public final class GlobalOwner {
     }
   }
 
+  /**
+   * Declares the rules of {@code on start} of every version that is known. Even an instance that is
+   * true whatever happens is not judged before some node's ledger has left its epoch behind.
+   */
+  private void declareStarts(long ended) {
+    while (pending.started() < versionsSeen) {
+      EpochInstances declared = pending.declareStart();
+      if (declared != null) {
+        starts.add(declared);
+      }
+    }
+    for (var waiting = starts.iterator(); waiting.hasNext(); ) {
+      EpochInstances each = waiting.next();
+      if (each.epoch() <= ended) {
+        waiting.remove();
+        adopt(each);
+      }
+    }
+  }
+
   /** Makes the groups of the epochs that are about to end. */
   private void askAhead() {
     long last = pending.next() + ASK_AHEAD_EPOCHS;
@@ -177,8 +194,13 @@ public final class GlobalOwner {
         return;
       }
       Plan plan = plans.version(version.number());
-      for (int number : pending.triggersAt(epoch).globalAt(epoch)) {
+      for (int number : pending.triggersAt(epoch).onEpoch()) {
         groupOf(plan, number, epoch);
+      }
+      for (EpochInstances each : starts) {
+        if (each.epoch() == epoch) {
+          forEachOpen(each, _ -> {});
+        }
       }
       preparedThrough = epoch;
     }

@@ -115,7 +115,7 @@ final class PartitionMachine implements Machine {
     }
     for (String what : rejected) {
       LOG.error(
-          "Entry {} of the verdict log is not applied in full. This build cannot read {}",
+          "Entry {} of the verdict log is not applied in full. It cannot take {}",
           command.span().last(),
           what);
     }

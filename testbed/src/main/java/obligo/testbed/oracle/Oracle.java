@@ -107,7 +107,7 @@ public final class Oracle {
         switch (ruleSet.rules().get(instance.rule()).trigger()) {
           case Trigger.OnEvent _ -> IntStream.of(instance.node());
           case Trigger.OnEpoch _ -> endedAt(epoch);
-          case Trigger.OnStart _ -> epoch > 0 ? endedAt(epoch) : IntStream.range(0, trace.nodes());
+          case Trigger.OnStart _ -> IntStream.range(0, trace.nodes());
         };
     return witnesses.mapToLong(node -> knowledge.knownAt(node, epoch)).min().orElseThrow();
   }

@@ -18,18 +18,14 @@ public record Reign(Rulebook rulebook, Version version) {
 
   /**
    * Those that the version starts, of all that its rules would start if they were always in force.
+   * A new rule of {@code on start} has its instance even if no ledger ever reaches that epoch.
    */
-  public List<Instance> instances(List<Instance> always, Trace trace) {
+  public List<Instance> instances(List<Instance> always) {
     long start = version.start();
-    boolean begun =
-        start == 0
-            || IntStream.range(0, trace.nodes()).anyMatch(node -> trace.at(node, start).ended());
     return always.stream()
         .filter(
             each ->
-                isOnStart(each)
-                    ? begun && !has(version.number() - 1, ruleOf(each))
-                    : covers(each.epoch()))
+                isOnStart(each) ? !has(version.number() - 1, ruleOf(each)) : covers(each.epoch()))
         .map(each -> isOnStart(each) ? new Instance(each.rule(), NONE, start, NONE) : each)
         .toList();
   }

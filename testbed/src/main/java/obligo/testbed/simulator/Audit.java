@@ -66,7 +66,7 @@ final class Audit {
   }
 
   List<Violation> check(List<Logged> log) {
-    Set<Instance> awaited = new LinkedHashSet<>(reign.instances(asSaved.instances(), trace));
+    Set<Instance> awaited = new LinkedHashSet<>(reign.instances(asSaved.instances()));
     Set<Instance> decided = new HashSet<>();
     List<Logged> undecided = new ArrayList<>();
     for (Logged logged :
@@ -141,7 +141,9 @@ final class Audit {
       return;
     }
     Oracle.Ruling ruling = asPaced.rule(logged.instance());
-    long delayMs = logged.atMs() + Sites.SUBSCRIBER_MS - ruling.knownAt();
+    // A node that closed long ago may prove a verdict before its version has even been proposed.
+    long dueMs = Math.max(ruling.knownAt(), Ledger.endMs(reign.version().start()));
+    long delayMs = logged.atMs() + Sites.SUBSCRIBER_MS - dueMs;
     boolean decidable = ruling.verdict() != Verdict.UNDECIDED;
     boolean healthy = scenario.mode().isHealthy();
     String late = "a delay of " + delayMs + " ms";

@@ -94,7 +94,8 @@ final class Ledger {
     return endMs(batch.epoch()) - (endsItsEpoch ? 0 : EPOCH_MS / 2);
   }
 
-  private static long endMs(long epoch) {
+  /** When an epoch ends by the clock. */
+  static long endMs(long epoch) {
     return START_MS + (epoch + 1) * EPOCH_MS;
   }
 

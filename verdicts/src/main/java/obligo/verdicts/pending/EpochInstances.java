@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class EpochInstances {
   public static final int MAX_ENTRIES = 1 << 24;
 
-  /** The key of the page of {@code on start} rules that shares epoch 0 with another. */
-  public static final long START = -1;
-
   static final int MAX_INSTANCES = 1 << 30;
 
   /** Most pages are closed by this age. */
@@ -28,6 +25,7 @@ public final class EpochInstances {
   private static final long NOT_SET = -1;
 
   private final long key;
+  private final long epoch;
   private @Nullable Entries entries;
   private @Nullable CompactedEpoch compacted;
   private int openEntries;
@@ -40,25 +38,27 @@ public final class EpochInstances {
   /** On the owner's side, what was decided since the last record. */
   @Nullable Decisions unreported;
 
-  private EpochInstances(long key, int[] indices, int[] rules, int[] firstInstance) {
+  private EpochInstances(long key, long epoch, int[] indices, int[] rules, int[] firstInstance) {
     int instances = firstInstance[indices.length];
     long[] open = Bits.row(instances);
     Arrays.fill(open, 0, instances >>> 6, -1L);
     open[instances >>> 6] = (1L << instances) - 1;
     this.key = key;
+    this.epoch = epoch;
     entries =
         new Entries(indices, rules, firstInstance, firstInstance, open, new long[indices.length]);
     openEntries = indices.length;
   }
 
-  EpochInstances(long key, CompactedEpoch compacted) {
+  EpochInstances(long key, long epoch, CompactedEpoch compacted) {
     this.key = key;
+    this.epoch = epoch;
     this.compacted = compacted;
     openEntries = compacted.openEntries();
   }
 
   public long epoch() {
-    return Math.max(key, 0);
+    return epoch;
   }
 
   /** The number of entries, open or not. */
@@ -120,7 +120,10 @@ public final class EpochInstances {
     return openEntries > 0;
   }
 
-  /** The epoch, or {@link #START}. */
+  /**
+   * The epoch. The instances of a version's rules of {@code on start} are kept apart from the
+   * others of their epoch, and have minus the version's number as their key.
+   */
   public long key() {
     return key;
   }
@@ -227,9 +230,10 @@ public final class EpochInstances {
     }
 
     /** Leaves it empty, to be used again. */
-    public EpochInstances build(long key) {
+    public EpochInstances build(long key, long epoch) {
       EpochInstances epochInstances =
-          new EpochInstances(key, indices.toIntArray(), rules.toIntArray(), firstRule.toIntArray());
+          new EpochInstances(
+              key, epoch, indices.toIntArray(), rules.toIntArray(), firstRule.toIntArray());
       for (IntArrayList column : List.of(indices, firstRule, rules)) {
         column.clear();
         column.trim(KEPT_ROOM);

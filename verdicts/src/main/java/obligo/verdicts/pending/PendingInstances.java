@@ -48,7 +48,7 @@ public final class PendingInstances {
   private Rulebook rulebook;
   private long next;
   private long nextCompaction;
-  private boolean started;
+  private int started;
   private long openInstances;
   private long openEntries;
 
@@ -97,8 +97,7 @@ public final class PendingInstances {
   }
 
   /**
-   * Declares a hub's next epoch: its rules of {@code on epoch}, and those of {@code on start} that
-   * a later version brings. Returns null if there are none.
+   * Declares a hub's rules of {@code on epoch} for its next epoch. Returns null if there are none.
    */
   public @Nullable EpochInstances declareGlobal(long epoch) {
     if (epoch != next || !isHub()) {
@@ -109,15 +108,16 @@ public final class PendingInstances {
   }
 
   /**
-   * Declares a hub's rules of {@code on start} at epoch 0, which exist even if no epoch ever ends.
-   * Returns null if there are none, or if they have been declared before.
+   * Declares a hub's rules of {@code on start} that begin with the next version. Their instances
+   * exist even if no ledger ever reaches its first epoch. Returns null if there are none, or if no
+   * further version is known.
    */
   public @Nullable EpochInstances declareStart() {
-    if (started) {
+    if (started == rulebook.version()) {
       return null;
     }
-    started = true;
-    return announce(global(EpochInstances.START), EpochInstances.START, IntList.of());
+    started++;
+    return announce(global(-started), -started, IntList.of());
   }
 
   /** Declares that a hub has no instances in the epochs from {@link #next} up to this one. */
@@ -206,7 +206,8 @@ public final class PendingInstances {
     return layout.nodes();
   }
 
-  public boolean started() {
+  /** How many versions have had their rules of {@code on start} declared. */
+  public int started() {
     return started;
   }
 
@@ -223,8 +224,13 @@ public final class PendingInstances {
     return changes;
   }
 
+  /** See {@link EpochInstances#key}. */
+  public long epochOf(long key) {
+    return key < 0 ? rulebook.version((int) -key).start() : key;
+  }
+
   public Triggers triggersAt(long epoch) {
-    Rulebook.Version version = rulebook.inForceAt(Math.max(epoch, 0));
+    Rulebook.Version version = rulebook.inForceAt(epoch);
     Triggers triggers = triggersByVersion.get(version.number());
     if (triggers == null) {
       triggers = new Triggers(layout, owner, rulebook, version);
@@ -235,13 +241,13 @@ public final class PendingInstances {
 
   /** The entry of a hub's page with this key, if it has any rules. */
   public EpochInstances.Builder global(long key) {
-    Triggers triggers = triggersAt(key);
-    int[] rules = key == EpochInstances.START ? triggers.onStart() : triggers.globalAt(key);
+    Triggers triggers = triggersAt(epochOf(key));
+    int[] rules = key < 0 ? triggers.onStart() : triggers.onEpoch();
     return new EpochInstances.Builder().add(VerdictSink.NONE, rules, 0, rules.length);
   }
 
   /** Takes over what a saved docket or a report has declared. */
-  void adopt(long newNext, boolean newStarted, List<EpochInstances> newEpochs) {
+  void adopt(long newNext, int newStarted, List<EpochInstances> newEpochs) {
     next = newNext;
     started = newStarted;
     newEpochs.forEach(this::file);
@@ -252,14 +258,12 @@ public final class PendingInstances {
    * does not rely on the codec: it is the last guard of "exactly one verdict".
    */
   public void check(Report report) {
-    require(report.next() >= next && (report.started() || !started), "goes back in time");
+    require(report.next() >= next && report.started() >= started, "goes back in time");
     Map<Long, EpochInstances> fresh = new HashMap<>();
     for (Report.Declaration declaration : report.declared()) {
       long key = declaration.epochInstances().key();
       boolean isNew =
-          key == EpochInstances.START
-              ? report.started() && !started
-              : key >= next && key < report.next();
+          key < 0 ? -key > started && -key <= report.started() : key >= next && key < report.next();
       require(
           isNew && fresh.put(key, declaration.epochInstances()) == null, "declares an epoch again");
     }
@@ -329,7 +333,7 @@ public final class PendingInstances {
     if (builder.isEmpty()) {
       return null;
     }
-    EpochInstances epochInstances = builder.build(key);
+    EpochInstances epochInstances = builder.build(key, epochOf(key));
     file(epochInstances);
     changes.declared(new Report.Declaration(epochInstances, classIds));
     return epochInstances;

@@ -19,10 +19,10 @@ public final class PendingSnapshot {
 
   public static void write(PendingInstances pending, ByteWriter out) {
     out.writeVarint(pending.next());
-    out.writeBool(pending.started());
+    out.writeVarint(pending.started());
     out.writeVarint(pending.pendingEpochs().size());
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
-      out.writeVarint(epochInstances.key() - EpochInstances.START);
+      out.writeVarint(epochInstances.key() + pending.started());
       epochInstances.asCompacted().write(out);
     }
   }
@@ -30,12 +30,13 @@ public final class PendingSnapshot {
   /** Fills a new docket. */
   public static void read(ByteReader in, PendingInstances pending) {
     long next = in.readAtMost(Epochs.FOREVER);
-    boolean started = in.readBool();
+    int started = (int) in.readAtMost(pending.rulebook().version());
     List<EpochInstances> pendingEpochs = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
-      long key = in.readAtMost(next) + EpochInstances.START;
-      int ruleCount = pending.triggersAt(key).version().ruleSet().rules().size();
-      pendingEpochs.add(new EpochInstances(key, CompactedEpoch.read(in, ruleCount)));
+      long key = in.readAtMost(next + started - 1) - started;
+      long epoch = pending.epochOf(key);
+      int ruleCount = pending.triggersAt(epoch).version().ruleSet().rules().size();
+      pendingEpochs.add(new EpochInstances(key, epoch, CompactedEpoch.read(in, ruleCount)));
     }
     pending.adopt(next, started, pendingEpochs);
   }

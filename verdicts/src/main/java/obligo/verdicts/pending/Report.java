@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * What one record says: the changes to an owner's docket since the record before.
  *
  * @param next the first epoch that is still not declared
- * @param started whether the rules of {@code on start} have been declared, by now
+ * @param started how many versions have had their rules of {@code on start} declared, by now
  * @param declared new pages, by ascending key
  * @param decided by ascending key, for old pages and new ones
  */
 public record Report(
     long next,
-    boolean started,
+    int started,
     List<Declaration> declared,
     List<Decisions> decided,
     byte @Nullable [] checkpoint) {

@@ -42,12 +42,13 @@ public final class UnreportedChanges {
   }
 
   /** Takes all the news, as one report unless that would keep the register busy for long. */
-  public List<Report> cut(long next, boolean started) {
+  public List<Report> cut(long next, int started) {
     declared.sort(Comparator.comparingLong(declaration -> declaration.epochInstances().key()));
     decided.sort(Comparator.comparingLong(decisions -> decisions.epochInstances.key()));
     var cutter = new Cutter(started);
     for (Report.Declaration declaration : declared) {
-      cutter.makeRoom(declaration.epochInstances().size(), declaration.epochInstances().epoch());
+      cutter.makeRoom(
+          declaration.epochInstances().size(), Math.max(0, declaration.epochInstances().key()));
       cutter.declared.add(declaration);
     }
     for (Decisions decisions : decided) {
@@ -68,10 +69,10 @@ public final class UnreportedChanges {
     final List<Report> reports = new ArrayList<>();
     final List<Report.Declaration> declared = new ArrayList<>();
     final List<Decisions> decided = new ArrayList<>();
-    private final boolean started;
+    private final int started;
     private int weight;
 
-    Cutter(boolean started) {
+    Cutter(int started) {
       this.started = started;
     }
 

@@ -69,6 +69,9 @@ public final class RecordCodec {
   /** As of the last record. */
   private long next;
 
+  /** How many negative keys the record in hand may have. */
+  private int startKeys;
+
   public RecordCodec(PendingInstances pending) {
     this.pending = pending;
     next = pending.next();
@@ -109,7 +112,7 @@ public final class RecordCodec {
   public Report decode(byte[] record) {
     Coder coder = Coder.reader(record);
     long from = next;
-    boolean started = head(coder, next, false);
+    int started = head(coder, next, 0);
     List<Report.Declaration> declared = new ArrayList<>();
     Map<Long, EpochInstances> fresh = new HashMap<>();
     for (long left = count(coder, Count.DECLARED, MAX_EPOCHS, 0); left > 0; left--) {
@@ -164,8 +167,8 @@ public final class RecordCodec {
     failureCodec.load(in);
   }
 
-  /** Moves {@link #next} on, and returns whether the rules of {@code on start} are declared. */
-  private boolean head(Coder coder, long newNext, boolean started) {
+  /** Moves {@link #next} on, and returns how many versions have been started. */
+  private int head(Coder coder, long newNext, int started) {
     decisionCodec.beginRecord();
     next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
     Rulebook book = pending.rulebook();
@@ -175,36 +178,37 @@ public final class RecordCodec {
     } else if (known < book.version() && next > book.version(known + 1).notice()) {
       throw new OutdatedRules();
     }
-    return count(coder, Count.STARTED, 1, started ? 1 : 0) == 1;
+    int coded = (int) count(coder, Count.STARTED, pending.isHub() ? known : 1, started);
+    startKeys = Math.max(1, coded);
+    return coded;
   }
 
-  /**
-   * Counted from 1 at the first epoch that is possible; 0 stands for {@link EpochInstances#START}.
-   */
+  /** The keys of the versions' starts come first, and then the epochs that are possible. */
   private long declaredKey(Coder coder, long from, long key) {
     long step =
         count(
             coder,
             Count.DECLARED_STEP,
-            next - from,
-            key == EpochInstances.START ? 0 : key - from + 1);
-    return step == 0 ? EpochInstances.START : from + step - 1;
+            next - from + startKeys - 1,
+            (key < 0 ? key : key - from) + startKeys);
+    return step - startKeys + (step < startKeys ? 0 : from);
   }
 
   /** The first, for which {@code before} is {@link #next}, by its age; the others as steps. */
   private long decidedKey(Coder coder, long before, long key) {
     return before == next
-        ? next - 1 - count(coder, Count.OLDEST_DECIDED, next, next - 1 - key)
+        ? next - 1 - count(coder, Count.OLDEST_DECIDED, next + startKeys - 1, next - 1 - key)
         : before + 1 + count(coder, Count.DECIDED_STEP, next - 2 - before, key - before - 1);
   }
 
   private EpochInstances readEpoch(Coder coder, long key) {
+    long epoch = pending.epochOf(key);
     EpochInstances.Builder builder =
-        pending.isHub() ? pending.global(key) : entryCodecAt(key).read(coder);
-    if (builder.isEmpty() || (key == EpochInstances.START && !pending.isHub())) {
+        pending.isHub() ? pending.global(key) : entryCodecAt(epoch).read(coder);
+    if (builder.isEmpty() || (key < 0 && !pending.isHub())) {
       throw new BadInput("it declares a page that no rule asks for");
     }
-    return builder.build(key);
+    return builder.build(key, epoch);
   }
 
   private EntryCodec entryCodecAt(long epoch) {

@@ -82,12 +82,8 @@ public final class Triggers {
     return onStart;
   }
 
-  /** The rules of a hub's page. Those that start at epoch 0 have a page of their own. */
-  public int[] globalAt(long epoch) {
-    if (epoch == 0 || epoch != version.start()) {
-      return onEpoch;
-    }
-    return IntStream.concat(Arrays.stream(onEpoch), Arrays.stream(onStart)).sorted().toArray();
+  public int[] onEpoch() {
+    return onEpoch;
   }
 
   /** For so many events. */

@@ -57,7 +57,7 @@ class GoldenDictionaryTest {
         if (found[i]) {
           var epochInstances = new EpochInstances.Builder();
           reader.addEntry(epochInstances, 0, reader.code(in, 0));
-          assertThat(epochInstances.build(0).rules(0)).isEqualTo(lists.get(i));
+          assertThat(epochInstances.build(0, 0).rules(0)).isEqualTo(lists.get(i));
         } else {
           reader.add(lists.get(i), 0, lists.get(i).length);
         }
