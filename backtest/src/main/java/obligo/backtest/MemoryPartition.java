@@ -11,7 +11,9 @@ import java.util.function.Supplier;
 import obligo.model.VerdictSink;
 import obligo.verdicts.VerdictStateMachine;
 
-/** A partition of the verdict log: a register, and the commands on their way to it, in order. */
+/**
+ * A partition of the verdict log: a state machine, and the commands on their way to it, in order.
+ */
 public final class MemoryPartition {
   private record Proposal(byte[] command, long commitAtMs, Consumer<byte[]> onReply) {}
 
@@ -30,7 +32,7 @@ public final class MemoryPartition {
     this.stateMachine = emptyStateMachine.get();
   }
 
-  /** The processor time that the register and its sink have taken. */
+  /** The processor time that the state machine and its sink have taken. */
   public long busyNanos() {
     return busyNanos;
   }
@@ -51,7 +53,7 @@ public final class MemoryPartition {
     inFlight.clear();
   }
 
-  /** Goes on with a new register that knows only the old one's snapshot. */
+  /** Goes on with a new state machine that knows only the old one's snapshot. */
   public void reload() {
     try {
       var snapshot = new ByteArrayOutputStream();
@@ -68,7 +70,7 @@ public final class MemoryPartition {
     time.after(commitMs, this::commitWhatIsDue);
   }
 
-  /** No bytes are damaged here, so whatever the register cannot read shows a defect. */
+  /** No bytes are damaged here, so whatever the state machine cannot read shows a defect. */
   private byte[] apply(byte[] command) {
     return stateMachine.apply(
         command,

@@ -1,5 +1,5 @@
 /**
- * A whole cluster in one process and in virtual time: the production monitors and registers, with
- * no disks, sockets or sleeping. Backtests run it without faults, and the simulator with them.
+ * A whole cluster in one process and in virtual time: the production monitors and state machines,
+ * with no disks, sockets or sleeping. Backtests run it without faults, and the simulator with them.
  */
 package obligo.backtest;

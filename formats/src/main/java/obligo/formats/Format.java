@@ -26,8 +26,8 @@ public enum Format {
   JOURNAL(Scope.STORED, 'J', 1),
 
   /**
-   * What owners send to the verdict log, and the register's state in a snapshot. Records refer to
-   * the coder's learnt odds and to compiled triggers, so those are part of this format.
+   * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
+   * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
    */
   VERDICT_RECORDS(Scope.STORED, 'R', 3),
 

@@ -16,7 +16,7 @@ public interface LogPartition {
    */
   Partition proposer(long term);
 
-  /** The versions that this replica's register knows. */
+  /** The versions that this replica's state machine knows. */
   Rulebook rulebook();
 
   /** The number of the oldest verdict that is kept. */

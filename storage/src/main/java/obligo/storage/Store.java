@@ -78,7 +78,7 @@ public final class Store implements AutoCloseable {
   /**
    * Starts this process's replica of a partition. Does not wait for the others.
    *
-   * @param emptyStateMachine makes the register as it is before any command
+   * @param emptyStateMachine makes the state machine as it is before any command
    */
   public LogPartition openPartition(
       Group group,

@@ -102,7 +102,7 @@ final class StorageBenchmark {
     return group.at(seat).status().leaderSeat().orElse(-1) == group.leader();
   }
 
-  /** A million verdicts a second, in 500 proposals, from a register that does no work. */
+  /** A million verdicts a second, in 500 proposals, from a state machine that does no work. */
   private static void verdicts(Path root) throws IOException {
     try (var group = withDefaults(Partitions.cluster(root))) {
       int leader = group.leader();

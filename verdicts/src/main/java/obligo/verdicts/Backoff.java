@@ -4,8 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Spaces out the repeats of large messages. Whoever waits for one keeps asking at a steady pace, so
- * that a new hub is found at once; it is the hub that remembers what is already on its way.
+ * Spaces out the repeats of large messages. An owner that waits for one keeps asking at a steady
+ * pace, so that it finds a new hub at once. The hub therefore has to remember what it has already
+ * sent.
  */
 final class Backoff {
   private static final int SMALL_BYTES = 1 << 12;
@@ -16,7 +17,10 @@ final class Backoff {
 
   private final Map<Integer, Sent> lastSent = new HashMap<>();
 
-  /** Whether a message, which {@code what} tells from others, may go now. If so it is noted. */
+  /**
+   * Returns whether a message may be sent now, and if so notes that it was. {@code what} identifies
+   * the message.
+   */
   boolean allows(int participant, long what, int bytes, long nowMs) {
     Sent last = lastSent.get(participant);
     long waitMs = FIRST_WAIT_MS;

@@ -4,12 +4,15 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
 
-/** What a reporter, a registrar and a register say to each other. Any of it may be said twice. */
+/**
+ * The messages between a {@link VerdictProducer}, a {@link VerdictLogServer} and a {@link
+ * VerdictStateMachine}. Each may be delivered more than once, and then has no further effect.
+ */
 sealed interface Message {
-  /** What a registrar takes from an owner. */
+  /** A message that a log server accepts from an owner. */
   sealed interface FromOwner extends Message {}
 
-  /** Asks for the lease, and for the docket's bytes from {@code offset} on. */
+  /** Asks for the lease, and for the snapshot of the pending set from {@code offset} on. */
   record Request(long term, long nonce, long rulesHash, int offset) implements FromOwner {}
 
   /**
@@ -21,14 +24,17 @@ sealed interface Message {
   record Segment(int fencingToken, long offset, boolean followsAck, byte[] bytes)
       implements FromOwner {}
 
-  /** The lease, with a piece of the docket: {@code total} bytes, to be read under this version. */
+  /**
+   * Grants the lease, and carries one chunk of the pending set. The whole has {@code total} bytes,
+   * and must be read under this version of the rules.
+   */
   record Grant(long nonce, int fencingToken, int version, int total, int offset, byte[] bytes)
       implements Message {}
 
   /** The stream is committed up to here. */
   record Ack(int fencingToken, long offset) implements Message {}
 
-  /** The leases up to this incarnation are over. */
+  /** The leases up to this fencing token have ended. */
   record Fenced(int fencingToken, String reason) implements Message {}
 
   /** A later monitor has the lease. */
@@ -37,7 +43,7 @@ sealed interface Message {
   /** The monitor was started with files that the log does not agree with. */
   record Refused(long nonce, String reason) implements Message {}
 
-  /** A new registrar's question, which gets a {@link Holder} for each lease. */
+  /** A new log server asks who has leases, and gets a {@link Holder} for each. */
   record ListLeases() implements Message {}
 
   record Holder(int fencingToken) implements Message {}
@@ -60,9 +66,10 @@ sealed interface Message {
   }
 
   /**
-   * Asks a partition at this version to name a limit, and to hold back what goes beyond it.
+   * Asks a partition at this version to name a limit, and to hold back the records that go beyond
+   * it.
    *
-   * @param margin how far beyond its furthest docket; the hub of an idle partition makes it 0
+   * @param margin how many epochs beyond its furthest owner the limit lies; 0 for an idle partition
    */
   record Prepare(int attempt, int version, int margin) implements ChangeRequest {}
 
@@ -73,10 +80,11 @@ sealed interface Message {
   record Finish(int attempt, int version) implements ChangeRequest {}
 
   /**
-   * Where a partition stands.
+   * A partition's state in the change of rules.
    *
-   * @param attempt the last that it has heard of
-   * @param limit while that is open, the first epoch that it will not log; else {@code FOREVER}
+   * @param attempt the last attempt that it has heard of
+   * @param limit while that attempt is open, the first epoch that it will not log; otherwise {@code
+   *     FOREVER}
    */
   record ChangeStatus(int attempt, int version, long limit) implements Message {
     boolean isOpen() {
@@ -84,7 +92,7 @@ sealed interface Message {
     }
   }
 
-  /** A message from or for an owner. Commands and their replies are runs of these. */
+  /** A message from or for an owner. A command, and its reply, is a sequence of envelopes. */
   record Envelope(int owner, int seat, Message message) {
     void write(ByteWriter out) {
       out.writeVarint(owner);

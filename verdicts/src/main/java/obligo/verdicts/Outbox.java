@@ -6,8 +6,9 @@ import java.util.function.Consumer;
 import obligo.formats.ByteWriter;
 
 /**
- * The end of a lease's stream that is not yet acknowledged. After a silence only its first bytes go
- * again, as a probe: a hub that is merely slow must not be sent everything twice.
+ * The part of a producer's stream that is not yet acknowledged. After a timeout only its first
+ * bytes are sent again, as a probe, because a hub that is merely slow must not be sent everything
+ * twice.
  */
 final class Outbox {
   static final int RESEND_MS = 700;
@@ -19,18 +20,18 @@ final class Outbox {
   private static final int CONGESTED_BYTES = 4 << 20;
   private static final int PROBE_BYTES = 1 << 10;
 
-  /** Bounds the count of cuts too: a quiet owner's are only a few bytes each. */
-  private static final int MAX_CUTS = 20_000;
+  /** Bounds the number of batches too, since those of a quiet owner are only a few bytes each. */
+  private static final int MAX_BATCHES = 20_000;
 
-  /** The records that were cut together, and where they begin in the stream. */
-  private record Cut(long start, byte[] bytes) {
+  /** The records that were written together, and where they begin in the stream. */
+  private record RecordBatch(long start, byte[] bytes) {
     long end() {
       return start + bytes.length;
     }
   }
 
-  private final Deque<Cut> waiting = new ArrayDeque<>();
-  private long cuts;
+  private final Deque<RecordBatch> waiting = new ArrayDeque<>();
+  private long batches;
   private long acknowledged;
   private long sent;
   private long end;
@@ -38,21 +39,21 @@ final class Outbox {
   private long resendAtMs = Long.MAX_VALUE;
 
   void add(byte[] records) {
-    waiting.add(new Cut(end, records));
+    waiting.add(new RecordBatch(end, records));
     end += records.length;
-    cuts++;
+    batches++;
   }
 
-  long cuts() {
-    return cuts;
+  long batches() {
+    return batches;
   }
 
   long acknowledgedCuts() {
-    return cuts - waiting.size();
+    return batches - waiting.size();
   }
 
   boolean congested() {
-    return end - acknowledged > CONGESTED_BYTES || waiting.size() > MAX_CUTS;
+    return end - acknowledged > CONGESTED_BYTES || waiting.size() > MAX_BATCHES;
   }
 
   long dueMs() {
@@ -68,7 +69,7 @@ final class Outbox {
       return;
     }
     acknowledged = offset;
-    // If the probe has brought the register this far and no further, the rest was lost.
+    // If the probe has brought the state machine this far and no further, the rest was lost.
     sent = offset == probeEnd ? offset : Math.max(sent, offset);
     while (!waiting.isEmpty() && waiting.getFirst().end() <= offset) {
       waiting.removeFirst();
@@ -105,11 +106,11 @@ final class Outbox {
 
   private byte[] slice(long from, int most) {
     var out = new ByteWriter();
-    for (Cut cut : waiting) {
-      long first = Math.max(from, cut.start);
-      long length = Math.min(cut.end(), from + most) - first;
+    for (RecordBatch batch : waiting) {
+      long first = Math.max(from, batch.start);
+      long length = Math.min(batch.end(), from + most) - first;
       if (length > 0) {
-        out.writeRaw(cut.bytes, (int) (first - cut.start), (int) length);
+        out.writeRaw(batch.bytes, (int) (first - batch.start), (int) length);
       }
     }
     return out.toByteArray();

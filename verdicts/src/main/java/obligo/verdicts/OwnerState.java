@@ -12,7 +12,10 @@ import obligo.verdicts.pending.Report;
 import obligo.verdicts.records.RecordCodec;
 import org.jspecify.annotations.Nullable;
 
-/** What a register keeps for one owner: its docket, its lease, and how far its stream has come. */
+/**
+ * What the state machine keeps for one owner: its pending set, its lease, and how much of its
+ * stream has been applied.
+ */
 final class OwnerState {
   private static final int MAX_RECORD_BYTES = 1 << 29;
   private static final int MAX_NONCES = 64;
@@ -30,7 +33,10 @@ final class OwnerState {
   private int seat;
   private long term = Long.MIN_VALUE;
 
-  /** Of the latest monitors that had the lease in this term. The last is the holder's. */
+  /**
+   * The nonces of the latest monitors that had the lease in this Raft term. The last is the
+   * holder's.
+   */
   private final LongArrayList nonces = new LongArrayList();
 
   /** Why the lease was taken from its holder, or empty if it stands. */
@@ -76,7 +82,7 @@ final class OwnerState {
       }
       lease(fromSeat, request);
     }
-    // Once the holder has sent anything, it has the docket, and this is an old request.
+    // Once the holder has sent anything, it has the pending set, and this is an old request.
     if (offset == 0) {
       var out = new ByteWriter();
       writePending(out);
@@ -92,7 +98,7 @@ final class OwnerState {
     }
   }
 
-  /** Takes what is new of a segment, unless something before it is missing. */
+  /** Applies the new part of a segment, unless earlier bytes of the stream are missing. */
   Message append(Message.Segment segment, VerdictSink sink, Consumer<String> onRejected) {
     if (isAheadOfTheLog(segment)) {
       onRejected.accept("a record of participant " + owner + ": " + RESTORED);
@@ -223,7 +229,8 @@ final class OwnerState {
         pending.check(report);
         from = in.position();
       } catch (RecordCodec.OutdatedRules e) {
-        // The docket is untouched, but the codec has lost step. A new lease starts a new one.
+        // The pending set is untouched, but the codec no longer agrees with the owner's. The next
+        // lease starts a new codec.
         restartStream("the log refused a record: " + e.getMessage());
         return;
       } catch (RuntimeException e) {

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 public interface Partition {
   /**
    * Appends a command for the {@link VerdictStateMachine}. Commands are applied in the order
-   * proposed. Once this one is committed and applied, {@code onReply} gets the register's reply, on
-   * the monitor's thread. If leadership is lost first, it may never be called.
+   * proposed. Once this one is committed and applied, {@code onReply} gets the state machine's
+   * reply, on the monitor's thread. If leadership is lost first, it may never be called.
    */
   void propose(byte[] command, Consumer<byte[]> onReply);
 }

@@ -29,8 +29,9 @@ public record Proposal(int base, byte[] text, long lookBackBefore, long lookBack
   }
 
   /**
-   * The first epoch whose instances find all that they read in the journals. Until the notice,
-   * those may have kept only what the base version reads.
+   * The first epoch whose instances can find all that they read in the journals. Until the notice,
+   * the epoch by which every owner knows the version, journals may have kept only what the base
+   * version reads.
    */
   long startAfter(long notice) {
     return notice <= lookBackBefore ? notice : Epochs.plus(notice, extraLookBack());

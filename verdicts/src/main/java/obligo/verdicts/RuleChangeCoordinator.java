@@ -10,10 +10,10 @@ import obligo.verdicts.Message.ChangeStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a version to every partition or to none, by a commit in two phases. It runs at the hub of
- * partition 0, whose register is the authority: the others are only ever told to take its stance.
- * So it keeps nothing that matters. A successor ends an attempt that it finds open, and spreads
- * whatever was enacted.
+ * Adds a version of the rules to every partition or to none, by two-phase commit. It runs at the
+ * hub of partition 0, whose state machine holds the decision, and it only ever tells the other
+ * partitions to follow that. So it has no durable state of its own. Its successor aborts an attempt
+ * that it finds open, and distributes any version that was committed.
  */
 final class RuleChangeCoordinator {
   /** How long partitions have to name their limits, unless they have shown that they need more. */
@@ -21,7 +21,9 @@ final class RuleChangeCoordinator {
 
   private static final int MOST_PATIENCE_MS = 12_000;
 
-  /** A margin outlasts the patience by this, for the version to be sent and compiled. */
+  /**
+   * A margin is longer than the timeout by this much, so that the version can be sent and compiled.
+   */
   private static final int SPREAD_MS = 2_000;
 
   private static final int REPEAT_MS = 400;
@@ -85,7 +87,7 @@ final class RuleChangeCoordinator {
       IntStream.range(1, statuses.length).forEach(other -> bringUpToDate(other, nowMs));
     } else {
       if (status.isOpen() && status.attempt() == timedOut) {
-        // It is slow and not dead, so only a longer wait gets anywhere.
+        // The partition is slow and not dead, so the next attempt must wait longer.
         timedOut = 0;
         patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
       }
@@ -178,7 +180,7 @@ final class RuleChangeCoordinator {
     }
   }
 
-  /** The partitions that are not known to have taken partition 0's stance. */
+  /** The partitions that are not known to have the same status as partition 0. */
   private List<Integer> behind() {
     ChangeStatus own = statuses[0];
     return IntStream.range(1, statuses.length)

@@ -10,7 +10,10 @@ import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 
-/** A register's versions after the first, and its part in the attempt to add one. */
+/**
+ * A partition's versions of the rules after the first, and its state as a participant in the
+ * two-phase commit that adds one.
+ */
 final class RuleVersionLog {
   private final List<Message.Version> versions = new ArrayList<>();
   private Rulebook rulebook;
@@ -29,7 +32,10 @@ final class RuleVersionLog {
     return versions;
   }
 
-  /** No docket may get beyond this until the attempt is over: its version may be due by then. */
+  /**
+   * No owner may declare this epoch until the attempt is over, since the new version may be in
+   * force by then.
+   */
   long limit() {
     return limit;
   }
@@ -39,9 +45,9 @@ final class RuleVersionLog {
   }
 
   /**
-   * Follows a motion, unless it is old, or comes before a version that is missing here.
+   * Applies a request, unless it is out of date or needs a version that is missing here.
    *
-   * @param furthest the first epoch that no docket has declared
+   * @param furthest the first epoch that no owner has declared
    */
   void apply(Message.ChangeRequest change, long furthest, Consumer<String> onRejected) {
     switch (change) {
@@ -77,7 +83,7 @@ final class RuleVersionLog {
     versions.forEach(version -> out.writeBytes(version.toBytes()));
   }
 
-  /** Fills one that is new. */
+  /** Reads a snapshot into a log that is still empty. */
   void load(ByteReader in) {
     attempt = in.readInt();
     limit = in.readAtMost(FOREVER);
@@ -90,9 +96,9 @@ final class RuleVersionLog {
   }
 
   /**
-   * A book with one more version.
+   * Returns the rulebook with one more version.
    *
-   * @throws BadInput unless it is whole, and can follow the book's last
+   * @throws BadInput if the version is malformed, or cannot follow the last
    */
   static Rulebook extend(Rulebook book, Message.Version version) {
     if (version.number() != book.version() + 1

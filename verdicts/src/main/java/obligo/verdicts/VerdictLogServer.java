@@ -14,17 +14,17 @@ import obligo.verdicts.Message.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hub's end: it gathers what owners send into commands for the {@link VerdictStateMachine}, and
- * passes on the replies. It spreads new versions too. It keeps nothing that matters, so owners keep
- * their leases when the hub moves.
+ * Serves one partition of the verdict log at its hub. It batches what producers send into commands
+ * for the {@link VerdictStateMachine}, passes on the replies, and distributes new versions of the
+ * rules. It has no durable state, so producers keep their leases when the hub moves.
  */
 public final class VerdictLogServer {
-  /** What a registrar needs of its hub. */
+  /** What a log server needs of its hub. */
   public interface Listener {
-    /** A message that is not urgent may wait up to 300 ms for company. */
+    /** A message that is not urgent may wait up to 300 ms to share a packet. */
     void send(int owner, int seat, byte[] message, boolean urgent);
 
-    /** Sends a message, at once, to the registrar of another partition, wherever that runs. */
+    /** Sends a message, at once, to the log server of another partition, wherever that runs. */
     void sendToHub(int hub, byte[] message);
 
     /** Called on each grant, and at the start for every lease that exists. */
@@ -49,7 +49,7 @@ public final class VerdictLogServer {
   private final Partition log;
   private final Listener listener;
 
-  /** Those after the first, as the register has told of them. */
+  /** The versions after the first, as the state machine has reported them. */
   private final List<Message.Version> versions = new ArrayList<>();
 
   private final VersionDistributor distributor;
@@ -59,7 +59,7 @@ public final class VerdictLogServer {
   /** By owner: the request that is on its way through the log. */
   private final Map<Integer, Message.Request> asked = new HashMap<>();
 
-  /** By owner: a grant with the whole docket, until a record shows that it has arrived. */
+  /** By owner: a grant with the whole pending set, until a record shows that it has arrived. */
   private final Map<Integer, Message.Grant> transfers = new HashMap<>();
 
   private final Backoff chunks = new Backoff();
@@ -85,7 +85,7 @@ public final class VerdictLogServer {
   }
 
   /**
-   * Takes a message from an owner's {@link VerdictProducer}, or from another hub's registrar. Call
+   * Takes a message from an owner's {@link VerdictProducer}, or from another hub's log server. Call
    * {@link #step} afterwards.
    *
    * @throws BadInput if it is malformed
@@ -121,7 +121,7 @@ public final class VerdictLogServer {
   }
 
   /**
-   * Tries to change the rules. Only the registrar of partition 0 can. Call {@link #step}
+   * Tries to change the rules. Only the log server of partition 0 can. Call {@link #step}
    * afterwards. If the lead is lost first, {@code done} may never be called; making the same
    * proposal again then tells what became of it.
    */
@@ -133,7 +133,10 @@ public final class VerdictLogServer {
     coordinator.propose(proposal, nowMs, done);
   }
 
-  /** Whether no version after this version exists, or can come without this partition's word. */
+  /**
+   * Whether this is the last version, and no later one can be committed without this partition's
+   * vote.
+   */
   public boolean isSettledAt(int version) {
     return status != null && !status.isOpen() && status.version() == version;
   }

@@ -15,11 +15,12 @@ import obligo.verdicts.triggers.RuleSetHash;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's end: it takes the lease, and then reports what happens to the docket that came with
- * it. Its messages, and the hub's, may be dropped, repeated and reordered.
+ * An owner's client of the verdict log. It takes the owner's lease, which brings the pending set,
+ * and then reports each change to that set. Messages in either direction may be dropped, repeated
+ * and reordered.
  */
 public final class VerdictProducer {
-  /** A lease that has been granted, with all of its docket. */
+  /** A lease that has been granted, with all of its pending set. */
   private record Lease(PendingInstances pending, RecordCodec codec) {}
 
   private final Layout layout;
@@ -40,7 +41,7 @@ public final class VerdictProducer {
   private @Nullable String refusal;
 
   /**
-   * Makes a reporter that has no lease yet.
+   * Makes a producer that has no lease yet.
    *
    * @param term never below that of the owner's earlier monitors, or the lease is denied
    * @param nonce different for each monitor
@@ -96,9 +97,7 @@ public final class VerdictProducer {
     }
   }
 
-  /**
-   * Cuts a record from the news, if there is any, and sends what is due, in messages under 1 MiB.
-   */
+  /** Writes any unreported changes as records, and sends what is due, in messages under 1 MiB. */
   public void drain(long nowMs, Consumer<byte[]> toHub) {
     if (stopped()) {
       return;
@@ -123,7 +122,10 @@ public final class VerdictProducer {
     return lease != null && !lease.pending.changes().isEmpty();
   }
 
-  /** When {@link #drain} must be called even without news: 0 for now, Long.MAX_VALUE for never. */
+  /**
+   * When {@link #drain} must be called even if nothing changes: 0 for now, Long.MAX_VALUE for
+   * never.
+   */
   public long retryAtMs() {
     if (stopped()) {
       return Long.MAX_VALUE;
@@ -134,7 +136,7 @@ public final class VerdictProducer {
     return lease == null ? requestAtMs : outbox.dueMs();
   }
 
-  /** Whether what is due should go to every seat of the hub, because none is known to answer. */
+  /** Whether messages should go to every replica of the hub, because none is known to answer. */
   public boolean seeksHub(long nowMs) {
     return lease == null || owesVersion || outbox.isOverdue(nowMs);
   }
@@ -145,7 +147,7 @@ public final class VerdictProducer {
     outbox.rewind();
   }
 
-  /** Whether the lease and its docket have come. This stays true when it is deposed. */
+  /** Whether the lease and its pending set have arrived. This stays true after it is fenced. */
   public boolean leased() {
     return lease != null;
   }
@@ -155,20 +157,22 @@ public final class VerdictProducer {
     return fencingToken;
   }
 
-  /** The docket, once {@link #leased}. */
+  /** The pending set, once {@link #leased}. */
   public PendingInstances pending() {
     if (lease == null) {
-      throw new IllegalStateException("There is no docket before the lease");
+      throw new IllegalStateException("There is no pending set before the lease");
     }
     return lease.pending;
   }
 
-  /** The versions that the log has told of. With the lease come all that its docket needs. */
+  /** The versions that the log has told of. With the lease come all that its pending set needs. */
   public Rulebook rulebook() {
     return rulebook;
   }
 
-  /** Whether the log takes nothing more from this reporter. A new one may do better. */
+  /**
+   * Whether it is fenced, so that the log takes nothing more from it. A new producer may succeed.
+   */
   public boolean deposed() {
     return deposedBecause != null;
   }
@@ -177,7 +181,7 @@ public final class VerdictProducer {
     return Optional.ofNullable(deposedBecause);
   }
 
-  /** Why no reporter with these rules and this layout will get the lease, for an operator. */
+  /** Why no producer with these rules and this layout will get the lease, for an operator. */
   public Optional<String> refusal() {
     return Optional.ofNullable(refusal);
   }
@@ -189,7 +193,7 @@ public final class VerdictProducer {
 
   /** Names all that has been declared, decided and checkpointed so far, for {@link #logged}. */
   public long newsStamp() {
-    return outbox.cuts() + (hasNews() ? 1 : 0);
+    return outbox.batches() + (hasNews() ? 1 : 0);
   }
 
   /** Whether all that a stamp names is committed. */

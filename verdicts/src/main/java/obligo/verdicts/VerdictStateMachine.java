@@ -23,8 +23,8 @@ import obligo.verdicts.triggers.RuleSetHash;
 import obligo.verdicts.triggers.TriggerCache;
 
 /**
- * The replicated state of one partition: the versions, and each owner's lease and docket. It is
- * deterministic, and lets each instance's verdict through once.
+ * The replicated state of one partition: the versions of the rules, and each owner's lease and
+ * pending set. It is deterministic, and accepts exactly one verdict for each instance.
  */
 public final class VerdictStateMachine {
 
@@ -64,7 +64,7 @@ public final class VerdictStateMachine {
     return versionLog.rulebook();
   }
 
-  /** Works out, on any thread, what registers and dockets will need from a version's start. */
+  /** Builds the trigger index of a version ahead of its start. Any thread may call it. */
   public static void prepareFor(Rulebook.Version version) {
     var _ = TriggerCache.of(version.ruleSet());
   }
@@ -88,7 +88,9 @@ public final class VerdictStateMachine {
     out.flush();
   }
 
-  /** Replaces this register's state with what {@link #save} wrote, or throws {@link BadInput}. */
+  /**
+   * Replaces this state machine's state with what {@link #save} wrote, or throws {@link BadInput}.
+   */
   public void load(InputStream snapshot) throws IOException {
     var in = new DataInputStream(snapshot);
     Format.VERDICT_RECORDS.require(in.readInt());
@@ -157,7 +159,7 @@ public final class VerdictStateMachine {
     return owner < layout.participants() && layout.partitionOf(owner) == partition;
   }
 
-  /** Tells the registrar of the versions that it lacks, and then where this partition stands. */
+  /** Sends the log server the versions that it lacks, and then this partition's status. */
   private void sendStatus(int known, Consumer<Envelope> reply) {
     int hub = layout.hub(partition);
     versionLog.versions().stream()

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Sees to it that each owner of a partition has every version. It asks those that may lack one
- * until they say otherwise, and sends a version only to an owner that has just answered.
+ * Makes sure that each owner of a partition has every version of the rules. It polls the owners
+ * that may lack one, and sends a version only to an owner that has just answered.
  */
 final class VersionDistributor {
   private record Holder(int seat, int fencingToken, int version) {}

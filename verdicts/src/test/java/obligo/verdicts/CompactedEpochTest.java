@@ -27,7 +27,7 @@ class CompactedEpochTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void pagesThatWaitForLongAreDecidedAlikeOnBothSides(int seed) {
+  void epochsThatWaitForLongAreDecidedAlikeOnBothSides(int seed) {
     var random = new Random(seed);
     Rulebook rulebook = Rulebook.of(Samples.rules(random, 30));
     var owner = new PendingInstances(Samples.LAYOUT, 0, rulebook);
@@ -44,7 +44,7 @@ class CompactedEpochTest {
           decide(owner, epochInstances, epoch == EPOCHS ? 1 : 0.7, random, decided);
         }
       }
-      // Records are sometimes held back for longer than it takes a page to be folded.
+      // Records are sometimes held back for longer than it takes a pending epoch to be compacted.
       if (epoch < 150 || epoch > 300) {
         for (Report report : owner.changes().cut(owner.next(), 0)) {
           Report read = reader.decode(writer.encode(report));
@@ -61,7 +61,7 @@ class CompactedEpochTest {
   }
 
   @Test
-  void anOldPageLetsGoOfItsClosedEntries() {
+  void anOldEpochLetsGoOfItsClosedEntries() {
     var random = new Random(1);
     var pending = new PendingInstances(Samples.LAYOUT, 0, Rulebook.of(Samples.rules(random, 30)));
     pending.declare(0, Samples.events(random, 5000));

@@ -60,7 +60,7 @@ class FuzzTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void theRegisterSurvivesDamagedCommands(int seed) {
+  void theStateMachineSurvivesDamagedCommands(int seed) {
     var random = new Random(seed);
     var log = new Log(Rulebook.of(Samples.rules(random, 30)));
     for (int round = 0; round < ROUNDS; round++) {
@@ -90,7 +90,7 @@ class FuzzTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void aReporterRefusesWithBadInputAlone(int seed) {
+  void aProducerRefusesWithBadInputAlone(int seed) {
     var random = new Random(seed);
     Rulebook rulebook = Rulebook.of(Samples.rules(random, 30));
     var pending = new PendingInstances(Samples.LAYOUT, seed % 4, rulebook);
@@ -105,7 +105,7 @@ class FuzzTest {
   }
 
   @Test
-  void whatTheRegisterCannotReadIsReported() {
+  void whatTheStateMachineCannotReadIsReported() {
     var log = new Log(Rulebook.of(Samples.rules(new Random(1), 5)));
     log.lease(0, 1, 1);
 
@@ -120,7 +120,7 @@ class FuzzTest {
   }
 
   @Test
-  void theDocketRefusesASecondVerdictWhateverTheCodecSays() {
+  void thePendingSetRefusesASecondVerdictWhateverTheCodecSays() {
     var rules = Rulebook.of(Samples.compile("rule r on h: hold at all expect ping at b"));
     var pending = new PendingInstances(Samples.LAYOUT, 0, rules);
     var random = new Random(1);

@@ -28,14 +28,14 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /**
- * A record means nothing by itself: it is read with odds that earlier records have taught, against
- * triggers that are compiled anew at each start. So this replays a whole stored log, and a snapshot
- * from its middle, and expects the same verdicts under the same numbers.
+ * A record means nothing by itself: it is read with probabilities that earlier records have taught,
+ * against triggers that are compiled anew at each start. So this replays a whole stored log, and a
+ * snapshot from its middle, and expects the same verdicts under the same numbers.
  */
 class GoldenRecordsTest {
   private static final Golden GOLDEN = Golden.of(Format.VERDICT_RECORDS.id());
 
-  /** Long enough for odds to be learnt, and for old pages to be folded. */
+  /** Long enough for probabilities to be learnt, and for old pending epochs to be compacted. */
   private static final int EPOCHS = 180;
 
   private static final int AMENDED_AT = 120;
@@ -195,7 +195,7 @@ class GoldenRecordsTest {
 
   /**
    * Most instances end at an age that is usual for their rule, and some by chance. Those of the
-   * first pages linger, and end one entry at a time.
+   * first pending epochs linger, and end one entry at a time.
    */
   private static void work(Random random, PendingInstances pending, long epoch) {
     if (pending.isHub()) {

@@ -129,7 +129,7 @@ class LeaseTest {
   }
 
   @Test
-  void recordsAndDocketsMayBeLargerThanAMessage() {
+  void recordsAndPendingSetsMayBeLargerThanAMessage() {
     VerdictProducer first = log.lease(0, 1, 11);
     for (int epoch = 0; epoch < 8; epoch++) {
       EpochInstances epochInstances =

@@ -19,7 +19,7 @@ import obligo.model.Evidence;
 import obligo.model.Verdict;
 import org.jspecify.annotations.Nullable;
 
-/** A register that fails the test if it gives an instance a second verdict. */
+/** A state machine that fails the test if it gives an instance a second verdict. */
 final class Log {
   record Instance(int rule, int node, long epoch, int index) {}
 
@@ -77,7 +77,7 @@ final class Log {
     assertThat(snapshot()).isEqualTo(snapshot);
   }
 
-  /** Lets a reporter talk to a new registrar, with no faults, until it has nothing more to say. */
+  /** Lets a producer talk to a new log server, with no faults, until it has nothing more to say. */
   VerdictProducer serve(int owner, VerdictProducer producer) {
     return serve(owner, producer, command -> command);
   }

@@ -73,7 +73,9 @@ class TriggersTest {
         .isDeepEqualTo(new int[][] {{1}, {0, 1}, {2}, {2}, {2}});
   }
 
-  /** The lowest cells that stand for the event must find the same: they are what a record holds. */
+  /**
+   * The lowest classes that stand for the event must find the same: they are what a record holds.
+   */
   private static void assertFinds(Triggers triggers, Event event, int[] expected, String where) {
     assertThat(triggers.rulesOf(event)).as("%s %s", where, event).isEqualTo(expected);
     if (expected.length > 0) {

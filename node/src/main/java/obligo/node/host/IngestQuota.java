@@ -101,7 +101,7 @@ final class IngestQuota implements Quota {
       Event event = events.get(places[i]);
       long evidenceBytes = bytesOf(event, EvidenceTexts.maxChars(event));
       instances +=
-          triggers.find(event.type(), classIds, i * triggers.mostAxes())
+          triggers.find(event.type(), classIds, i * triggers.mostDimensions())
               * (1 + evidenceBytes / EVIDENCE_BYTES_OF_AN_INSTANCE);
     }
     return new Usage(usage.events + events.size(), bytes, instances);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One TLS connection. Each end first sends a {@link Greeting}. No other frame is sent or believed
  * until the greeting has matched. Where the port has datagrams, a busy connection gains a {@link
- * Lane} for them.
+ * DatagramSession} for them.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
 
@@ -57,7 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
-  /** Never refused. The handshake and the lane's window bound what this can add. */
+  /** Never refused. The handshake and the datagram session's window bound what this can add. */
   void control(ControlFrame control, byte[] body) {
     links.meter().sent();
     write(control.tag(), body);

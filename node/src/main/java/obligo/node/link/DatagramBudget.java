@@ -1,14 +1,14 @@
 package obligo.node.link;
 
 /**
- * What one lane may send as datagrams, and when it may try them again. They have no congestion
- * control of their own, so bulk and any sign of loss are left to TCP.
+ * What one datagram session may send as datagrams, and when it may try them again. They have no
+ * congestion control of their own, so bulk and any sign of loss are left to TCP.
  */
 final class DatagramBudget {
   /** About what TCP sends before it has heard anything. */
   static final int MAX_FRAME_BYTES = 16_000;
 
-  /** Larger frames gain little, so a lane does not leave TCP while it has them. */
+  /** Larger frames gain little, so a datagram session does not leave TCP while it has them. */
   private static final int SMALL_FRAME_BYTES = 4000;
 
   private static final int PERIOD_MS = 250;
@@ -47,7 +47,7 @@ final class DatagramBudget {
     framesSinceLoss++;
   }
 
-  /** The lane has fallen back on TCP, and has sent this much again. */
+  /** The datagram session has fallen back on TCP, and has sent this much again. */
   void fellBack(boolean lost, long repeatedBytes, long nowMs) {
     if (framesSinceLoss >= PROVEN_FRAMES) {
       doublings = 0;

@@ -7,7 +7,10 @@ import obligo.node.link.Datagram.Kind;
 import obligo.node.link.Frames.Frame;
 import org.jspecify.annotations.Nullable;
 
-/** The receiving half of a lane. It reads each datagram once and in order, and makes frames. */
+/**
+ * The receiving half of a datagram session. It reads each datagram once and in order, and makes
+ * frames.
+ */
 final class DatagramReceiver {
   private final Dtls dtls;
   private final Consumer<Frame> receiver;

@@ -42,7 +42,7 @@ final class DatagramSession {
   /** What is known of the way to the peer. */
   record Path(int maxDatagramBytes, int roundTripMs) {}
 
-  /** What a lane needs of its connection. */
+  /** What a datagram session needs of its connection. */
   interface Carrier {
     Path path();
 

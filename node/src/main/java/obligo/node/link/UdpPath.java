@@ -16,9 +16,9 @@ import obligo.node.link.Frames.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lane's socket and timer. Each lane has a socket of its own, on the port's number, so that the
- * kernel sorts out whose a datagram is and one peer cannot fill the buffer of another. Without a
- * socket, it is a path that loses everything.
+ * A datagram session's socket and timer. Each session has a socket of its own, on the port's
+ * number, so that the kernel sorts out whose a datagram is and one peer cannot fill the buffer of
+ * another. Without a socket, it is a path that loses everything.
  */
 final class UdpPath implements DatagramSession.Carrier {
   private final Links links;
@@ -64,7 +64,8 @@ final class UdpPath implements DatagramSession.Carrier {
       tend();
       return taken;
     } catch (RuntimeException failure) {
-      // The lane may have a hole that nothing will fill. The frame is lost with the connection.
+      // The datagram session may have a hole that nothing will fill. The frame is lost with the
+      // connection.
       connection.fail(failure);
       return true;
     }
@@ -150,7 +151,10 @@ final class UdpPath implements DatagramSession.Carrier {
       tend();
     }
 
-    /** Anybody can cause a socket's errors, and the lane notices what they mean by itself. */
+    /**
+     * Anybody can cause a socket's errors, and the datagram session notices what they mean by
+     * itself.
+     */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (!(cause instanceof IOException)) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Lanes on real sockets. */
+/** Datagram sessions on real sockets. */
 @Timeout(120)
 class DatagramsTest {
   private static final Address B = new Address(1, 0);

@@ -15,7 +15,8 @@ import javax.net.ssl.SSLException;
 import obligo.node.link.Frames.Frame;
 
 /**
- * Two lanes with real keys, in virtual time: a connection that is sure, and datagrams that are not.
+ * Two datagram sessions with real keys, in virtual time: a connection that is sure, and datagrams
+ * that are not.
  */
 final class VirtualSessions {
   static final int ONE_WAY_MS = 20;

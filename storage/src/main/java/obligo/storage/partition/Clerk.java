@@ -20,7 +20,7 @@ public interface Clerk {
 
   void load(byte[] state) throws IOException;
 
-  /** Tells {@code onRulebook} the register's rulebook after each change of state. */
+  /** Tells {@code onRulebook} the state machine's rulebook after each change of state. */
   static Clerk of(
       VerdictStateMachine stateMachine, EpochOffset offset, Consumer<Rulebook> onRulebook) {
     return new Clerk() {

@@ -25,12 +25,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the register, and archives the verdicts that it lets through. Blocks end, and snapshots are
- * taken, at places that depend on the log alone, so all replicas write the same chunks.
+ * Runs the state machine, and archives the verdicts that it lets through. Blocks end, and snapshots
+ * are taken, at places that depend on the log alone, so all replicas write the same chunks.
  *
  * <pre>
  * command  = header history leader's-checksum (length proposal)*
- * snapshot = header histories checksum length register
+ * snapshot = header histories checksum length state
  * </pre>
  */
 final class PartitionMachine implements Machine {

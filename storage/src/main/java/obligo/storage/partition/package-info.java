@@ -1,2 +1,4 @@
-/** A partition of the verdict log: commands go to its register, and verdicts to its archive. */
+/**
+ * A partition of the verdict log: commands go to its state machine, and verdicts to its archive.
+ */
 package obligo.storage.partition;

@@ -11,7 +11,7 @@ import obligo.backtest.VirtualMonitor;
  *
  * @param chargedNanos virtual time, by the participant's capacity
  * @param monitorNanos real time of its monitor's thread
- * @param stateMachineNanos real time of a hub's register
+ * @param stateMachineNanos real time of a hub's state machine
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares them.
 record CpuUsage(long[] chargedNanos, long[] monitorNanos, long[] stateMachineNanos) {

@@ -80,7 +80,7 @@ final class Loads {
   private String footer() {
     return String.format(
         Locale.ROOT,
-        "Traffic is in and out. A hub's figures include its register, and its events are its nodes'.%n"
+        "Traffic is in and out. A hub's figures include its state machine, and its events are its nodes'.%n"
             + "Every process also holds %.1f MiB of compiled rules.",
         scales.sharedBytes() / MIB);
   }

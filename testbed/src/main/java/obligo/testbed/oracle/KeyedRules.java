@@ -1,7 +1,7 @@
 package obligo.testbed.oracle;
 
 /**
- * Writes rules that a rendezvous can serve, and that notice a sighting too many or too few: they
+ * Writes rules that a rendezvous can serve, and that notice a match too many or too few: they
  * count, with several deadlines, and many of their keys repeat at several nodes.
  */
 final class KeyedRules {

@@ -19,8 +19,8 @@ import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one node's monitor would do to its docket in each epoch, worked out beforehand so that it
- * can be played back under a stopwatch. An answer takes one or two epochs from the node that is
+ * What one node's monitor would do to its pending set in each epoch, worked out beforehand so that
+ * it can be played back under a stopwatch. An answer takes one or two epochs from the node that is
  * asked most, and two or three from any other.
  */
 final class Script {
@@ -63,7 +63,7 @@ final class Script {
     pendingEpochs[epoch] = pending.declare(epoch, events.get(epoch));
   }
 
-  @SuppressWarnings("NullAway") // Only an epoch that has a page has instances.
+  @SuppressWarnings("NullAway") // Only an epoch that has a pending epoch has instances.
   void decide(PendingInstances pending, int epoch) {
     IntList due = met.get(epoch);
     for (int i = 0; i < due.size(); i += 3) {

@@ -5,11 +5,12 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
 /**
- * For each of some contexts, the chance that the next bit there is a one, learnt from the bits so
- * far. It learns fast at first and then settles. Integers only, so all replicas learn alike.
+ * For each of some contexts, the probability that the next bit is a one, learnt from the bits so
+ * far. It adapts fast at first and then more slowly. It uses only integers, so that all replicas
+ * learn the same.
  */
 public final class BitModel {
-  /** A chance is a number of 65,536ths. */
+  /** A probability is a number of 65,536ths. */
   static final int CHANCE_BITS = 16;
 
   private static final int MAX_COUNT = 255;
@@ -17,7 +18,7 @@ public final class BitModel {
   private static final int[] STEPS =
       IntStream.rangeClosed(0, MAX_COUNT).map(count -> 131_072 / (2 * count + 3)).toArray();
 
-  /** The chance less one half, in 24 bits, then how many bits it was learnt from, in 8. */
+  /** The probability less one half, in 24 bits, and then how many bits it was learnt from, in 8. */
   private final int[] states;
 
   public BitModel(int contexts) {

@@ -9,7 +9,7 @@ import obligo.model.BadInput;
  * code describes a part of a record for both the writer and the reader.
  */
 public final class Coder {
-  /** The contexts that the odds of a {@link #number} need. */
+  /** How many contexts the model of a {@link #number} needs. */
   public static final int NUMBER_CONTEXTS = 128;
 
   /** The bytes that are being worked on. Those before them change only by a carry. */
@@ -50,14 +50,14 @@ public final class Coder {
     return reading;
   }
 
-  public int bit(BitModel odds, int context, int bit) {
-    int coded = code(odds.chance(context), bit);
-    odds.learn(context, coded);
+  public int bit(BitModel model, int context, int bit) {
+    int coded = code(model.chance(context), bit);
+    model.learn(context, coded);
     return coded;
   }
 
-  public boolean flag(BitModel odds, int context, boolean flag) {
-    return bit(odds, context, flag ? 1 : 0) == 1;
+  public boolean flag(BitModel model, int context, boolean flag) {
+    return bit(model, context, flag ? 1 : 0) == 1;
   }
 
   /** The low bits of a value that nothing predicts. */
@@ -75,34 +75,34 @@ public final class Coder {
     return coded;
   }
 
-  /** One of the spread's symbols, in a single step. */
-  public int symbol(SymbolModel spread, int symbol) {
+  /** Codes one of a model's symbols, in a single step. */
+  public int symbol(SymbolModel model, int symbol) {
     long unit = range >>> SymbolModel.WHOLE_BITS;
     int coded = symbol;
     if (reading) {
-      coded = spread.symbolAt((int) atMost(spread.start(spread.symbols()) - 1, offset / unit));
+      coded = model.symbolAt((int) atMost(model.start(model.symbols()) - 1, offset / unit));
     }
-    narrow(unit * spread.start(coded), unit * (spread.start(coded + 1) - spread.start(coded)));
-    spread.learn(coded);
+    narrow(unit * model.start(coded), unit * (model.start(coded + 1) - model.start(coded)));
+    model.learn(coded);
     return coded;
   }
 
-  /** The same, for a spread whose symbols are in use only up to {@code max}. */
-  public int symbol(SymbolModel spread, int max, int symbol) {
-    return (int) atMost(max, symbol(spread, symbol));
+  /** The same, for a model whose symbols are in use only up to {@code max}. */
+  public int symbol(SymbolModel model, int max, int symbol) {
+    return (int) atMost(max, symbol(model, symbol));
   }
 
-  /** The contexts that the odds of a {@link #symbol} need. */
+  /** How many contexts the bit model of a {@link #symbol} needs. */
   public static int symbolContexts(int symbols) {
     return 1 << width(symbols);
   }
 
-  /** One of so many symbols, each with odds of its own, in the contexts from {@code base} on. */
-  public int symbol(BitModel odds, int base, int symbols, int symbol) {
+  /** Codes one of so many symbols bit by bit, in the contexts from {@code base} on. */
+  public int symbol(BitModel model, int base, int symbols, int symbol) {
     int width = width(symbols);
     int path = 1;
     for (int shift = width - 1; shift >= 0; shift--) {
-      path = path << 1 | bit(odds, base + path, symbol >>> shift & 1);
+      path = path << 1 | bit(model, base + path, symbol >>> shift & 1);
     }
     return (int) atMost(symbols - 1, path - (1 << width));
   }
@@ -112,25 +112,25 @@ public final class Coder {
    *
    * @param kind which run of {@link #NUMBER_CONTEXTS} contexts to use
    */
-  public long number(BitModel odds, int kind, long value) {
+  public long number(BitModel model, int kind, long value) {
     int base = kind * NUMBER_CONTEXTS;
     int wanted = Long.SIZE - Long.numberOfLeadingZeros(value);
     int length = 0;
-    while (length < Long.SIZE && flag(odds, base + length, length < wanted)) {
+    while (length < Long.SIZE && flag(model, base + length, length < wanted)) {
       length++;
     }
     long coded = Math.min(length, 1);
     int left = length - 1;
     for (; left > 0 && coded < 4; left--) {
       int context = base + Long.SIZE + 4 * Math.min(length, 15) + (int) coded;
-      coded = coded << 1 | bit(odds, context, (int) (value >>> (left - 1)) & 1);
+      coded = coded << 1 | bit(model, context, (int) (value >>> (left - 1)) & 1);
     }
     return left > 0 ? coded << left | raw(left, value) : coded;
   }
 
   /** A {@link #number} from 0 to {@code max}. */
-  public long number(BitModel odds, int kind, long max, long value) {
-    return atMost(max, number(odds, kind, value));
+  public long number(BitModel model, int kind, long max, long value) {
+    return atMost(max, number(model, kind, value));
   }
 
   /** Ends a record that is being written, with the shortest fraction that lies in the range. */

@@ -8,7 +8,10 @@ import java.util.function.UnaryOperator;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
-/** The values that were coded last, latest first, so that one that comes again is only named. */
+/**
+ * A move-to-front list of the values that were coded last, so that one that recurs is coded by its
+ * rank.
+ */
 public final class RecentValues<T> {
   private static final int CAPACITY = 128;
 

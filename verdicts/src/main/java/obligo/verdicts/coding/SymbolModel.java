@@ -5,10 +5,10 @@ import obligo.formats.ByteWriter;
 import obligo.model.Prefetch;
 
 /**
- * How often each of some symbols comes, so that one is coded in a single step, where {@link
- * BitModel} would take a step for each of its bits. Each has a share of {@link #WHOLE}. The shares
- * follow the counts only now and then, and ever more seldom. Integers only, so all replicas learn
- * alike.
+ * The frequencies of some symbols, so that one is coded in a single step, where a {@link BitModel}
+ * would take a step for each of its bits. Each symbol has a share of {@link #WHOLE}. The shares are
+ * recomputed from the counts at growing intervals. It uses only integers, so that all replicas
+ * learn the same.
  */
 public final class SymbolModel {
   static final int WHOLE_BITS = 24;
@@ -48,7 +48,7 @@ public final class SymbolModel {
     return counts.length;
   }
 
-  /** For so many symbols. */
+  /** Loads it into the processor's cache, if so many symbols make that worthwhile. */
   public void prefetch(int coming) {
     Prefetch.table(counts, coming);
     Prefetch.table(starts, coming);

@@ -6,11 +6,11 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 
 /**
- * A page's open entries as bytes. The closed ones leave only their count, so that the others keep
- * their numbers. Pages with the same open instances have the same bytes.
+ * The open entries of an {@link EpochInstances}, as bytes. Closed entries leave only their count,
+ * so that the others keep their numbers. Equal sets of open instances give equal bytes.
  *
  * <pre>
- * fold  = size instances entry...
+ * epoch = size instances entry...
  * entry = entries-skipped [instances-skipped] index-step count (2 * rule-step + is-open)...
  * </pre>
  */
@@ -52,7 +52,7 @@ final class CompactedEpoch {
     return compacted;
   }
 
-  /** Reads and checks the page of a version with this many rules. */
+  /** Reads and checks one, under a version with this many rules. */
   static CompactedEpoch read(ByteReader in, int ruleCount) {
     CompactedEpoch compacted = new CompactedEpoch(in.readBytes());
     compacted.forEach(
@@ -65,7 +65,7 @@ final class CompactedEpoch {
           compacted.openInstances += open;
         });
     if (compacted.openEntries == 0) {
-      throw in.bad("a page is closed");
+      throw in.bad("an epoch has no open instance");
     }
     return compacted;
   }
@@ -83,7 +83,7 @@ final class CompactedEpoch {
   }
 
   /** A closed entry comes back with no rules, and with the index of the entry before it. */
-  Entries unfold() {
+  Entries expand() {
     int[] indices = new int[size];
     int[] firstRule = new int[size + 1];
     int[] firstInstance = new int[size + 1];
@@ -146,7 +146,7 @@ final class CompactedEpoch {
       int[] slots = readSlots(in);
       int left = instances - instance - slots.length;
       if (left < 0 || (left > 0 && entry == size - 1)) {
-        throw in.bad("a page has other instances than it says");
+        throw in.bad("an epoch has other instances than it says");
       }
       visitor.accept(entry, instance, index, slots);
       instance += slots.length;

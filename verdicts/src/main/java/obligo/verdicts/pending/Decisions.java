@@ -8,14 +8,17 @@ import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import org.jspecify.annotations.Nullable;
 
-/** The verdicts that one record brings for one page. Each is met unless it is a failure. */
+/**
+ * The verdicts that one record brings for the instances of one epoch. Each is met unless it is
+ * listed as a failure.
+ */
 public final class Decisions {
   /** A verdict of broken or undecided. */
   public record Failure(int instance, Verdict verdict, @Nullable Evidence evidence) {}
 
   public final EpochInstances epochInstances;
 
-  /** A bit for each instance of the page. */
+  /** A bit for each instance of the epoch. */
   public final long[] decided;
 
   /** The entries that have a decided instance. */
@@ -55,7 +58,7 @@ public final class Decisions {
     return true;
   }
 
-  /** Gives out every verdict, in the order of the page. */
+  /** Gives the sink every verdict, in the order of the instances. */
   void announce(int node, VerdictSink sink) {
     long epoch = epochInstances.epoch();
     Entries all = epochInstances.entries();

@@ -1,13 +1,13 @@
 package obligo.verdicts.pending;
 
 /**
- * A page's entries in the form that is worked on, at 16 bytes each and 4 for each rule.
+ * The entries of an {@link EpochInstances} when it is not compacted. They take 16 bytes each, and 4
+ * for each rule.
  *
- * @param rules those of each entry in turn. Shared lists would be smaller, but lie all over the
- *     heap
- * @param firstRule where each entry's rules begin, and then where the last's end
- * @param firstInstance the instances are numbered through the page. This is each entry's first,
- *     then their count
+ * @param rules those of each entry in turn. Shared lists would be smaller, but would be scattered
+ *     over the heap
+ * @param firstRule where each entry's rules begin, and then where the last one's end
+ * @param firstInstance the number of each entry's first instance, and then the number of instances
  * @param open a bit for each instance
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared, and must not be copied.
@@ -17,7 +17,7 @@ public record Entries(
     int[] firstRule,
     int[] firstInstance,
     long[] open,
-    long[] outlooks) {
+    long[] summaries) {
   int size() {
     return indices.length;
   }

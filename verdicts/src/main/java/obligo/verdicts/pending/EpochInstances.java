@@ -8,10 +8,11 @@ import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One owner's instances of one epoch. An <b>entry</b> is a triggering event with at least one rule,
- * and a <b>slot</b> is a place among those rules. A hub's page has one entry, with no index.
+ * One owner's instances of one epoch, which is called a <b>pending epoch</b> while any is open. An
+ * <b>entry</b> is a triggering event with at least one rule, and a <b>slot</b> is a place among
+ * those rules. At a hub there is one entry, with no index.
  *
- * <p>A page that stays open for long, as when a node is away, is kept as a {@link CompactedEpoch}
+ * <p>One that stays open for long, as when a node is away, is kept as a {@link CompactedEpoch}
  * until it is next used. Otherwise one open entry would hold the memory of all the closed ones.
  */
 public final class EpochInstances {
@@ -19,7 +20,7 @@ public final class EpochInstances {
 
   static final int MAX_INSTANCES = 1 << 30;
 
-  /** Most pages are closed by this age. */
+  /** By this age, most epochs have no open instance left. */
   private static final int COMPACT_AFTER_EPOCHS = 64;
 
   private static final long NOT_SET = -1;
@@ -30,7 +31,7 @@ public final class EpochInstances {
   private @Nullable CompactedEpoch compacted;
   private int openEntries;
 
-  /** Doubles whenever it is unfolded, so that a page in use is not folded over and over. */
+  /** Doubles whenever it is expanded, so that one in use is not compacted over and over. */
   private long compactAfterEpochs = COMPACT_AFTER_EPOCHS;
 
   private long compactAt = NOT_SET;
@@ -104,7 +105,7 @@ public final class EpochInstances {
     return Bits.read(open(), firstInstance(entry) + from, firstInstance(entry + 1));
   }
 
-  /** Reads what a turn of this entry will: see {@link obligo.model.Prefetch}. */
+  /** Loads this entry into the processor's cache: see {@link obligo.model.Prefetch}. */
   public long prefetch(int entry) {
     Entries all = entries();
     return all.open()[all.firstInstance()[entry] >>> 6]
@@ -146,10 +147,12 @@ public final class EpochInstances {
     return entries().open();
   }
 
-  /** What the {@link DecisionCodec} remembers of each entry can always be worked out anew. */
-  public void forgetOutlooks() {
+  /**
+   * Drops the summaries that the decision codec keeps for each entry. It can always recompute them.
+   */
+  public void forgetSummaries() {
     if (entries != null) {
-      Arrays.fill(entries.outlooks(), 0);
+      Arrays.fill(entries.summaries(), 0);
     }
   }
 
@@ -165,7 +168,9 @@ public final class EpochInstances {
     return compacted != null ? compacted : CompactedEpoch.of(entries());
   }
 
-  /** Says that the docket has come to this epoch. The next record needs the entries just closed. */
+  /**
+   * Compacts it if it is old enough by this epoch, unless the next record needs its closed entries.
+   */
   void compactIfDue(long epoch) {
     if (compactAt == NOT_SET) {
       compactAt = epoch + compactAfterEpochs;
@@ -176,11 +181,11 @@ public final class EpochInstances {
   }
 
   public Entries entries() {
-    return entries != null ? entries : unfold();
+    return entries != null ? entries : expand();
   }
 
-  private Entries unfold() {
-    entries = Objects.requireNonNull(compacted).unfold();
+  private Entries expand() {
+    entries = Objects.requireNonNull(compacted).expand();
     compacted = null;
     compactAt = NOT_SET;
     compactAfterEpochs *= 2;
@@ -205,7 +210,7 @@ public final class EpochInstances {
     return true;
   }
 
-  /** Gathers the entries of a page, by ascending index. */
+  /** Collects the entries of an epoch, by ascending index. */
   public static final class Builder {
     /** Room for more rules than this is given back after use. */
     private static final int KEPT_ROOM = 1 << 14;

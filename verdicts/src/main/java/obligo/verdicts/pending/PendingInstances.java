@@ -25,8 +25,8 @@ import obligo.verdicts.triggers.Triggers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One owner's open instances. The owner declares and decides them here, and the register follows on
- * its own copy, one {@link Report} at a time.
+ * One owner's open instances: its <b>pending set</b>. The owner declares and decides them here, and
+ * the log's state machine follows on its own copy, one {@link Report} at a time.
  */
 public final class PendingInstances {
   private static final int EPOCHS_BETWEEN_COMPACTIONS = 32;
@@ -36,7 +36,7 @@ public final class PendingInstances {
   private final int owner;
   private final Int2ObjectMap<Triggers> triggersByVersion = new Int2ObjectArrayMap<>();
 
-  /** A skip list, so that a caller may decide pages while it goes through them. */
+  /** A skip list, so that a caller may close epochs while it iterates over them. */
   private final NavigableMap<Long, EpochInstances> pendingEpochs = new ConcurrentSkipListMap<>();
 
   private final UnreportedChanges changes = new UnreportedChanges();
@@ -83,7 +83,7 @@ public final class PendingInstances {
     IntList floors = new IntArrayList(places.length + classIds.length);
     for (int i = 0; i < places.length; i++) {
       int type = events.get(places[i]).type();
-      int count = triggers.find(type, classIds, i * triggers.mostAxes());
+      int count = triggers.find(type, classIds, i * triggers.mostDimensions());
       if (count > 0) {
         nextEpochInstances.add(places[i], triggers.found(), 0, count);
         floors.add(type);
@@ -134,12 +134,14 @@ public final class PendingInstances {
         epochInstances.rules(entry), triggersAt(epochInstances.epoch()).rulesOf(event));
   }
 
-  /** The page from {@link #declare} or {@link #declareGlobal}, while it is open. */
+  /**
+   * What {@link #declare} or {@link #declareGlobal} returned for an epoch, while any of it is open.
+   */
   public @Nullable EpochInstances epochInstances(long epoch) {
     return pendingEpochs.get(epoch);
   }
 
-  /** A view of the open pages, oldest first. They may be decided while it is gone through. */
+  /** A view of the pending epochs, oldest first. They may be decided during iteration. */
   public Collection<EpochInstances> pendingEpochs() {
     return Collections.unmodifiableCollection(pendingEpochs.values());
   }
@@ -215,7 +217,7 @@ public final class PendingInstances {
     return rulebook;
   }
 
-  /** Takes a longer book. Nothing that its new versions govern may have been declared. */
+  /** Takes a rulebook with more versions. No epoch under those may have been declared yet. */
   public void learn(Rulebook longer) {
     rulebook = longer;
   }
@@ -239,14 +241,14 @@ public final class PendingInstances {
     return triggers;
   }
 
-  /** The entry of a hub's page with this key, if it has any rules. */
+  /** The single entry of a hub for this key, if it has any rules. */
   public EpochInstances.Builder global(long key) {
     Triggers triggers = triggersAt(epochOf(key));
     int[] rules = key < 0 ? triggers.onStart() : triggers.onEpoch();
     return new EpochInstances.Builder().add(VerdictSink.NONE, rules, 0, rules.length);
   }
 
-  /** Takes over what a saved docket or a report has declared. */
+  /** Takes over what a saved pending set or a report has declared. */
   void adopt(long newNext, int newStarted, List<EpochInstances> newEpochs) {
     next = newNext;
     started = newStarted;
@@ -317,7 +319,7 @@ public final class PendingInstances {
 
   private void compactOldEpochs() {
     if (next >= nextCompaction) {
-      // Each folding visits every page, so with very many it must come less often.
+      // Each compaction visits every pending epoch, so with very many it must come less often.
       nextCompaction =
           next
               + Math.max(

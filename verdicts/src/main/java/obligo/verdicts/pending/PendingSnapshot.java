@@ -7,11 +7,11 @@ import obligo.formats.ByteWriter;
 import obligo.model.Epochs;
 
 /**
- * A whole docket as bytes, for a new monitor or a snapshot. Equal dockets give equal bytes, so a
- * transfer that one leader began can be finished by the next.
+ * A whole pending set as bytes, for a new monitor or a snapshot of the log. Equal sets give equal
+ * bytes, so a transfer that one leader began can be finished by the next.
  *
  * <pre>
- * docket = next started count (key length {@link CompactedEpoch fold})...
+ * snapshot = next started count (key length {@link CompactedEpoch epoch})...
  * </pre>
  */
 public final class PendingSnapshot {
@@ -27,7 +27,7 @@ public final class PendingSnapshot {
     }
   }
 
-  /** Fills a new docket. */
+  /** Reads a snapshot into a pending set that is still empty. */
   public static void read(ByteReader in, PendingInstances pending) {
     long next = in.readAtMost(Epochs.FOREVER);
     int started = (int) in.readAtMost(pending.rulebook().version());

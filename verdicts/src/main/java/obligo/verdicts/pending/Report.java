@@ -5,12 +5,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one record says: the changes to an owner's docket since the record before.
+ * What one record says: the changes to an owner's pending set since the record before.
  *
  * @param next the first epoch that is still not declared
  * @param started how many versions have had their rules of {@code on start} declared, by now
- * @param declared new pages, by ascending key
- * @param decided by ascending key, for old pages and new ones
+ * @param declared new pending epochs, by ascending key
+ * @param decided by ascending key, for old pending epochs and new ones
  */
 public record Report(
     long next,
@@ -20,10 +20,10 @@ public record Report(
     byte @Nullable [] checkpoint) {
 
   /**
-   * A new page.
+   * A new pending epoch.
    *
-   * @param classIds for each entry of a node's page, the event's type and then its cell on each
-   *     axis
+   * @param classIds for each entry of a node, the event's type and then its predicate class in each
+   *     dimension
    */
   public record Declaration(EpochInstances epochInstances, IntList classIds) {}
 }

@@ -5,9 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What an owner has done to its docket since its last record. */
+/** What an owner has done to its pending set since its last record. */
 public final class UnreportedChanges {
-  /** A report takes no more pages once it has this many entries and failures. */
+  /** A report takes no more epochs once it has this many entries and failures. */
   private static final int REPORT_WEIGHT = 1 << 16;
 
   private final List<Report.Declaration> declared = new ArrayList<>();
@@ -41,7 +41,9 @@ public final class UnreportedChanges {
     return decisions;
   }
 
-  /** Takes all the news, as one report unless that would keep the register busy for long. */
+  /**
+   * Takes all the changes, as one report unless that would keep the state machine busy for long.
+   */
   public List<Report> cut(long next, int started) {
     declared.sort(Comparator.comparingLong(declaration -> declaration.epochInstances().key()));
     decided.sort(Comparator.comparingLong(decisions -> decisions.epochInstances.key()));

@@ -1,5 +1,6 @@
 /**
- * One owner's open instances, a {@code EpochInstances} for each epoch. The owner and its register
- * each keep one, and a {@code Report} takes the changes from the first to the second.
+ * One owner's open instances, as an {@code EpochInstances} for each epoch. The owner and the log's
+ * state machine each keep a copy, and a {@code Report} takes the changes from the first to the
+ * second.
  */
 package obligo.verdicts.pending;

@@ -17,13 +17,14 @@ import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.triggers.RulePrior;
 
 /**
- * Which instances of a page a record decides. Both ends know which are open and the {@link
- * RulePrior} of each, so a bit is spent only on a surprise: when an awaited answer came, and how
- * far the answers about deadlines have got. The same code writes and reads.
+ * Codes which instances of an epoch a record decides. Both ends know which are open and the {@link
+ * RulePrior} of each, so bits are spent only on what cannot be predicted: when an awaited event
+ * came, and how far the watermarks have got. The same code writes and reads.
  *
- * <p>An entry's <b>outlook</b> sums up its open instances: the least packed habit, then a bit for
- * each kind of habit among them. Zero stands for one that has not been worked out. Its <b>phase</b>
- * follows from that and the page's age, and is 0 while nothing should happen to the entry.
+ * <p>An entry's <b>summary</b> describes its open instances: the lowest packed prior among them,
+ * and then a bit for each kind of prior. Zero means that it has not been computed. An entry's
+ * <b>phase</b> follows from its summary and its age, and is 0 while no verdict is expected. An
+ * entry is <b>touched</b> if the record decides any of its instances.
  */
 final class DecisionCodec {
   /** No deadline has come, but an event may decide some of it. */
@@ -39,7 +40,7 @@ final class DecisionCodec {
 
   private static final long CLOSED = -1;
 
-  /** A page with fewer touched entries than one in this many lists them, to save time. */
+  /** If fewer than one entry in this many is touched, they are listed, which is faster. */
   private static final int SPARSE = 256;
 
   private static final int AGES = 32;
@@ -62,7 +63,10 @@ final class DecisionCodec {
   private final BitModel usual = new BitModel(PATTERNS);
   private final PatternPredictor predictor = new PatternPredictor(PATTERNS);
 
-  /** How entries have fared in this record, for each situation: answers lag alike on all pages. */
+  /**
+   * For each situation, whether the last entries were touched. Answers are equally late in all
+   * epochs of a record.
+   */
   private final byte[] history = new byte[SITUATIONS];
 
   /** Touched entries whose slots are yet to be coded. */
@@ -89,7 +93,7 @@ final class DecisionCodec {
   /**
    * Writes the decisions, or reads them into empty ones.
    *
-   * @param epochs how many epochs after the page's own have been declared
+   * @param epochs how many epochs after theirs have been declared
    */
   void code(Coder coder, Decisions decisions, int[] priors, long epochs) {
     var pass =
@@ -102,13 +106,13 @@ final class DecisionCodec {
     }
   }
 
-  /** The coding of one page. */
+  /** The coding of one epoch's decisions. */
   private final class Pass {
     private final Coder coder;
     private final EpochInstances epochInstances;
     private final BitSet touched;
     private final int[] priors;
-    private final long[] outlooks;
+    private final long[] summaries;
     private final int[] rules;
     private final int[] firstRule;
     private final int[] firstInstance;
@@ -116,7 +120,7 @@ final class DecisionCodec {
     private final long[] decided;
     private final int age;
 
-    // The outlook that is being worked out.
+    // The summary that is being computed.
     private int least;
     private int kinds;
 
@@ -127,7 +131,7 @@ final class DecisionCodec {
       epochInstances = decisions.epochInstances;
       touched = decisions.touched;
       Entries all = epochInstances.entries();
-      outlooks = all.outlooks();
+      summaries = all.summaries();
       rules = all.rules();
       firstRule = all.firstRule();
       firstInstance = all.firstInstance();
@@ -142,7 +146,7 @@ final class DecisionCodec {
         int skipped = coder.reading() ? 0 : touched.nextSetBit(from) - from;
         int entry =
             from + (int) coder.number(numbers, 1, epochInstances.size() - from - 1, skipped);
-        if (outlook(entry) == CLOSED) {
+        if (summary(entry) == CLOSED) {
           throw new BadInput("it decides an entry that is closed");
         }
         slots(entry);
@@ -155,12 +159,12 @@ final class DecisionCodec {
      * slots of those that are touched.
      */
     void sweep() {
-      Prefetch.table(outlooks, outlooks.length);
-      Prefetch.table(firstRule, outlooks.length);
-      Prefetch.table(stillOpen, outlooks.length);
+      Prefetch.table(summaries, summaries.length);
+      Prefetch.table(firstRule, summaries.length);
+      Prefetch.table(stillOpen, summaries.length);
       int stirring = stirringPhases();
       int count = 0;
-      for (int from = 0; from < outlooks.length; from += Long.SIZE) {
+      for (int from = 0; from < summaries.length; from += Long.SIZE) {
         for (long left = entriesIn(stirring, from); left != 0; left &= left - 1) {
           found[count] = from + Long.numberOfTrailingZeros(left);
           count += isTouched(found[count]);
@@ -187,15 +191,15 @@ final class DecisionCodec {
     /** A bit for each of 64 entries, set if it is open and in one of these phases. */
     private long entriesIn(int wantedPhases, int from) {
       long bits = 0;
-      for (int entry = Math.min(from + Long.SIZE, outlooks.length) - 1; entry >= from; entry--) {
-        long outlook = outlook(entry);
-        bits = bits << 1 | (wantedPhases >> phase(outlook) & ~outlook >>> 63);
+      for (int entry = Math.min(from + Long.SIZE, summaries.length) - 1; entry >= from; entry--) {
+        long summary = summary(entry);
+        bits = bits << 1 | (wantedPhases >> phase(summary) & ~summary >>> 63);
       }
       return bits;
     }
 
     private int isTouched(int entry) {
-      int situation = situation(outlooks[entry]);
+      int situation = situation(summaries[entry]);
       int past = history[situation];
       int bit = coder.bit(entries, situation * HISTORIES + past, touched.get(entry) ? 1 : 0);
       history[situation] = (byte) (((past << 1 | bit) & 7) | ((past + 12) >> 1 & 8));
@@ -205,7 +209,7 @@ final class DecisionCodec {
     private int stirringPhases() {
       int wanted = 0;
       for (int entry = touched.nextSetBit(0); entry >= 0; entry = touched.nextSetBit(entry + 1)) {
-        wanted |= 1 << phase(outlook(entry));
+        wanted |= 1 << phase(summary(entry));
       }
       int stirring = 0;
       for (int phase = 0; phase < PHASES; phase++) {
@@ -219,23 +223,24 @@ final class DecisionCodec {
     private void slots(int entry) {
       int first = firstInstance[entry];
       int end = firstInstance[entry + 1];
-      beginOutlook();
+      beginSummary();
       for (int from = first; from < end; from += 64) {
         long given = Bits.read(decided, from, end);
         long open = Bits.read(stillOpen, from, end) | given;
         Bits.set(
-            decided, from, slots(outlooks[entry], firstRule[entry] + from - first, open, given));
+            decided, from, slots(summaries[entry], firstRule[entry] + from - first, open, given));
       }
       touched.set(entry);
-      outlooks[entry] = endOutlook();
+      summaries[entry] = endSummary();
     }
 
     /**
-     * Up to 64 slots. Those that wait for a remote deadline that has come take a bit each. The
-     * others are <b>early</b>, and one bit says that they go as is the custom for their kinds.
+     * Codes up to 64 slots. Those whose deadline at another node has come take a bit each. The
+     * others are <b>early</b>, and one bit says that they are decided as the {@link
+     * PatternPredictor} expects.
      */
-    private long slots(long outlook, int from, long open, long given) {
-      int pattern = patternOf(outlook);
+    private long slots(long summary, int from, long open, long given) {
+      int pattern = patternOf(summary);
       int custom = predictor.decidedKinds(pattern);
       long due = 0;
       long customary = 0;
@@ -254,22 +259,22 @@ final class DecisionCodec {
         kindsLeft |= (1 - goes) << kind;
       }
       if (due != open && !coder.flag(usual, pattern, (given & ~due) == customary)) {
-        long coded = oneByOne(outlook, from, open, given, false);
+        long coded = oneByOne(summary, from, open, given, false);
         predictor.broken(pattern, kindsOf(from, coded & ~due));
-        addToOutlook(from, open & ~coded);
+        addToSummary(from, open & ~coded);
         return coded;
       }
       predictor.kept(pattern);
       least = leastLeft;
       kinds = kindsLeft;
-      long coded = due == 0 ? 0 : oneByOne(outlook, from, due, given, customary != 0);
-      addToOutlook(from, due & ~coded);
+      long coded = due == 0 ? 0 : oneByOne(summary, from, due, given, customary != 0);
+      addToSummary(from, due & ~coded);
       return customary | coded;
     }
 
-    private int patternOf(long outlook) {
-      int situation = Math.min(age, 2) * PHASES + phase(outlook);
-      return HashCommon.murmurHash3(situation << RulePrior.KINDS | (char) outlook) & (PATTERNS - 1);
+    private int patternOf(long summary) {
+      int situation = Math.min(age, 2) * PHASES + phase(summary);
+      return HashCommon.murmurHash3(situation << RulePrior.KINDS | (char) summary) & (PATTERNS - 1);
     }
 
     private int kindsOf(int from, long slots) {
@@ -281,7 +286,7 @@ final class DecisionCodec {
       return seen;
     }
 
-    private long oneByOne(long outlook, int from, long open, long given, boolean anyDecided) {
+    private long oneByOne(long summary, int from, long open, long given, boolean anyDecided) {
       var hints = new Hints(anyDecided);
       long coded = 0;
       for (; open != 0; open &= open - 1) {
@@ -291,8 +296,8 @@ final class DecisionCodec {
         int deadline = prior >> RulePrior.KIND_BITS;
         int timing = deadline > age ? Math.min(age, 2) : 3 + Math.min(age - deadline, 4);
         int hint = hints.about(kind, deadline, deadline <= age);
-        int context = ((kind * TIMINGS + timing) * HINTS + hint) * PHASES + phase(outlook);
-        context = context * 4 + hints.anyDecided * 2 + (deadline == deadline(outlook) ? 1 : 0);
+        int context = ((kind * TIMINGS + timing) * HINTS + hint) * PHASES + phase(summary);
+        context = context * 4 + hints.anyDecided * 2 + (deadline == deadline(summary) ? 1 : 0);
         int bit = coder.bit(slots, context, (int) (given >>> place) & 1);
         hints.learn(kind, deadline, deadline <= age, bit);
         coded |= (long) bit << place;
@@ -300,31 +305,34 @@ final class DecisionCodec {
       return coded;
     }
 
-    private long outlook(int entry) {
-      if (outlooks[entry] == 0) {
-        survey(entry);
+    private long summary(int entry) {
+      if (summaries[entry] == 0) {
+        summarise(entry);
       }
-      return outlooks[entry];
+      return summaries[entry];
     }
 
-    /** Of what was open before this record: the writer has already closed what it decides. */
-    private void survey(int entry) {
+    /**
+     * Summarises what was open before this record, since the writer has already closed what it
+     * decides.
+     */
+    private void summarise(int entry) {
       int first = firstInstance[entry];
       int end = firstInstance[entry + 1];
-      beginOutlook();
+      beginSummary();
       for (int from = first; from < end; from += 64) {
         long open = Bits.read(stillOpen, from, end) | Bits.read(decided, from, end);
-        addToOutlook(firstRule[entry] + from - first, open);
+        addToSummary(firstRule[entry] + from - first, open);
       }
-      outlooks[entry] = endOutlook();
+      summaries[entry] = endSummary();
     }
 
-    private void beginOutlook() {
+    private void beginSummary() {
       least = Integer.MAX_VALUE;
       kinds = 0;
     }
 
-    private void addToOutlook(int from, long slots) {
+    private void addToSummary(int from, long slots) {
       for (; slots != 0; slots &= slots - 1) {
         int prior = priors[rules[from + Long.numberOfTrailingZeros(slots)]];
         least = Math.min(least, prior);
@@ -332,24 +340,24 @@ final class DecisionCodec {
       }
     }
 
-    private long endOutlook() {
+    private long endSummary() {
       return kinds == 0 ? CLOSED : (long) least << RulePrior.KINDS | kinds;
     }
 
-    private int phase(long outlook) {
-      return (~(age - deadline(outlook)) >> 31 & DUE)
-          | Math.min((int) outlook & AWAITING_KINDS, AWAITING);
+    private int phase(long summary) {
+      return (~(age - deadline(summary)) >> 31 & DUE)
+          | Math.min((int) summary & AWAITING_KINDS, AWAITING);
     }
 
-    private int situation(long outlook) {
-      int deadline = deadline(outlook);
-      int remote = ((int) (outlook >> RulePrior.KINDS) & RulePrior.REMOTE) / RulePrior.REMOTE;
+    private int situation(long summary) {
+      int deadline = deadline(summary);
+      int remote = ((int) (summary >> RulePrior.KINDS) & RulePrior.REMOTE) / RulePrior.REMOTE;
       int epochs = deadline <= age ? age - deadline : age;
-      return (phase(outlook) * 2 + remote) * AGES + Math.min(epochs, AGES - 1);
+      return (phase(summary) * 2 + remote) * AGES + Math.min(epochs, AGES - 1);
     }
 
-    private static int deadline(long outlook) {
-      return (int) (outlook >> (RulePrior.KINDS + RulePrior.KIND_BITS));
+    private static int deadline(long summary) {
+      return (int) (summary >> (RulePrior.KINDS + RulePrior.KIND_BITS));
     }
   }
 

@@ -14,9 +14,10 @@ import obligo.verdicts.triggers.PredicateClasses;
 import obligo.verdicts.triggers.Triggers;
 
 /**
- * The entries of a node's new pages, under one version. An entry is its event's index and its list
- * of rules. A list that has come before is named by its number in a dictionary. Any other travels
- * as the event's type and cells: the reader has the same triggers, and looks the rules up.
+ * Codes the entries of a node's new epochs, under one version of the rules. An entry is its event's
+ * index and its list of rules. A list that has come before is named by its number in a dictionary.
+ * Any other is sent as the event's type and predicate classes, from which the reader looks up the
+ * same rules.
  */
 public final class EntryCodec {
   private static final int SIZE = 0;
@@ -33,7 +34,7 @@ public final class EntryCodec {
   private final RuleListDictionary dictionary = new RuleListDictionary();
   private final BitModel types;
 
-  /** For each type and axis. */
+  /** For each type and dimension. */
   private final SymbolModel[][] symbolModels;
 
   private final int[][] classCounts;
@@ -142,10 +143,10 @@ public final class EntryCodec {
     return upTo(coder, skips, SKIPPED, Integer.MAX_VALUE - 2L - lastIndex, skipped);
   }
 
-  /** The spread's last symbol stands for all values from there on, which a number tells apart. */
-  private int upTo(Coder coder, SymbolModel spread, int kind, long max, int value) {
-    int last = spread.symbols() - 1;
-    int symbol = coder.symbol(spread, Math.min(value, last));
+  /** The model's last symbol stands for all values from there on, and is followed by a number. */
+  private int upTo(Coder coder, SymbolModel model, int kind, long max, int value) {
+    int last = model.symbols() - 1;
+    int symbol = coder.symbol(model, Math.min(value, last));
     if (symbol > max) {
       throw new BadInput("it has more events than an epoch can");
     }

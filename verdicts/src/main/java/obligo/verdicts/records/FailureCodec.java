@@ -26,16 +26,16 @@ import obligo.verdicts.pending.Decisions.Failure;
 import obligo.verdicts.pending.EpochInstances;
 
 /**
- * The verdicts of a page that are not met, with their evidence. An event that fails several rules
- * travels once. A reason is split into its wording, which comes again, and its numbers. The same
- * code writes and reads; a reader passes blanks.
+ * Codes the verdicts that are not met, with their evidence. An event that fails several rules is
+ * sent once. A reason is split into its words, which recur, and its numbers. The same code writes
+ * and reads, and a reader passes placeholders for the values.
  */
 final class FailureCodec {
   private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]{0,14}");
   private static final int MAX_LENGTH = 1 << 24;
   private static final Evidence BLANK = new Evidence(null, "");
 
-  /** The fields of events, and the numbers of reasons, share this many sets of odds each. */
+  /** The fields of events, and the numbers of reasons, share this many bit models each. */
   private static final int PLACES = 16;
 
   private enum Flag {
@@ -86,7 +86,7 @@ final class FailureCodec {
     this.nodes = nodes;
   }
 
-  /** The schema is that of the page's version. */
+  /** The schema is that of the version in force in the decisions' epoch. */
   void code(Coder coder, Decisions decisions, Schema schema) {
     EpochInstances epochInstances = decisions.epochInstances;
     List<Failure> failures = decisions.failures;
@@ -197,7 +197,10 @@ final class FailureCodec {
     return pieces;
   }
 
-  /** ASCII is learnt. Its last letter stands for any other, which then follows in full. */
+  /**
+   * ASCII characters have learnt probabilities. The last one is an escape, after which any other
+   * character follows in full.
+   */
   private String text(Coder coder, String given) {
     int length = count(coder, Count.LENGTH, MAX_LENGTH, given.length());
     var text = new StringBuilder();

@@ -5,8 +5,8 @@ import obligo.formats.ByteWriter;
 import obligo.verdicts.triggers.RulePrior;
 
 /**
- * For each of some patterns, the {@linkplain RulePrior kinds} of instance that a record usually
- * decides. A custom outlasts a few exceptions, and then gives way to the last of them.
+ * Predicts which {@linkplain RulePrior kinds} of instance a record decides, for each pattern of
+ * open ones: the same as last time. A few misses in a row replace the prediction.
  */
 final class PatternPredictor {
   private static final int MOST_TRUST = 3;

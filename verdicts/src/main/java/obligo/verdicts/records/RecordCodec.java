@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the reports of one lease into records, or back. All of a record goes through one {@link
- * Coder}, whose odds carry on from record to record, so each must be read once and in order.
+ * Coder}, whose probabilities carry on from record to record, so each must be read once and in
+ * order.
  *
  * <pre>
  * record   = epochs-declared started version count declared... count decided... checkpoint check
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * The check is a hash of what the record means, not of its bytes: it shows if the two ends should
- * ever disagree about the odds or the rules.
+ * ever disagree about the probabilities or the rules.
  */
 public final class RecordCodec {
   private static final int CHECK_BITS = 16;
@@ -75,8 +76,8 @@ public final class RecordCodec {
   public RecordCodec(PendingInstances pending) {
     this.pending = pending;
     next = pending.next();
-    // A record that was refused may have left outlooks that never came true.
-    pending.pendingEpochs().forEach(EpochInstances::forgetOutlooks);
+    // A record that was refused may have left summaries of a state that was never reached.
+    pending.pendingEpochs().forEach(EpochInstances::forgetSummaries);
     entryCodec = new EntryCodec(pending.triggersAt(next));
     failureCodec = new FailureCodec(pending.rulebook().firstSchema(), pending.nodes());
   }
@@ -105,7 +106,7 @@ public final class RecordCodec {
   }
 
   /**
-   * Reads a record without changing the docket.
+   * Reads a record without changing the pending set.
    *
    * @throws BadInput if it is malformed, after which this codec is of no more use
    */
@@ -128,7 +129,7 @@ public final class RecordCodec {
       key = decidedKey(coder, key, 0);
       EpochInstances epochInstances = fresh.getOrDefault(key, pending.epochInstances(key));
       if (epochInstances == null) {
-        throw new BadInput("it decides a page that is not open");
+        throw new BadInput("it decides an epoch that is not open");
       }
       decided.add(new Decisions(epochInstances));
       code(coder, decided.getLast());
@@ -141,7 +142,7 @@ public final class RecordCodec {
     return report;
   }
 
-  /** Whether the next record declares this epoch, or a later one. It is not taken. */
+  /** Whether the next record declares this epoch or a later one. The record is not consumed. */
   public boolean goesBeyond(long limit, byte[] record) {
     long most = Epochs.FOREVER - next;
     return limit != Epochs.FOREVER
@@ -158,7 +159,9 @@ public final class RecordCodec {
     failureCodec.save(out);
   }
 
-  /** Fills a codec that is new, and was made after its docket was loaded. */
+  /**
+   * Reads a snapshot into a new codec, which must have been made after its pending set was loaded.
+   */
   public void load(ByteReader in) {
     entryCodecAt(in.readAtMost(Epochs.FOREVER)).load(in);
     counts.load(in);
@@ -206,7 +209,7 @@ public final class RecordCodec {
     EpochInstances.Builder builder =
         pending.isHub() ? pending.global(key) : entryCodecAt(epoch).read(coder);
     if (builder.isEmpty() || (key < 0 && !pending.isHub())) {
-      throw new BadInput("it declares a page that no rule asks for");
+      throw new BadInput("it declares an epoch that no rule asks for");
     }
     return builder.build(key, epoch);
   }

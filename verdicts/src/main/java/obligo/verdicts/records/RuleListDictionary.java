@@ -26,7 +26,7 @@ final class RuleListDictionary {
   /** The bound on the length of all lists together, and so on the memory. */
   private static final int MAX_RULES = 1 << 16;
 
-  /** A longer list is never added. Its cells cost little beside so many instances. */
+  /** A longer list is never added. Its predicate classes cost little beside so many instances. */
   private static final int MAX_LENGTH = MAX_RULES / 256;
 
   /** The rules of each list in turn. */
@@ -81,7 +81,7 @@ final class RuleListDictionary {
     append(list, from, to);
   }
 
-  /** For so many entries. */
+  /** Loads it into the processor's cache, if so many entries make that worthwhile. */
   void prefetch(int entries) {
     frequencies.prefetch(entries / 4);
     Prefetch.table(table, entries / 4);
@@ -99,7 +99,7 @@ final class RuleListDictionary {
     }
   }
 
-  /** Fills a dictionary that is new, for a version with this many rules. */
+  /** Reads a snapshot into an empty dictionary, for a version with this many rules. */
   void load(ByteReader in, int ruleCount) {
     frequencies = new SymbolModel(FIRST_CAPACITY + (int) in.readAtMost(MAX_LISTS - FIRST_CAPACITY));
     frequencies.load(in);

@@ -10,16 +10,17 @@ import java.util.stream.IntStream;
 import obligo.model.Prefetch;
 
 /**
- * Finds the rules whose conditions hold in given cells, without looking at the others: a segment
- * tree over one axis, whose segments hold trees over the later axes. Immutable.
+ * Finds the rules whose conditions hold for given {@linkplain PredicateClasses predicate classes},
+ * without looking at the other rules. It is a segment tree over one dimension, whose segments hold
+ * trees over the later dimensions. It is immutable.
  *
  * <p>It is one table of numbers, in which each part is named by where it begins. As objects, every
- * step down would wait for memory several times over.
+ * step down would miss the cache several times.
  *
  * <pre>
- * node    = count rule* count split* count candidate*    the rules that have passed come first
- * split   = axis count (stretch* | start* stretch*)      by cell, or if count &lt; 0 by first cell
- * stretch = first-cell count node*                       cells in which no condition changes
+ * node    = count rule* count split* count candidate*      the rules that have passed come first
+ * split   = dimension count (stretch* | start* stretch*)   by class, or if count &lt; 0 by first class
+ * stretch = first-class count node*                        classes in which no condition changes
  * </pre>
  */
 final class ConditionTree {
@@ -31,11 +32,11 @@ final class ConditionTree {
   /** A node's first so many rules are copied whether it has them or not, which takes no loop. */
   private static final int COPIED = 8;
 
-  /** The cells of one axis in which a rule is triggered. */
+  /** The classes of one dimension in which a rule is triggered. */
   record Condition(int dimension, int[] edges) {}
 
   /**
-   * A rule with the conditions that are still to be checked, by ascending axis.
+   * A rule with the conditions that are still to be checked, by ascending dimension.
    *
    * @param copies in how many nodes of this depth the rule is
    */
@@ -53,26 +54,26 @@ final class ConditionTree {
     mostFound = candidates.size();
   }
 
-  /** How much of {@code found} {@link #sift} may write to. */
+  /** How much of {@code found} {@link #findRules} may write to. */
   int room() {
     return mostFound + COPIED;
   }
 
-  /** For so many events. */
+  /** Loads it into the processor's cache, if so many events make that worthwhile. */
   void prefetch(int events) {
     Prefetch.table(table, events);
   }
 
   /**
    * Adds the triggered rules to the {@code count} in {@code found}, in no order, and returns the
-   * new count. Raises {@code floors} just so far that they trigger the same rules as {@code
-   * classIds}: they say less, and so take fewer bits.
+   * new count. Raises {@code floors} to the lowest classes that trigger the same rules as {@code
+   * classIds}. Those vary less, and so take fewer bits.
    */
-  int sift(int[] classIds, int[] floors, int[] found, int count) {
-    return sift(root, classIds, floors, found, count);
+  int findRules(int[] classIds, int[] floors, int[] found, int count) {
+    return findRules(root, classIds, floors, found, count);
   }
 
-  private int sift(int node, int[] classIds, int[] floors, int[] found, int count) {
+  private int findRules(int node, int[] classIds, int[] floors, int[] found, int count) {
     int passed = table[node];
     System.arraycopy(table, node + 1, found, count, COPIED);
     if (passed > COPIED) {
@@ -86,7 +87,7 @@ final class ConditionTree {
       int stretch = stretch(split, classIds[dimension]);
       floors[dimension] = Math.max(floors[dimension], table[stretch]);
       for (int i = 0; i < table[stretch + 1]; i++) {
-        count = sift(table[stretch + 2 + i], classIds, floors, found, count);
+        count = findRules(table[stretch + 2 + i], classIds, floors, found, count);
       }
     }
     for (int left = table[at++]; left > 0; left--) {
@@ -154,7 +155,7 @@ final class ConditionTree {
     return node;
   }
 
-  /** Of the candidates whose first condition is on this axis. */
+  /** Of the candidates whose first condition is on this dimension. */
   private int split(int dimension, List<Candidate> candidates, IntArrayList out) {
     IntStream edges =
         candidates.stream().flatMapToInt(each -> Arrays.stream(each.conditions.getFirst().edges));
@@ -228,7 +229,7 @@ final class ConditionTree {
         && out.getInt(node + 2 + passed) == 0;
   }
 
-  /** The fewest segments that together cover exactly the cells between the edges. */
+  /** The fewest segments that together cover exactly the classes between the edges. */
   private static IntArrayList segments(int[] starts, int[] edges) {
     IntArrayList segments = new IntArrayList();
     int leaves = starts.length;

@@ -13,19 +13,23 @@ import obligo.model.Event;
 import obligo.model.Field;
 
 /**
- * The values of one field, cut into numbered cells so that no trigger tells two values of a cell
- * apart. A set of cells is given by its <i>edges</i>: the ascending cells at which it begins, ends
- * and begins again.
+ * The values of one field, divided into numbered classes so that no trigger tells two values of a
+ * class apart. Each tested field is one <b>dimension</b>. A set of classes is given by its
+ * <b>edges</b>: the ascending classes at which it begins, ends and begins again.
  */
 public abstract sealed class PredicateClasses {
   public abstract int classIds();
 
   abstract int classIdOf(Event event);
 
-  /** The edges of the cells that pass one of the tests that this axis was made from. */
+  /**
+   * The edges of the classes that pass a test, which must be one of those that this was made from.
+   */
   abstract int[] passing(FieldTest test);
 
-  /** An axis for tests of one field, which are all {@link #ordered} or all not. */
+  /**
+   * The classes for the tests of one field. Either all the tests are {@link #ordered}, or none is.
+   */
   static PredicateClasses of(List<FieldTest> tests) {
     return ordered(tests.getFirst()) ? new Bands(tests) : new Names(tests);
   }
@@ -53,7 +57,7 @@ public abstract sealed class PredicateClasses {
     return edges.toIntArray();
   }
 
-  /** A cell for each value that some test names, and cell 0 for all others. */
+  /** A class for each value that some test names, and class 0 for all others. */
   static final class Names extends PredicateClasses {
     private final Field field;
     private final Long2IntOpenHashMap words = new Long2IntOpenHashMap();
@@ -119,11 +123,11 @@ public abstract sealed class PredicateClasses {
     }
   }
 
-  /** A cell for each band of ints between the limits of the tests. */
+  /** A class for each band of ints between the limits of the tests. */
   static final class Bands extends PredicateClasses {
     private final int slot;
 
-    /** The greatest value of each cell but the last. */
+    /** The greatest value of each class but the last. */
     private final long[] tops;
 
     private Bands(List<FieldTest> tests) {

@@ -7,8 +7,9 @@ import obligo.language.Window;
 import obligo.model.Epochs;
 
 /**
- * When a rule's instances tend to be decided, guessed from what its formula comes to if no event
- * ever happens. It only steers the odds of the codec: a bad guess costs bits, never a verdict.
+ * When a rule's instances are likely to be decided, guessed from what its formula comes to if no
+ * event ever happens. It only chooses the codec's contexts, so a bad guess costs bits and never
+ * changes a verdict.
  *
  * @param holds whether the formula is then true. If not, it awaits an event, which may come early
  * @param deadline how many epochs after its own the formula is then decided

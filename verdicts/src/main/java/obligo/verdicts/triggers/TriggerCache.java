@@ -10,7 +10,10 @@ import obligo.language.RuleSet;
 import obligo.language.Trigger;
 import org.jspecify.annotations.Nullable;
 
-/** What is worked out once for a rule set, and then shared by all dockets of a process. */
+/**
+ * The trigger indexes and priors of a rule set, which are computed once and shared by all pending
+ * sets of a process.
+ */
 public final class TriggerCache {
   private record Known(WeakReference<RuleSet> ruleSet, TriggerCache triggerCache) {}
 
@@ -47,7 +50,7 @@ public final class TriggerCache {
     return KNOWN.getLast().triggerCache;
   }
 
-  /** Only a first version's is ever asked for. */
+  /** Only the hash of a first version is ever needed. */
   static synchronized long rulesHashOf(RuleSet ruleSet) {
     TriggerCache triggerCache = of(ruleSet);
     if (triggerCache.rulesHash == null) {
@@ -56,7 +59,7 @@ public final class TriggerCache {
     return triggerCache.rulesHash;
   }
 
-  /** The {@linkplain RulePrior#packed packed} habit of each rule. */
+  /** The {@linkplain RulePrior#packed packed} prior of each rule. */
   public int[] priors() {
     return priors;
   }

@@ -12,9 +12,12 @@ import java.util.TreeMap;
 import obligo.language.FieldTest;
 import obligo.language.Trigger;
 
-/** The triggers of one type of event: an axis for each tested field, and a sieve for each place. */
+/**
+ * The triggers of one type of event: a dimension for each tested field, and a condition tree for
+ * each place.
+ */
 final class TriggerIndex {
-  /** The tests that share an axis. */
+  /** The tests that share a dimension. */
   private record Key(String field, boolean ordered) {
     static Key of(FieldTest test) {
       return new Key(test.field().name(), PredicateClasses.ordered(test));
@@ -29,7 +32,7 @@ final class TriggerIndex {
   /** Takes the triggers by the numbers of their rules. */
   TriggerIndex(SortedMap<Integer, Trigger.OnEvent> triggers) {
     Map<Key, PredicateClasses> byKey = axesFor(triggers);
-    // Names come first: they part the rules best, and copy none.
+    // Tests for equality come first, because they separate the rules best and copy none.
     dimensions =
         byKey.values().stream()
             .sorted(
@@ -57,7 +60,7 @@ final class TriggerIndex {
     return dimensions.toArray(PredicateClasses[]::new);
   }
 
-  /** The sieves of the places that a node is in. */
+  /** The condition trees of the places that a node is in. */
   ConditionTree[] treesAt(int node) {
     return places.stream()
         .filter(place -> Collections.binarySearch(place.members, node) >= 0)

@@ -12,7 +12,7 @@ import obligo.language.Trigger;
 import obligo.model.Event;
 import obligo.model.Layout;
 
-/** What starts the instances of one owner, under one version. */
+/** Finds the rules that start instances at one owner, under one version. */
 public final class Triggers {
   private static final int FEW = 24;
 
@@ -69,7 +69,7 @@ public final class Triggers {
     return dimensions.length;
   }
 
-  public int mostAxes() {
+  public int mostDimensions() {
     return classIds.length;
   }
 
@@ -86,7 +86,7 @@ public final class Triggers {
     return onEpoch;
   }
 
-  /** For so many events. */
+  /** Loads the index into the processor's cache, if so many events make that worthwhile. */
   public void prefetch(int events) {
     for (ConditionTree[] ofType : trees) {
       for (ConditionTree tree : ofType) {
@@ -116,8 +116,8 @@ public final class Triggers {
   }
 
   /**
-   * The cells of the events at these places, {@link #mostAxes} for each. It takes an axis at a
-   * time, so that the searches of many events overlap.
+   * The classes of the events at these places, {@link #mostDimensions} for each. It takes a
+   * dimension at a time, so that the searches of many events overlap.
    */
   public int[] classIdsOf(List<Event> events, int[] places) {
     int[] all = new int[Math.multiplyExact(places.length, classIds.length)];
@@ -135,7 +135,7 @@ public final class Triggers {
 
   /**
    * Leaves the rules of an event at the start of {@link #found}, ascending, and returns how many
-   * they are. Its cells are those from {@code from} on.
+   * they are. Its classes are those from {@code from} on.
    */
   public int find(int type, int[] at, int from) {
     System.arraycopy(at, from, classIds, 0, dimensions[type].length);
@@ -146,18 +146,18 @@ public final class Triggers {
         sifted = Arrays.copyOf(sifted, count + tree.room());
         found = new int[sifted.length];
       }
-      count = tree.sift(classIds, floors, sifted, count);
+      count = tree.findRules(classIds, floors, sifted, count);
     }
     sort(sifted, count, found);
     return count;
   }
 
-  /** Good until the next event is looked up. */
+  /** The array is valid until the next event is looked up. */
   public int[] found() {
     return found;
   }
 
-  /** The lowest cell of an axis that stands for the event that was looked up last. */
+  /** The lowest class of a dimension that stands for the event that was looked up last. */
   public int floor(int dimension) {
     return floors[dimension];
   }

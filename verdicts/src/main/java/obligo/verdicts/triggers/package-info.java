@@ -1,6 +1,5 @@
 /**
- * What is worked out once from a version of the rules, above all which rules an event triggers: an
- * {@code PredicateClasses} cuts a field into cells, and a {@code ConditionTree} turns cells into
- * rules.
+ * Finds the rules that an event triggers. {@code PredicateClasses} maps the value of each tested
+ * field to a class, and a {@code ConditionTree} maps the classes to rules.
  */
 package obligo.verdicts.triggers;

@@ -19,21 +19,21 @@ class CoderTest {
   }
 
   @Test
-  void aSpreadForgetsWhatNoLongerComes() {
-    var spread = new SymbolModel(100);
+  void aSymbolModelForgetsWhatNoLongerComes() {
+    var symbols = new SymbolModel(100);
     Coder coder = Coder.writer();
     for (int i = 0; i < 100_000; i++) {
-      coder.symbol(spread, i < 50_000 ? 3 : 7);
+      coder.symbol(symbols, i < 50_000 ? 3 : 7);
     }
 
-    assertThat(spread.start(8) - spread.start(7)).isGreaterThan(SymbolModel.WHOLE / 100 * 99);
+    assertThat(symbols.start(8) - symbols.start(7)).isGreaterThan(SymbolModel.WHOLE / 100 * 99);
   }
 
   /** A reader is given zeros. Runs of the highest values make the carries long. */
   private static long[] play(Coder coder, int seed) {
     var random = new SplittableRandom(seed);
     var odds = new BitModel(1);
-    var spread = new SymbolModel(1 + random.nextInt(300));
+    var symbols = new SymbolModel(1 + random.nextInt(300));
     long[] coded = new long[random.nextInt(60)];
     for (int i = 0; i < coded.length; i++) {
       long drawn = random.nextInt(3) == 0 ? random.nextLong() : -1;
@@ -42,7 +42,7 @@ class CoderTest {
           switch (random.nextInt(3)) {
             case 0 -> coder.bit(odds, 0, (int) value & 1);
             case 1 -> coder.raw(1 + random.nextInt(Long.SIZE), value);
-            default -> coder.symbol(spread, Math.floorMod(value, spread.symbols()));
+            default -> coder.symbol(symbols, Math.floorMod(value, symbols.symbols()));
           };
     }
     return coded;
