@@ -60,6 +60,11 @@ public final class IncomingObligation extends Obligation {
     unchecked = true;
   }
 
+  /** Reads what a match will: see {@link obligo.model.Prefetch}. */
+  public long prefetch() {
+    return anchor() + keyBits + (unsent == null ? template().selectors() : 0);
+  }
+
   /** How many bits of its key's digest are known. */
   public int keyBits() {
     return keyBits;

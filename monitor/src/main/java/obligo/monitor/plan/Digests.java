@@ -80,12 +80,21 @@ public final class Digests {
 
   /** The first 64 bits of the digest of a key. Its fingerprint is the first few of these. */
   public long high(long[] key, int width) {
-    return fold(first, key, width);
+    return high(key, 0, width);
+  }
+
+  /** The same for a key that begins at {@code at}. */
+  public long high(long[] words, int at, int width) {
+    return fold(first, words, at, width);
   }
 
   /** The other 32 bits. */
   public int low(long[] key, int width) {
-    return (int) fold(second, key, width);
+    return low(key, 0, width);
+  }
+
+  public int low(long[] words, int at, int width) {
+    return (int) fold(second, words, at, width);
   }
 
   private int put(String text, long[] words, int at) {
@@ -94,10 +103,11 @@ public final class Digests {
     return at + 2;
   }
 
-  private static long fold(Hasher64 hasher, long[] key, int width) {
-    long hash = hasher.hashLongLongToLong(width > 0 ? key[0] : 0, width > 1 ? key[1] : 0);
+  private static long fold(Hasher64 hasher, long[] words, int at, int width) {
+    long hash = hasher.hashLongLongToLong(width > 0 ? words[at] : 0, width > 1 ? words[at + 1] : 0);
     for (int i = 2; i < width; i += 2) {
-      hash = hasher.hashLongLongLongToLong(hash, key[i], i + 1 < width ? key[i + 1] : 0);
+      hash =
+          hasher.hashLongLongLongToLong(hash, words[at + i], i + 1 < width ? words[at + i + 1] : 0);
     }
     return hash;
   }

@@ -25,13 +25,17 @@ public final class Index {
 
   private final int id;
   private final Definition definition;
+  private final boolean ofState;
   private final int keyWidth;
+  private final int rowWidth;
   private final int[] offsets;
 
   Index(int id, Definition definition) {
     this.id = id;
     this.definition = definition;
+    ofState = definition.state != null;
     keyWidth = Digests.width(definition.key);
+    rowWidth = Digests.width(definition.values);
     offsets = new int[definition.values.size() + 1];
     for (int i = 0; i < definition.values.size(); i++) {
       offsets[i + 1] = offsets[i] + Digests.width(definition.values.get(i));
@@ -53,7 +57,7 @@ public final class Index {
   }
 
   public boolean ofState() {
-    return definition.state != null;
+    return ofState;
   }
 
   public State state() {
@@ -74,7 +78,7 @@ public final class Index {
   }
 
   public int rowWidth() {
-    return offsets[offsets.length - 1];
+    return rowWidth;
   }
 
   /** Where the value at this position of {@link #values} begins in a row. */

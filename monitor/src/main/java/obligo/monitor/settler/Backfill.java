@@ -79,7 +79,11 @@ final class Backfill {
         return work;
       }
       Batch epoch = journal.read(next);
-      chunk.values().forEach(history -> history.append(epoch, _ -> events++));
+      var byType = new EventsByType(epoch, digests);
+      for (History history : chunk.values()) {
+        history.append(byType);
+        events += byType.places(history.index().type()).size();
+      }
       next = epoch.through() + 1;
       work += 1 + epoch.events().size();
     }

@@ -3,10 +3,11 @@ package obligo.monitor.settler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import obligo.model.Batch;
 import obligo.model.SavedEpochs;
+import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Index;
+import obligo.monitor.plan.Template;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,18 @@ final class Histories {
     return history;
   }
 
+  /** Reads what a search for an obligation's past will: see {@link obligo.model.Prefetch}. */
+  long prefetch(IncomingObligation asked) {
+    long read = 0;
+    Template template = asked.template();
+    for (int slot = 0; slot < template.selectors(); slot++) {
+      int id = template.selector(slot).index().id();
+      History history = id < byIndex.length ? byIndex[id] : null;
+      read += history == null ? 0 : history.prefetch(asked.keyHigh());
+    }
+    return read;
+  }
+
   /** Reads some epochs into the histories that are behind {@code next}. Returns its work, or 0. */
   long load(long next, long budget) {
     long work = 0;
@@ -82,11 +95,11 @@ final class Histories {
       if (epoch == next) {
         break;
       }
-      Batch batch = journal.read(epoch);
-      work += 1 + batch.events().size();
+      var events = new EventsByType(journal.read(epoch), digests);
+      work += 1 + events.batch().events().size();
       for (History each : active) {
         if (each.next() == epoch) {
-          each.append(batch, _ -> {});
+          each.append(events);
           each.forgetBefore(each.firstWithin(mostEntries));
         }
       }

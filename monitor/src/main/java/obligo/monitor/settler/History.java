@@ -1,11 +1,9 @@
 package obligo.monitor.settler;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntConsumer;
-import obligo.model.Batch;
-import obligo.model.Event;
+import obligo.model.Prefetch;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Index;
@@ -25,7 +23,7 @@ final class History {
   private final Index index;
   private final Digests digests;
   private final int stride;
-  private final long[] key;
+
   private long[] words;
   private int[] buckets;
   private int bucketBits;
@@ -40,11 +38,14 @@ final class History {
   /** It may be dropped once this epoch is long past. */
   long wantedThrough;
 
+  /** No watch wants the events of a later epoch than this. */
+  long watchedThrough = -1;
+
   History(Index index, Digests digests, long first) {
     this.index = index;
     this.digests = digests;
     this.stride = HEAD + index.rowWidth();
-    this.key = new long[index.keyWidth()];
+
     this.first = first;
     this.next = first;
     words = new long[0];
@@ -69,16 +70,20 @@ final class History {
     return end - oldest;
   }
 
-  /** Takes the next epoch, and tells of each entry that this adds. */
-  void append(Batch epoch, IntConsumer added) {
-    int type = index.type().id();
-    List<Event> events = epoch.events();
-    for (int i = 0; i < events.size(); i++) {
-      if (events.get(i).type() == type) {
-        added.accept(add(events.get(i), epoch.epoch()));
-      }
+  /** Takes the next epoch. Its entries are those from the former {@link #end} on. */
+  void append(EventsByType epoch) {
+    int count = epoch.places(index.type()).size();
+    if (size() + count > buckets.length) {
+      resize(HashCommon.nextPowerOfTwo(size() + count));
     }
-    next = epoch.through() + 1;
+    long[] keys = new long[Math.min(count, Prefetch.BUNCH) * index.keyWidth()];
+    for (int done = 0; done < count; ) {
+      int beforeWrap = buckets.length - (end & (buckets.length - 1));
+      int more = Math.min(Math.min(count - done, Prefetch.BUNCH), beforeWrap);
+      add(epoch, done, more, keys);
+      done += more;
+    }
+    next = epoch.batch().through() + 1;
   }
 
   /** Goes on from a later epoch, since the journal no longer has the next. */
@@ -140,6 +145,11 @@ final class History {
     return at(entry) + HEAD;
   }
 
+  /** Reads what {@link #find} will read first: see {@link Prefetch}. */
+  long prefetch(long keyHigh) {
+    return epoch(buckets[bucketOf(keyHigh)]);
+  }
+
   /**
    * Lists an obligation's events in these epochs, from the newest back, and stops at {@code most}.
    * A fingerprint is bound to the first key that it meets.
@@ -163,18 +173,25 @@ final class History {
     }
   }
 
-  private int add(Event event, long epoch) {
-    if (size() == buckets.length) {
-      resize(2 * buckets.length);
+  /** Works in short loops, so that the processor can wait for many cache lines at once. */
+  private void add(EventsByType epoch, int from, int count, long[] keys) {
+    int width = index.keyWidth();
+    epoch.putRows(index.type(), index.key(), from, from + count, keys, 0, width);
+    epoch.putRows(index.type(), index.values(), from, from + count, words, rowAt(end), stride);
+    for (int i = 0; i < count; i++) {
+      int start = at(end + i);
+      words[start] = digests.high(keys, i * width, width);
+      words[start + 1] = (long) digests.low(keys, i * width, width) << Integer.SIZE;
+      words[start + 2] = epoch.batch().epoch();
     }
-    digests.put(event, index.key(), key, 0);
-    int start = at(end);
-    words[start] = digests.high(key, key.length);
-    words[start + 1] = (long) digests.low(key, key.length) << Integer.SIZE;
-    words[start + 2] = epoch;
-    digests.put(event, index.values(), words, start + HEAD);
-    link(end);
-    return end++;
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      read += buckets[bucketOf(high(end + i))];
+    }
+    Prefetch.keep(read);
+    for (int i = 0; i < count; i++) {
+      link(end++);
+    }
   }
 
   private void link(int entry) {

@@ -14,6 +14,7 @@ import obligo.formats.ByteWriter;
 import obligo.language.State;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.Prefetch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.Feed;
@@ -104,18 +105,20 @@ public final class Settler implements ObligationHandler {
   /** Takes the next epoch of the journal, which the caller has read. */
   public void take(Batch epoch) {
     work += 1 + epoch.events().size();
+    var events = new EventsByType(epoch, states.digests());
     Gaps before = states.gaps();
-    announce(states.apply(epoch), epoch.epoch(), before);
+    announce(states.apply(events), epoch.epoch(), before);
     for (History history : histories.active()) {
       if (history.next() == next) {
-        history.append(
-            epoch, entry -> matches += watches.isEmpty() ? 0 : watches.offer(history, entry));
+        int firstNew = history.end();
+        history.append(events);
+        matches += history.watchedThrough < epoch.epoch() ? 0 : watches.offer(history, firstNew);
       }
     }
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
     histories.trim(next);
-    density.add(epoch, states.mostKeys());
+    density.add(events, states.mostKeys());
   }
 
   /** The node has closed, and all its epochs have been taken. */
@@ -128,18 +131,30 @@ public final class Settler implements ObligationHandler {
   @Override
   public void admit(List<IncomingObligation> obligations, long message) {
     work += obligations.size();
-    for (IncomingObligation each : obligations) {
-      if (each.isFormula()) {
-        subformulas.accept(each);
-      } else if (!each.isOver() && each.template().selectors() > 0) {
-        var watch = new Watch(each, node);
-        if (readiness(watch) == Readiness.READY) {
-          activate(watch);
-        } else {
-          watch.held = new Matches(each.template());
-          each.setStatus(Status.DEFERRED);
-          deferred.add(watch);
-        }
+    for (int first = 0; first < obligations.size(); first += Prefetch.BUNCH) {
+      int end = Math.min(obligations.size(), first + Prefetch.BUNCH);
+      long read = 0;
+      for (int i = first; i < end; i++) {
+        read += histories.prefetch(obligations.get(i));
+      }
+      Prefetch.keep(read);
+      for (int i = first; i < end; i++) {
+        admit(obligations.get(i));
+      }
+    }
+  }
+
+  private void admit(IncomingObligation asked) {
+    if (asked.isFormula()) {
+      subformulas.accept(asked);
+    } else if (!asked.isOver() && asked.template().selectors() > 0) {
+      var watch = new Watch(asked, node);
+      if (readiness(watch) == Readiness.READY) {
+        activate(watch);
+      } else {
+        watch.held = new Matches(asked.template());
+        asked.setStatus(Status.DEFERRED);
+        deferred.add(watch);
       }
     }
   }
@@ -287,6 +302,7 @@ public final class Settler implements ObligationHandler {
         readState(watch, slot, selector);
       } else {
         History history = histories.of(selector.index(), watch.cursor, asked.last(selector), next);
+        history.watchedThrough = Math.max(history.watchedThrough, asked.last(selector));
         matches += watch.search(history, slot, watch.cursor, next - 1, found);
       }
     }

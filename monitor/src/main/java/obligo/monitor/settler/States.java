@@ -2,14 +2,13 @@ package obligo.monitor.settler;
 
 import static obligo.model.Epochs.FOREVER;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
@@ -25,6 +24,7 @@ import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.StateValues;
+import obligo.monitor.plan.DigestTable;
 import obligo.monitor.plan.Digests;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,7 @@ public final class States {
     /** Each is an epoch, shifted left by two, plus the value from then on. */
     private final LongArrayList changes = new LongArrayList(2);
 
-    /** Another key of the state whose digest begins alike. */
-    private @Nullable Key twin;
+    private int handle;
 
     private int upcoming = UNTOUCHED;
 
@@ -103,7 +102,7 @@ public final class States {
   private static final int UNTOUCHED = -1;
 
   private final List<State> declared;
-  private final List<Long2ObjectSortedMap<Key>> byState = new ArrayList<>();
+  private final List<DigestTable<Key>> byState = new ArrayList<>();
 
   /** The keys that do not have the default value now. A gap or a restate resets just these. */
   private final Set<Key> set = new LinkedHashSet<>();
@@ -116,7 +115,7 @@ public final class States {
   public States(List<State> declared, Digests digests) {
     this.declared = declared;
     this.digests = digests;
-    declared.forEach(_ -> byState.add(new Long2ObjectRBTreeMap<>()));
+    declared.forEach(_ -> byState.add(new DigestTable<>()));
     words =
         new long[2 * declared.stream().mapToInt(state -> state.fromKey().size()).max().orElse(0)];
   }
@@ -131,7 +130,8 @@ public final class States {
   }
 
   /** Takes the next epoch, and returns the keys whose values it changed. */
-  List<Key> apply(Batch epoch) {
+  List<Key> apply(EventsByType events) {
+    Batch epoch = events.batch();
     if (epoch.end() != Batch.End.SEAL) {
       return addGap(epoch.epoch(), epoch.through() + 1);
     }
@@ -144,16 +144,7 @@ public final class States {
       }
       unknownByDefault = false;
     }
-    for (State state : declared) {
-      for (Event event : epoch.events()) {
-        if (event.type() == state.from().id()) {
-          touch(keyOf(state, event, state.fromKey()), Matches.ON, touched);
-        } else if (event.type() == state.to().id()) {
-          int off = unknownByDefault ? Matches.OFF : Matches.DEFAULT;
-          touch(keyOf(state, event, state.toKey()), off, touched);
-        }
-      }
-    }
+    declared.forEach(state -> touchAll(state, events, touched));
     return commit(touched, epoch.epoch());
   }
 
@@ -170,7 +161,7 @@ public final class States {
 
   /** Takes the next epoch. */
   public void follow(Batch epoch) {
-    apply(epoch);
+    apply(new EventsByType(epoch, digests));
   }
 
   /** The node has closed before this epoch. */
@@ -192,35 +183,25 @@ public final class States {
 
   /** A key that may be an obligation's, and that has had a value of its own in these epochs. */
   @Nullable Key find(State state, IncomingObligation asked, long from, long to) {
-    Long2ObjectSortedMap<Key> keys = byState.get(state.id());
-    if (asked.keyBits() == Digests.KEY_BITS) {
-      Key known = get(state, asked.keyHigh(), asked.keyLow());
-      return known != null && known.isSetIn(from, to) ? known : null;
-    }
-    for (Key first : keys.tailMap(asked.keyHigh()).values()) {
-      if (!asked.mayHaveKey(first.high, first.low)) {
-        break;
-      }
-      for (Key key = first; key != null; key = key.twin) {
-        if (key.isSetIn(from, to)) {
-          return key;
-        }
-      }
-    }
-    return null;
+    return byState
+        .get(state.id())
+        .find(
+            asked.keyHigh(),
+            asked.keyBits(),
+            key -> asked.mayHaveKey(key.high, key.low) && key.isSetIn(from, to));
   }
 
+  /** Visits a state's keys in the order of their digests. */
   void forEach(State state, Consumer<Key> visitor) {
-    for (Key first : byState.get(state.id()).values()) {
-      for (Key key = first; key != null; key = key.twin) {
-        visitor.accept(key);
-      }
-    }
+    List<Key> keys = new ArrayList<>();
+    byState.get(state.id()).forEach(keys::add);
+    keys.sort(Comparator.comparingLong(key -> key.high));
+    keys.forEach(visitor);
   }
 
   /** How many keys the largest state has. */
   int mostKeys() {
-    return byState.stream().mapToInt(Map::size).max().orElse(0);
+    return byState.stream().mapToInt(DigestTable::size).max().orElse(0);
   }
 
   /** Keeps only what gives the values from this epoch on. */
@@ -229,19 +210,16 @@ public final class States {
       return;
     }
     gaps = new Gaps(gaps.declared(), gaps.restates(), epoch);
-    for (State state : declared) {
-      List<Key> gone = new ArrayList<>();
-      forEach(
-          state,
+    for (DigestTable<Key> keys : byState) {
+      keys.forEach(
           key -> {
             int last = key.lastChangeBy(epoch);
             key.changes.removeElements(
                 0, last >= 0 && key.valueOf(last) != Matches.DEFAULT ? last : last + 1);
             if (key.changes.isEmpty()) {
-              gone.add(key);
+              remove(key);
             }
           });
-      gone.forEach(this::remove);
     }
   }
 
@@ -284,6 +262,21 @@ public final class States {
     return states;
   }
 
+  /** Takes the events that turn a state on and those that turn it off, in their order. */
+  private void touchAll(State state, EventsByType epoch, List<Key> touched) {
+    IntList ons = epoch.places(state.from());
+    IntList offs = epoch.places(state.to());
+    List<Event> events = epoch.batch().events();
+    for (int on = 0, off = 0; on < ons.size() || off < offs.size(); ) {
+      if (off == offs.size() || (on < ons.size() && ons.getInt(on) < offs.getInt(off))) {
+        touch(keyOf(state, events.get(ons.getInt(on++)), state.fromKey()), Matches.ON, touched);
+      } else {
+        Key key = keyOf(state, events.get(offs.getInt(off++)), state.toKey());
+        touch(key, unknownByDefault ? Matches.OFF : Matches.DEFAULT, touched);
+      }
+    }
+  }
+
   private static void touch(Key key, int value, List<Key> touched) {
     if (key.upcoming == UNTOUCHED) {
       touched.add(key);
@@ -313,31 +306,20 @@ public final class States {
   }
 
   private @Nullable Key get(State state, long high, int low) {
-    Key key = byState.get(state.id()).get(high);
-    while (key != null && key.low != low) {
-      key = key.twin;
-    }
-    return key;
+    return byState.get(state.id()).find(high, Long.SIZE, key -> key.high == high && key.low == low);
   }
 
   private Key getOrAdd(State state, long high, int low) {
     Key key = get(state, high, low);
     if (key == null) {
       key = new Key(state, high, low);
-      key.twin = byState.get(state.id()).put(high, key);
+      key.handle = byState.get(state.id()).add(high, key);
     }
     return key;
   }
 
   private void remove(Key gone) {
-    Long2ObjectSortedMap<Key> keys = byState.get(gone.state.id());
-    for (Key key = keys.remove(gone.high); key != null; ) {
-      Key following = key.twin;
-      if (!key.equals(gone)) {
-        key.twin = keys.put(key.high, key);
-      }
-      key = following;
-    }
+    byState.get(gone.state.id()).remove(gone.handle);
   }
 
   private static void save(EpochSet epochs, ByteWriter out) {

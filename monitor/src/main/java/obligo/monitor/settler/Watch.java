@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.Status;
+import obligo.monitor.plan.DigestTable;
 import obligo.monitor.plan.Selector;
 import obligo.monitor.plan.Template;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,8 @@ final class Watch implements Runnable {
   private int unsatisfied;
 
   // Its place in a WatchTable.
-  @Nullable WatchTable table;
-  @Nullable Watch previous;
-  @Nullable Watch next;
-  int chain;
+  @Nullable DigestTable<Watch> table;
+  int handle;
 
   /** While it is deferred: what has been found so far, and the first epoch not yet searched. */
   @Nullable Matches held;
@@ -43,7 +42,7 @@ final class Watch implements Runnable {
   @Override
   public void run() {
     if (table != null) {
-      table.remove(this);
+      table.remove(handle);
     }
   }
 
@@ -67,7 +66,7 @@ final class Watch implements Runnable {
   /** Takes an event of the epoch that has just been saved, whose key it may have. */
   void offer(History history, int entry) {
     int slot = asked.template().slotOf(history.index());
-    if (slot < 0 || !asked.mayHaveKey(history.high(entry), history.low(entry))) {
+    if (slot < 0 || asked.isOver() || !asked.mayHaveKey(history.high(entry), history.low(entry))) {
       return;
     }
     Selector selector = asked.template().selector(slot);

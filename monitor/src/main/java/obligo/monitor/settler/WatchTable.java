@@ -1,79 +1,125 @@
 package obligo.monitor.settler;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import obligo.model.Prefetch;
+import obligo.monitor.plan.DigestTable;
+import obligo.monitor.plan.Index;
+import obligo.monitor.plan.Template;
 
 /**
  * The watches for events still to come, by the first bits of their keys. Fingerprints differ in
- * length, so there is a set of chains for each of a few lengths. Nearly always one is in use.
+ * length, so there is a table for each of a few lengths. A watch's tag lets a search pass it over
+ * without reading it.
+ *
+ * <pre>
+ * tag = indexes:25 key-bits:7        a bit for each index that it reads, which some may share
+ * </pre>
  */
 final class WatchTable {
-  private static final int[] LENGTHS = {1, 4, 8, 14, 20, 26};
+  private static final int[] LENGTHS = {1, 6, 12, 18, 24};
+  private static final int LENGTH_BITS = 7;
+  private static final int ANY_INDEX = -1 << LENGTH_BITS;
 
-  private final Int2ObjectOpenHashMap<Watch> chains = new Int2ObjectOpenHashMap<>();
-  private final int[] counts = new int[LENGTHS.length];
-  private int size;
+  private final List<DigestTable<Watch>> byLength = new ArrayList<>();
 
-  boolean isEmpty() {
-    return size == 0;
+  // The watches that the events of one bunch may match, each with its event.
+  private final List<Watch> candidates = new ArrayList<>();
+  private final IntArrayList candidateEntries = new IntArrayList();
+
+  WatchTable() {
+    for (int length : LENGTHS) {
+      byLength.add(new DigestTable<>(length));
+    }
   }
 
   void add(Watch watch) {
+    int tag = watch.asked.keyBits();
+    Template template = watch.asked.template();
+    for (int slot = 0; slot < template.selectors(); slot++) {
+      tag |= bitOf(template.selector(slot).index());
+    }
     int length = LENGTHS.length - 1;
     while (LENGTHS[length] > watch.asked.keyBits()) {
       length--;
     }
-    watch.table = this;
-    watch.chain = chainOf(watch.asked.keyHigh(), length);
-    watch.next = chains.put(watch.chain, watch);
-    if (watch.next != null) {
-      watch.next.previous = watch;
-    }
-    counts[length]++;
-    size++;
+    watch.table = byLength.get(length);
+    watch.handle = watch.table.add(watch.asked.keyHigh(), tag, watch);
   }
 
-  /** Its {@code next} stays, so that a walk along its chain can go on. */
-  void remove(Watch watch) {
-    Watch following = watch.next;
-    if (following != null) {
-      following.previous = watch.previous;
+  /**
+   * Offers a history's entries, from this one on, to the watches that may have their keys. Returns
+   * how many offers it made.
+   */
+  int offer(History history, int from) {
+    int offers = 0;
+    for (int first = from; first - history.end() < 0; first += Prefetch.BUNCH) {
+      int end = first + Math.min(Prefetch.BUNCH, history.end() - first);
+      for (DigestTable<Watch> table : byLength) {
+        if (table.size() > 0) {
+          offers += offer(table, history, first, end);
+        }
+      }
     }
-    if (watch.previous != null) {
-      watch.previous.next = following;
-    } else if (following != null) {
-      chains.put(watch.chain, following);
-    } else {
-      chains.remove(watch.chain);
-    }
-    watch.table = null;
-    watch.previous = null;
-    counts[watch.chain >>> LENGTHS[LENGTHS.length - 1]]--;
-    size--;
-  }
-
-  /** Offers a new event to the watches that may have its key. Returns how many there were. */
-  int offer(History history, int entry) {
-    return forEachNear(history.high(entry), watch -> watch.offer(history, entry));
+    return offers + offerCandidates(history);
   }
 
   int offer(States.Key key, long epoch) {
-    return forEachNear(key.high, watch -> watch.offer(key, epoch));
-  }
-
-  private int forEachNear(long high, Consumer<Watch> visitor) {
-    int visited = 0;
-    for (int length = 0; length < LENGTHS.length; length++) {
-      Watch watch = counts[length] == 0 ? null : chains.get(chainOf(high, length));
-      for (; watch != null; watch = watch.next) {
-        visitor.accept(watch);
-        visited++;
+    int offers = 0;
+    for (DigestTable<Watch> table : byLength) {
+      for (int at = table.first(key.high); at != DigestTable.NONE; at = table.next(at)) {
+        if (mayWant(table, at, key.high, ANY_INDEX)) {
+          table.item(at).offer(key, epoch);
+          offers++;
+        }
       }
     }
-    return visited;
+    return offers;
   }
 
-  private static int chainOf(long high, int length) {
-    return length << LENGTHS[LENGTHS.length - 1] | (int) (high >>> (Long.SIZE - LENGTHS[length]));
+  private int offer(DigestTable<Watch> table, History history, int first, int end) {
+    long read = 0;
+    for (int entry = first; entry != end; entry++) {
+      read += table.prefetch(history.high(entry));
+    }
+    Prefetch.keep(read);
+    int index = bitOf(history.index());
+    int offers = 0;
+    for (int entry = first; entry != end; entry++) {
+      long high = history.high(entry);
+      for (int at = table.first(high); at != DigestTable.NONE; at = table.next(at)) {
+        if (mayWant(table, at, high, index)) {
+          candidates.add(table.item(at));
+          candidateEntries.add(entry);
+        }
+      }
+      offers += candidates.size() >= Prefetch.BUNCH ? offerCandidates(history) : 0;
+    }
+    return offers;
+  }
+
+  private int offerCandidates(History history) {
+    int offers = candidates.size();
+    long read = 0;
+    for (int i = 0; i < offers; i++) {
+      read += candidates.get(i).asked.prefetch();
+    }
+    Prefetch.keep(read);
+    for (int i = 0; i < offers; i++) {
+      candidates.get(i).offer(history, candidateEntries.getInt(i));
+    }
+    candidates.clear();
+    candidateEntries.clear();
+    return offers;
+  }
+
+  private static boolean mayWant(DigestTable<Watch> table, int handle, long high, int indexes) {
+    int tag = table.tag(handle);
+    return (tag & indexes) != 0 && table.fits(handle, high, tag & ~ANY_INDEX);
+  }
+
+  private static int bitOf(Index index) {
+    return 1 << (LENGTH_BITS + index.id() % (Integer.SIZE - LENGTH_BITS));
   }
 }

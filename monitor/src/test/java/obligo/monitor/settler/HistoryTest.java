@@ -92,7 +92,7 @@ class HistoryTest {
   @Test
   void aKeyThatDiffersOnlyInTheLastBitsOfItsDigestIsNotFound() {
     var history = new History(CAPTURES, PLANS.digests(), 0);
-    history.append(Batch.sealed(0, List.of(capture(1, 1))), _ -> {});
+    append(history, 0, List.of(capture(1, 1)));
     IncomingObligation asked = obligation();
     asked.setKey(keyHigh(1), keyLow(1) + 1);
     var found = new IntArrayList();
@@ -106,8 +106,7 @@ class HistoryTest {
   void itMakesRoomByForgettingWholeEpochsAndNoMoreThanItMust() {
     var history = new History(CAPTURES, PLANS.digests(), 0);
     for (int epoch = 0; epoch < 5; epoch++) {
-      history.append(
-          Batch.sealed(epoch, List.of(capture(1, 1), capture(2, 1), capture(3, 1))), _ -> {});
+      append(history, epoch, List.of(capture(1, 1), capture(2, 1), capture(3, 1)));
     }
     assertThat(history.firstWithin(15)).isZero();
     assertThat(history.firstWithin(6)).isEqualTo(3);
@@ -131,7 +130,7 @@ class HistoryTest {
           held.add(new Saved(random.nextInt(KEYS), epoch, 100 * epoch + left));
           events.add(capture(held.getLast().key, held.getLast().amount));
         }
-        history.append(Batch.sealed(epoch, events), _ -> {});
+        append(history, epoch, events);
         long first = epoch - 4 - random.nextInt(20);
         history.forgetBefore(first);
         held.removeIf(each -> each.epoch < first);
@@ -147,6 +146,10 @@ class HistoryTest {
         }
       }
     }
+  }
+
+  private static void append(History history, long epoch, List<Event> events) {
+    history.append(new EventsByType(Batch.sealed(epoch, events), PLANS.digests()));
   }
 
   private static IncomingObligation obligation() {
