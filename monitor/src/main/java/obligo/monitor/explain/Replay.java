@@ -101,8 +101,8 @@ final class Replay {
         return;
       }
       long next = Math.min(last, Objects.requireNonNullElse(turns.higher(now), last));
-      for (int i = 0; i < progression.awaited(); i++) {
-        next = Math.min(next, progression.awaitedEpoch(i));
+      for (int i = 0; i < progression.awaited().size(); i++) {
+        next = Math.min(next, progression.awaited().epoch(i));
       }
       // A stop just before shows what the quiet epochs have done by themselves.
       advanceTo(Math.max(now + 1, next - 1));

@@ -6,8 +6,6 @@ import static obligo.monitor.logic.CoreFormula.Truth.FALSE;
 import static obligo.monitor.logic.CoreFormula.Truth.TRUE;
 import static obligo.monitor.logic.CoreFormula.Truth.UNKNOWN;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,13 +35,13 @@ public final class Progression {
    */
   private static final int MOST_LITERALS = 128;
 
-  private static final int WORK_A_LITERAL = 8;
+  static final int WORK_A_LITERAL = 8;
 
   private final long stride;
   private final VerdictCache verdictCache = new VerdictCache();
   private final Map<VerdictCache.Situation, CoreFormula> rewritten = new HashMap<>();
-  private final IntArrayList awaitedQueries = new IntArrayList();
-  private final LongArrayList awaitedEpochs = new LongArrayList();
+  private final Awaited awaited = new Awaited();
+  private final FlatEvaluator flat;
   private Knowledge knowledge = _ -> new NodeAnswer[0];
   private long anchor;
   private long work;
@@ -69,13 +67,14 @@ public final class Progression {
    */
   public Progression(long stride) {
     this.stride = stride;
+    this.flat = new FlatEvaluator(stride, awaited);
   }
 
   /** Turns to the instances that are judged at {@code anchor}, and forgets what was awaited. */
   public void begin(Knowledge knowledge, long anchor) {
     this.knowledge = knowledge;
     this.anchor = anchor;
-    forgetAwaitedFrom(0);
+    awaited.forgetFrom(0);
     if (timeline != null) {
       work += timeline.work();
       timeline = null;
@@ -83,15 +82,23 @@ public final class Progression {
     }
   }
 
+  /**
+   * Judges a whole formula by its {@link FlatCode}, which is several times as fast. {@code UNKNOWN}
+   * means that it waits, unchanged. Null means that it must be given to {@link #progress}.
+   */
+  public @Nullable Truth judge(int[] code) {
+    return flat.judge(code, knowledge, anchor);
+  }
+
   /** What is left to prove. A {@link Truth} is final. */
   public CoreFormula progress(CoreFormula formula) {
-    int awaitedBefore = awaited();
+    int awaitedBefore = awaited.size();
     CoreFormula left = step(formula);
     if (overgrown) {
       overgrown = false;
       mayUnfold = false;
       unfolded.clear();
-      forgetAwaitedFrom(awaitedBefore);
+      awaited.forgetFrom(awaitedBefore);
       left = step(formula);
       mayUnfold = true;
     }
@@ -103,7 +110,7 @@ public final class Progression {
    * nanoseconds, and the count is the same on any machine.
    */
   public long work() {
-    return work + (timeline == null ? 0 : timeline.work());
+    return work + flat.work() + (timeline == null ? 0 : timeline.work());
   }
 
   private CoreFormula step(CoreFormula formula) {
@@ -123,21 +130,9 @@ public final class Progression {
     };
   }
 
-  /**
-   * How many things the residuals since {@link #begin} wait for. None of them can be decided before
-   * a new match, or before a node answer of an {@link #awaitedQuery} reaches its {@link
-   * #awaitedEpoch}.
-   */
-  public int awaited() {
-    return awaitedQueries.size();
-  }
-
-  public int awaitedQuery(int i) {
-    return awaitedQueries.getInt(i);
-  }
-
-  public long awaitedEpoch(int i) {
-    return awaitedEpochs.getLong(i);
+  /** What the residuals since {@link #begin} wait for. */
+  public Awaited awaited() {
+    return awaited;
   }
 
   @SuppressWarnings("ReferenceEquality") // Only spares building an equal formula.
@@ -148,14 +143,14 @@ public final class Progression {
 
   @SuppressWarnings("ReferenceEquality") // Only spares building an equal formula.
   private CoreFormula progressAll(CoreFormula whole, List<CoreFormula> formulas, Truth neutral) {
-    int awaitedBefore = awaited();
+    int awaitedBefore = awaited.size();
     Truth decisive = neutral == TRUE ? FALSE : TRUE;
     @Nullable List<CoreFormula> changed = null;
     for (int i = 0; i < formulas.size(); i++) {
       CoreFormula left = step(formulas.get(i));
       if (left == decisive) {
         // What has been unfolded may be used again, and then still waits for what it did.
-        forgetAwaitedFrom(unfolded.isEmpty() ? awaitedBefore : awaited());
+        awaited.forgetFrom(unfolded.isEmpty() ? awaitedBefore : awaited.size());
         return decisive;
       }
       if (changed == null && left != formulas.get(i)) {
@@ -191,7 +186,7 @@ public final class Progression {
     long through = Math.min(last, through(nodeAnswers));
     CoreFormula rest = FALSE;
     if (through < last) {
-      await(count.query(), last);
+      awaited.add(count.query(), last);
       if (through < first + stride) {
         return count;
       }
@@ -211,7 +206,7 @@ public final class Progression {
     if (truth != UNKNOWN || through(knowledge.nodeAnswers(nodes.query())) >= anchor + nodes.at()) {
       return truth;
     }
-    await(nodes.query(), anchor + nodes.at());
+    awaited.add(nodes.query(), anchor + nodes.at());
     return nodes;
   }
 
@@ -339,17 +334,7 @@ public final class Progression {
 
   private void awaitAll(Operands operands, long epoch) {
     for (int query : operands.queries) {
-      await(query, epoch);
+      awaited.add(query, epoch);
     }
-  }
-
-  private void await(int query, long epoch) {
-    awaitedQueries.add(query);
-    awaitedEpochs.add(epoch);
-  }
-
-  private void forgetAwaitedFrom(int count) {
-    awaitedQueries.size(count);
-    awaitedEpochs.size(count);
   }
 }

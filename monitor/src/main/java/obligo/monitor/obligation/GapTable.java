@@ -1,5 +1,6 @@
 package obligo.monitor.obligation;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +16,10 @@ import obligo.monitor.plan.NodeSet;
 public final class GapTable {
   private final Map<NodeSet, EpochSet> byGroup = new HashMap<>();
   private Map<Integer, Gaps> byNode = Map.of();
+
+  /** The same as {@link #byNode}, for lookups. */
+  private Gaps[] indexed = {};
+
   private IntConsumer onRestate = _ -> {};
 
   /** Says whom to tell when a node's states have become known again after a gap. */
@@ -23,7 +28,7 @@ public final class GapTable {
   }
 
   public Gaps of(int node) {
-    return byNode.isEmpty() ? Gaps.NONE : byNode.getOrDefault(node, Gaps.NONE);
+    return node < indexed.length ? indexed[node] : Gaps.NONE;
   }
 
   /** The nodes that have any, in ascending order. The map is replaced whenever they change. */
@@ -33,7 +38,7 @@ public final class GapTable {
 
   /** The epochs that may hide events at any of these nodes. */
   public EpochSet unknownEvents(NodeSet nodes) {
-    if (byNode.isEmpty() || nodes.size() == 1) {
+    if (indexed.length == 0 || nodes.size() == 1) {
       return of(nodes.get(0)).unknownEvents();
     }
     return byGroup.computeIfAbsent(
@@ -51,6 +56,8 @@ public final class GapTable {
       var changed = new TreeMap<>(byNode);
       changed.put(node, all);
       byNode = changed;
+      indexed = new Gaps[changed.lastKey() + 1];
+      Arrays.setAll(indexed, each -> changed.getOrDefault(each, Gaps.NONE));
       byGroup.clear();
       if (hasRestated) {
         onRestate.accept(node);

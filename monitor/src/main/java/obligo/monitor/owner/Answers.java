@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Knowledge;
@@ -60,7 +58,11 @@ final class Answers implements Knowledge {
   private final GapTable gaps;
   private final DependencyIndex byJoin;
   private final List<AnswerView> pool = new ArrayList<>();
-  private final Int2ObjectMap<AnswerView> byNode = new Int2ObjectLinkedOpenHashMap<>();
+  // While a query is read node by node: the answers so far, the watermarks of the quiet nodes, and
+  // by node the answers to one obligation.
+  private final List<AnswerView> gathered = new ArrayList<>();
+  private final LongArrayList quietThrough = new LongArrayList();
+  private final @Nullable AnswerView[] byNode;
 
   private NodeAnswer[] @Nullable [] byQuery = new NodeAnswer[0][];
   private final IntArrayList shown = new IntArrayList();
@@ -69,7 +71,8 @@ final class Answers implements Knowledge {
   private long firstRead;
   private long work;
 
-  Answers(GapTable gaps, DependencyIndex byJoin) {
+  Answers(int nodes, GapTable gaps, DependencyIndex byJoin) {
+    this.byNode = new AnswerView[nodes];
     this.byJoin = byJoin;
     this.gaps = gaps;
   }
@@ -98,12 +101,11 @@ final class Answers implements Knowledge {
     NodeAnswer[] known = byQuery[query];
     if (known == null) {
       InstanceGroup of = requireNonNull(group);
-      known =
-          switch (of.plan.query(query)) {
-            case AtomQuery atom when atom.use().mostNodes() == 0 -> together(of, atom);
-            case AtomQuery atom -> nodeByNode(of, atom);
-            case Subformula part -> truthOf(of, part);
-          };
+      if (of.plan.query(query) instanceof AtomQuery atom) {
+        known = atom.countsNodes() ? nodeByNode(of, atom) : together(of, atom);
+      } else {
+        known = truthOf(of, (Subformula) of.plan.query(query));
+      }
       byQuery[query] = known;
       shown.add(query);
     }
@@ -152,37 +154,65 @@ final class Answers implements Knowledge {
   }
 
   /**
-   * The nodes that have said nothing, have no gaps and keep in step are all alike. A literal counts
-   * up to some n nodes, so n of those stand for them all.
+   * A node with no matches and no gaps can only matter by being slow. A literal counts up to some n
+   * nodes, so the n slowest of those stand for them all.
    */
   private NodeAnswer[] nodeByNode(InstanceGroup of, AtomQuery query) {
-    List<NodeAnswer> nodeAnswers = new ArrayList<>();
+    gathered.clear();
+    quietThrough.clear();
     for (Dependency each = byJoin.first(query.join()); each != null; each = each.nextOfJoin) {
-      OwnedObligation asked = each.obligation;
-      NodeSet nodes = asked.nodes();
-      byNode.clear();
-      if (nodes.size() == 1) {
-        viewOf(asked, nodes.get(0));
-      } else {
-        Watermarks told = asked.source() == null ? Watermarks.NONE : asked.source().watermarks();
-        Arrays.stream(told.nodes()).filter(nodes::contains).forEach(node -> viewOf(asked, node));
-        gaps.all().keySet().stream().filter(nodes::contains).forEach(node -> viewOf(asked, node));
-      }
-      if (query.index().ofState()) {
-        addStates(query, asked);
-      } else {
-        addEvents(of, query, asked, null);
-      }
-      nodeAnswers.addAll(byNode.values());
-      AnswerView others = take(AnswerView.SEVERAL, asked.throughOfMost(), EpochSet.NONE);
-      for (long i = Math.min(nodes.size() - byNode.size(), query.use().mostNodes()); i > 0; i--) {
-        nodeAnswers.add(others);
+      gather(of, query, each.obligation);
+    }
+    quietThrough.unstableSort(null);
+    for (int i = 0; i < Math.min(quietThrough.size(), query.use().mostNodes()); i++) {
+      gathered.add(take(AnswerView.SEVERAL, quietThrough.getLong(i), EpochSet.NONE));
+    }
+    work += gathered.size();
+    if (gathered.size() > 1) {
+      return gathered.toArray(new NodeAnswer[0]);
+    }
+    return (gathered.isEmpty() ? take(AnswerView.SEVERAL, -1, EpochSet.NONE) : gathered.getFirst())
+        .alone;
+  }
+
+  private void gather(InstanceGroup of, AtomQuery query, OwnedObligation asked) {
+    NodeSet nodes = asked.nodes();
+    int first = gathered.size();
+    if (nodes.size() == 1) {
+      viewOf(asked, nodes.get(0));
+    } else {
+      for (int node : gaps.all().keySet()) {
+        if (nodes.contains(node)) {
+          viewOf(asked, node);
+        }
       }
     }
-    work += nodeAnswers.size();
-    return nodeAnswers.isEmpty()
-        ? take(AnswerView.SEVERAL, -1, EpochSet.NONE).alone
-        : nodeAnswers.toArray(NodeAnswer[]::new);
+    if (query.index().ofState()) {
+      addStates(query, asked, first);
+    } else {
+      addEvents(of, query, asked, null);
+    }
+    int quiet = nodes.size() - (gathered.size() - first);
+    if (quiet > 0) {
+      addQuietNodes(asked, quiet, query.use().mostNodes());
+    }
+    for (int i = first; i < gathered.size(); i++) {
+      byNode[gathered.get(i).node] = null;
+    }
+  }
+
+  private void addQuietNodes(OwnedObligation asked, int quiet, long mostNodes) {
+    Watermarks told = asked.source() == null ? Watermarks.NONE : asked.source().watermarks();
+    int inStep = quiet;
+    for (int node : told.nodes()) {
+      if (asked.nodes().contains(node) && byNode[node] == null) {
+        quietThrough.add(asked.through(node));
+        inStep--;
+      }
+    }
+    for (long left = Math.min(inStep, mostNodes); left > 0; left--) {
+      quietThrough.add(asked.throughOfMost());
+    }
   }
 
   /** See {@link Subformula} for how a truth is given. */
@@ -222,7 +252,8 @@ final class Answers implements Knowledge {
     }
   }
 
-  private void addStates(AtomQuery query, OwnedObligation asked) {
+  /** The obligation's answers begin at {@code first} among those that are gathered. */
+  private void addStates(AtomQuery query, OwnedObligation asked, int first) {
     Matches matches = asked.matches;
     int slot = asked.template().slotOf(query.index());
     for (int i = 0; matches != null && i < matches.size(); i++, work++) {
@@ -234,7 +265,8 @@ final class Answers implements Knowledge {
             matches.amount(i));
       }
     }
-    for (AnswerView each : byNode.values()) {
+    for (int i = first; i < gathered.size(); i++) {
+      AnswerView each = gathered.get(i);
       StateValues.fillInDefaults(
           each.series, query.id(), gaps.of(each.node).unknownStates(), asked.keptFrom);
     }
@@ -247,10 +279,11 @@ final class Answers implements Knowledge {
   }
 
   private AnswerView viewOf(OwnedObligation asked, int node) {
-    AnswerView known = byNode.get(node);
+    AnswerView known = byNode[node];
     if (known == null) {
       known = take(node, asked.through(node), gaps.of(node).unknownEvents());
-      byNode.put(node, known);
+      byNode[node] = known;
+      gathered.add(known);
     }
     return known;
   }

@@ -30,6 +30,7 @@ final class CostlyInstances {
 
   private static final long ORDINARY_WORK = 64;
   private static final int SUSPICION_MS = 2_000;
+  private static final int LONGEST_PAUSE_EPOCHS = 100;
 
   /** A rule counts as costly for so long after it was last late, which gives an operator time. */
   private static final int REPUTATION_MS = 60_000;
@@ -50,6 +51,7 @@ final class CostlyInstances {
   private final int epochMs;
   private long chargedUntilMs = Long.MIN_VALUE;
   private long suspectsUntilMs = Long.MIN_VALUE;
+  private double paidUntilMs = Double.NEGATIVE_INFINITY;
 
   /** A rule is costly if its instances take more than {@code allowance} in an epoch's time. */
   CostlyInstances(long allowance, int epochMs) {
@@ -89,8 +91,13 @@ final class CostlyInstances {
     }
     versionChecked = plans.latestVersion();
     late.values().removeIf(timeMs -> timeMs < nowMs - REPUTATION_MS);
-    return abandoned.addAll(
-        late.keySet().stream().filter(each -> plans.isWithdrawn(each.plan, each.rule)).toList());
+    boolean anyNew =
+        abandoned.addAll(
+            late.keySet().stream()
+                .filter(each -> plans.isWithdrawn(each.plan, each.rule))
+                .toList());
+    paidUntilMs = anyNew ? Double.NEGATIVE_INFINITY : paidUntilMs;
+    return anyNew;
   }
 
   /** Whether all the rules that an instance is judged for have been given up. */
@@ -130,10 +137,24 @@ final class CostlyInstances {
   }
 
   /**
-   * Gives each rule in turn an equal share of the budget. {@code run} returns a task's work, and
-   * this the sum.
+   * Runs some tasks, no faster than so much work in an epoch's time. {@code run} returns a task's
+   * work.
+   *
+   * @return when to call again if nothing else happens
    */
-  long serve(long budget, ToLongFunction<Task> run) {
+  long serve(long workAStep, long workAnEpoch, long nowMs, ToLongFunction<Task> run) {
+    // The work is paid for in time, and up to an epoch's worth may be done on credit.
+    paidUntilMs = Math.max(paidUntilMs, (double) nowMs);
+    if (paidUntilMs < nowMs + epochMs) {
+      paidUntilMs += (double) share(Math.min(workAStep, workAnEpoch), run) * epochMs / workAnEpoch;
+      // One instance may take very long, and the others must not wait for ever on its account.
+      paidUntilMs = Math.min(paidUntilMs, nowMs + (double) LONGEST_PAUSE_EPOCHS * epochMs);
+    }
+    return isEmpty() ? Long.MAX_VALUE : Math.max(nowMs, (long) paidUntilMs - epochMs + 1);
+  }
+
+  /** Gives each rule in turn an equal share of the budget. Returns the work that was done. */
+  private long share(long budget, ToLongFunction<Task> run) {
     long left = budget;
     while (left > 0 && !byRule.isEmpty()) {
       long share = Math.max(1, left / byRule.size());

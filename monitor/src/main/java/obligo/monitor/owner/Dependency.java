@@ -5,8 +5,8 @@ import obligo.monitor.plan.Join;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ties a group of instances to one of its obligations. It is an element of three lists: the group's
- * dependencies, the obligation's readers, and those that wait for one watermark.
+ * Ties a group of instances to one of its obligations. It is an element of two lists, the group's
+ * dependencies and the obligation's readers, and it may be in a {@link WaitQueue}.
  */
 final class Dependency {
   static final long NOT_AWAITED = Long.MAX_VALUE;
@@ -23,8 +23,7 @@ final class Dependency {
   @Nullable Dependency nextReader;
 
   WaitQueue.@Nullable Bucket bucket;
-  @Nullable Dependency previousWaiting;
-  @Nullable Dependency nextWaiting;
+  int position;
 
   /** The watermark that it waits for, while it is in a bucket. */
   long due;

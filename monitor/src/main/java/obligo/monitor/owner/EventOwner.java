@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import obligo.formats.ByteWriter;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Evidence;
+import obligo.model.Prefetch;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
 import obligo.monitor.plan.Plan;
@@ -87,6 +89,9 @@ public final class EventOwner {
     }
   }
 
+  /** So many groups are opened together, so that they can wait for memory together. */
+  private static final int BUNCH = Prefetch.BUNCH / 2;
+
   private static final int BYTES_AN_ENTRY = 4;
   private static final int BYTES_AN_EPOCH = 400;
 
@@ -154,8 +159,13 @@ public final class EventOwner {
     evaluator.advanceTo(epoch.epoch());
     if (epochInstances != null) {
       Sheet sheet = sheetOf(epochInstances);
+      List<TriggerInstances> bunch = new ArrayList<>(BUNCH);
       for (int entry = 0; entry < epochInstances.size(); entry++) {
-        evaluator.open(start(sheet, entry, epoch.events().get(epochInstances.index(entry)), true));
+        bunch.add(start(sheet, entry, epoch.events().get(epochInstances.index(entry))));
+        if (bunch.size() == BUNCH || entry == epochInstances.size() - 1) {
+          evaluator.openNew(bunch);
+          bunch.clear();
+        }
       }
     }
     evaluator.advanceTo(through);
@@ -246,7 +256,7 @@ public final class EventOwner {
         plans,
         events,
         (epochInstances, entry, trigger, residuals) -> {
-          TriggerInstances loaded = start(sheetOf(epochInstances), entry, trigger, false);
+          TriggerInstances loaded = start(sheetOf(epochInstances), entry, trigger);
           loaded.isCheckpointed = true;
           for (int slot = 0; slot < residuals.length; slot++) {
             if (loaded.rules[slot] != null) {
@@ -293,7 +303,7 @@ public final class EventOwner {
     return sheets.computeIfAbsent(epochInstances.epoch(), _ -> new Sheet(epochInstances));
   }
 
-  private TriggerInstances start(Sheet sheet, int entry, Event trigger, boolean partsMayTravel) {
+  private TriggerInstances start(Sheet sheet, int entry, Event trigger) {
     EpochInstances epochInstances = sheet.epochInstances;
     @Nullable RulePlan[] rules = new RulePlan[epochInstances.slots(entry)];
     for (int slot = 0; slot < rules.length; slot++) {
@@ -303,9 +313,7 @@ public final class EventOwner {
               : null;
     }
     var started = new TriggerInstances(sheet, entry, trigger, rules);
-    if (partsMayTravel) {
-      evaluator.chooseSubformulas(started);
-    }
+
     sheet.entries[entry] = started;
     sheet.size++;
     inMemory++;
@@ -332,7 +340,7 @@ public final class EventOwner {
     for (int entry : missing) {
       int index = epochInstances.index(entry);
       if (index < epoch.size() && pending.triggers(epochInstances, entry, epoch.get(index))) {
-        evaluator.open(start(sheetOf(epochInstances), entry, epoch.get(index), true));
+        evaluator.openNew(List.of(start(sheetOf(epochInstances), entry, epoch.get(index))));
       } else {
         giveUp(epochInstances, entry);
       }

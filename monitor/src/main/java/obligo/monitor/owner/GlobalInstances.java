@@ -98,18 +98,18 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
 
     @Override
-    void progress(int slot, InstanceEvaluator evaluator) {
+    void progress(int slot, GroupProgression progression) {
       if (epochInstances == null) {
-        evaluator.await(this, rule.queries(), FOREVER);
+        progression.await(this, rule.queries(), FOREVER);
       } else {
-        super.progress(slot, evaluator);
+        super.progress(slot, progression);
       }
     }
 
     @Override
-    void retire(int slot, String reason, InstanceEvaluator evaluator) {
+    void retire(int slot, String reason, GroupProgression progression) {
       if (epochInstances != null) {
-        super.retire(slot, reason, evaluator);
+        super.retire(slot, reason, progression);
       }
     }
 
@@ -154,35 +154,35 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
 
     @Override
-    void progress(int slot, InstanceEvaluator evaluator) {
+    void progress(int slot, GroupProgression progression) {
       if (!undecided.isEmpty()) {
-        Timeline timeline = Timeline.forgetful(evaluator.knowledge());
+        Timeline timeline = Timeline.forgetful(progression.knowledge());
         decide(
             timeline.where(rule.formula(), Timeline.Mode.SURELY),
             CoreFormula.Truth.TRUE,
-            evaluator);
+            progression);
         if (!undecided.isEmpty()) {
           decide(
               timeline.where(rule.formula(), Timeline.Mode.POSSIBLY).complement(),
               CoreFormula.Truth.FALSE,
-              evaluator);
-          long through = evaluator.answeredThrough(rule.queries());
+              progression);
+          long through = progression.answeredThrough(rule.queries());
           long answered = through == FOREVER ? FOREVER : plus(through + 1, -rule.reach().last());
-          decide(EpochSet.of(0, answered), CoreFormula.Truth.UNKNOWN, evaluator);
-          long lastChance = lastChance(slot, evaluator.plans());
+          decide(EpochSet.of(0, answered), CoreFormula.Truth.UNKNOWN, progression);
+          long lastChance = lastChance(slot, progression.plans());
           if (lastChance != FOREVER && through >= lastChance) {
             retireOpen(Reasons.RETIRED);
           }
         }
-        evaluator.countFineWork(timeline.work());
+        progression.countWork(timeline.work());
       }
-      endOrAwait(slot, evaluator);
+      endOrAwait(slot, progression);
     }
 
     @Override
-    void retire(int slot, String reason, InstanceEvaluator evaluator) {
+    void retire(int slot, String reason, GroupProgression progression) {
       retireOpen(reason);
-      endOrAwait(slot, evaluator);
+      endOrAwait(slot, progression);
     }
 
     @Override
@@ -190,14 +190,14 @@ abstract sealed class GlobalInstances extends InstanceGroup {
       throw new IllegalStateException("Its instances are decided epoch by epoch");
     }
 
-    private void endOrAwait(int slot, InstanceEvaluator evaluator) {
+    private void endOrAwait(int slot, GroupProgression progression) {
       boolean hasSuccessor =
           pending.rulebook().inForceAt(pending.next()).number() > plan.version().number();
       if (undecided.isEmpty() && (pending.next() > anchor + span || hasSuccessor)) {
         forget(slot);
       } else {
         // With no instance open it is woken by the next one that is declared.
-        evaluator.await(this, rule.queries(), undecided.isEmpty() ? FOREVER : 0);
+        progression.await(this, rule.queries(), undecided.isEmpty() ? FOREVER : 0);
       }
     }
 
@@ -212,7 +212,7 @@ abstract sealed class GlobalInstances extends InstanceGroup {
       undecided = EpochSet.NONE;
     }
 
-    private void decide(EpochSet epochs, CoreFormula.Truth truth, InstanceEvaluator evaluator) {
+    private void decide(EpochSet epochs, CoreFormula.Truth truth, GroupProgression progression) {
       EpochSet decided = undecided.intersection(epochs);
       forEach(
           decided,
@@ -222,7 +222,7 @@ abstract sealed class GlobalInstances extends InstanceGroup {
                   truth,
                   truth == CoreFormula.Truth.TRUE
                       ? null
-                      : evaluator.reasonFor(this, 0, epoch, truth)));
+                      : progression.reasonFor(this, 0, epoch, truth)));
       undecided = decided.isEmpty() ? undecided : undecided.without(decided);
     }
 

@@ -61,6 +61,11 @@ abstract class InstanceGroup {
   /** The numbers of the rules that an instance is judged for. */
   abstract List<Integer> ruleNumbers(int slot);
 
+  /** Reads what a turn will, besides its rules and answers: see {@link obligo.model.Prefetch}. */
+  long prefetch() {
+    return bindings.length;
+  }
+
   /** It has left the evaluator, for good or for the spill store. */
   void onClosed() {}
 
@@ -89,13 +94,13 @@ abstract class InstanceGroup {
     return plans.mayRetire(plan) ? plans.lastChance(plan, ruleNumbers(slot).getFirst()) : FOREVER;
   }
 
-  void progress(int slot, InstanceEvaluator evaluator) {
-    evaluator.progressResidual(this, slot);
+  void progress(int slot, GroupProgression progression) {
+    progression.progressResidual(this, slot);
   }
 
   /** Ends an instance as undecided, since its rule has gone. */
-  void retire(int slot, String reason, InstanceEvaluator evaluator) {
-    evaluator.decide(this, slot, CoreFormula.Truth.UNKNOWN, reason);
+  void retire(int slot, String reason, GroupProgression progression) {
+    progression.decide(this, slot, CoreFormula.Truth.UNKNOWN, reason);
   }
 
   /** Counts the instances that wait for a node whose watermark is this, and is late before that. */
@@ -122,6 +127,10 @@ abstract class InstanceGroup {
   final CoreFormula residual(int slot) {
     CoreFormula left = residuals == null ? null : residuals[slot];
     return left == null ? requireNonNull(rules[slot]).formula() : left;
+  }
+
+  final boolean isRewritten(int slot) {
+    return residuals != null && residuals[slot] != null;
   }
 
   final boolean isRewritten() {

@@ -3,16 +3,19 @@ package obligo.monitor.owner;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import obligo.model.Prefetch;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.ObligationSource;
+import obligo.monitor.plan.DigestTable;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
@@ -34,6 +37,21 @@ final class Obligations {
 
   private record QueueName(NodeSet nodes, boolean byNode) {}
 
+  /** What a group wants of one join at some nodes, from an epoch on, with the digest of its key. */
+  record Request(
+      InstanceGroup group,
+      Join join,
+      Template template,
+      NodeSet nodes,
+      long from,
+      long high,
+      int low) {
+    /** What it is found by among the obligations that may be shared. */
+    private long name() {
+      return high + HashCommon.mix((long) join.id() << Integer.SIZE ^ nodes.hashCode());
+    }
+  }
+
   private final Routes routes;
   private final Digests digests;
   private final TemplateCache templates;
@@ -41,13 +59,19 @@ final class Obligations {
   private final Consumer<InstanceGroup> wake;
   private final FlushPolicy policy;
   private final KeyShapes shapes = new KeyShapes();
-  private final Long2ObjectOpenHashMap<OwnedObligation> shared = new Long2ObjectOpenHashMap<>();
+
+  /** The latest obligation for each key of each join. */
+  private final DigestTable<OwnedObligation> shared = new DigestTable<>();
+
   private final Map<ObligationSource, SourceQueues> bySource = new LinkedHashMap<>();
   private final List<OwnedObligation> withNews = new ArrayList<>();
   private final LongArrayList newsOrigins = new LongArrayList();
 
   /** Those with no readers that later epochs may still use. */
   private final List<OwnedObligation> unread = new ArrayList<>();
+
+  /** By node, the queue that the last obligation about it alone went to. */
+  private @Nullable WaitQueue[] latestQueues = new WaitQueue[0];
 
   private long[] key = new long[4];
   private long newestAnchor;
@@ -59,27 +83,25 @@ final class Obligations {
   /** The wait queues of one source. */
   private final class SourceQueues {
     final ObligationSource source;
-    final Map<QueueName, WaitQueue> byName = new LinkedHashMap<>();
-    @Nullable WaitQueue latest;
+    final Map<QueueName, WaitQueue> byName = new HashMap<>();
+    final List<WaitQueue> all = new ArrayList<>();
 
     SourceQueues(ObligationSource source) {
       this.source = source;
       source.onAdvance(this::advance);
     }
 
-    WaitQueue of(OwnedObligation asked) {
-      boolean byNode = asked.isReadByNode();
-      if (latest == null || asked.nodes().size() > 1 || !latest.nodes.equals(asked.nodes())) {
-        latest =
-            byName.computeIfAbsent(
-                new QueueName(asked.nodes(), byNode),
-                _ -> new WaitQueue(asked.nodes(), source, byNode));
-      }
-      return latest;
+    WaitQueue of(QueueName name) {
+      return byName.computeIfAbsent(
+          name,
+          _ -> {
+            all.add(new WaitQueue(name.nodes, source, name.byNode));
+            return all.getLast();
+          });
     }
 
     void advance() {
-      for (WaitQueue queue : byName.values()) {
+      for (WaitQueue queue : all) {
         work += queue.advance(wake) / 8;
       }
     }
@@ -116,57 +138,36 @@ final class Obligations {
     return work;
   }
 
-  /** Makes a group depend on an obligation, which is sent unless one is open that will do. */
-  void request(InstanceGroup group, Join join, Template template, NodeSet nodes, long from) {
+  Request prepare(InstanceGroup group, Join join, Template template, NodeSet nodes, long from) {
     key = key.length < join.keyWidth() ? new long[join.keyWidth()] : key;
     join.putKey(group.bindings, key);
-    long high = digests.high(key, join.keyWidth());
-    int low = digests.low(key, join.keyWidth());
-    long name = nameOf(high, join, nodes);
-    OwnedObligation last = template.formula() == null ? shared.get(name) : null;
-    int span = group.span();
-    int repeats = 0;
-    if (last != null
-        && last.join.equals(join)
-        && last.keyHigh() == high
-        && last.keyLow() == low
-        && last.nodes().equals(nodes)) {
-      Template both = templates.merge(last.template(), template, group.plan);
-      long sinceLast = group.anchor + span - (last.anchor() + last.span());
-      if (sinceLast <= 0
-          && last.anchor() <= group.anchor
-          && last.keptFrom <= Math.max(from, Obligation.usualFrom(template, group.anchor))
-          && both.equals(last.template())) {
-        depend(group, join, last);
-        return;
-      }
-      if (!group.isGlobal() && last.anchor() <= group.anchor && sinceLast <= 2 + last.span() / 2) {
-        repeats =
-            Math.min(
-                LONGEST_SPAN,
-                last.repeats
-                    + (sinceLast <= 0 ? 0 : last.readersSoFar >= HOT_READERS ? LONGEST_SPAN : 1));
-        span = repeats < 2 ? 0 : Math.min(LONGEST_SPAN, 1 << Math.min(repeats + 1, 16));
-        template = repeats < 2 ? template : both;
-      }
+    return new Request(
+        group,
+        join,
+        template,
+        nodes,
+        from,
+        digests.high(key, join.keyWidth()),
+        digests.low(key, join.keyWidth()));
+  }
+
+  /** Makes each group depend on an obligation, which is sent unless one is open that will do. */
+  void requestAll(List<Request> requests) {
+    long read = 0;
+    for (Request each : requests) {
+      read += shared.prefetch(each.name()) + each.template.due();
     }
-    var asked =
-        new OwnedObligation(
-            this, join, template, group.anchor, span, from, nodes, !group.isGlobal());
-    asked.setKey(high, low);
-    asked.repeats = repeats;
-    if (template.formula() != null) {
-      asked.setBindings(group.bindings);
-    } else if (last == null || last.anchor() <= group.anchor) {
-      shared.put(name, asked);
+    Prefetch.keep(read);
+    for (Request each : requests) {
+      request(each);
     }
-    send(asked);
-    if (!asked.isFormula()
-        && requireNonNull(asked.source()).needsWholeKeys()
-        && group instanceof TriggerInstances triggered) {
-      asked.setStructuredKey(shapes.of(triggered.trigger, join));
-    }
-    depend(group, join, asked);
+  }
+
+  /** False if it has just been made, and has no answer coming before a later epoch or a message. */
+  boolean mayBeAnsweredAlready(OwnedObligation asked) {
+    return asked.readersSoFar > 1
+        || asked.isParked
+        || (asked.due() <= asked.anchor() && routes.isLocal(asked.nodes()));
   }
 
   /** Makes a group depend on an obligation that is not sent for now. */
@@ -179,7 +180,7 @@ final class Obligations {
 
   void send(OwnedObligation asked) {
     ObligationSource source = routes.sourceFor(asked.nodes(), asked.toRendezvous, asked.keyLow());
-    asked.queue = queuesOf(source).of(asked);
+    asked.queue = queueFor(asked, source);
     source.ask(asked);
   }
 
@@ -233,6 +234,9 @@ final class Obligations {
   /** Wakes the readers of the obligations that have had answers. */
   void wakeReaders() {
     for (int i = 0; i < withNews.size(); i++) {
+      if (i % Prefetch.BUNCH == 0) {
+        prefetchReaders(i);
+      }
       OwnedObligation asked = withNews.get(i);
       asked.hasNews = false;
       policy.setOrigin(newsOrigins.getLong(i));
@@ -263,12 +267,107 @@ final class Obligations {
 
   Stream<WaitQueue> queues() {
     return bySource.values().stream()
-        .flatMap(each -> each.byName.values().stream())
+        .flatMap(each -> each.all.stream())
         .filter(queue -> !queue.isEmpty());
   }
 
-  private SourceQueues queuesOf(ObligationSource source) {
-    return bySource.computeIfAbsent(source, SourceQueues::new);
+  private void request(Request request) {
+    InstanceGroup group = request.group;
+    Join join = request.join;
+    Template template = request.template;
+    long from = request.from;
+    OwnedObligation last = template.formula() == null ? findShared(request) : null;
+    int span = group.span();
+    int repeats = 0;
+    if (last != null) {
+      Template both = templates.merge(last.template(), template, group.plan);
+      long sinceLast = group.anchor + span - (last.anchor() + last.span());
+      if (sinceLast <= 0
+          && last.anchor() <= group.anchor
+          && last.keptFrom <= Math.max(from, Obligation.usualFrom(template, group.anchor))
+          && both.equals(last.template())) {
+        depend(group, join, last);
+        return;
+      }
+      if (!group.isGlobal() && last.anchor() <= group.anchor && sinceLast <= 2 + last.span() / 2) {
+        repeats =
+            Math.min(
+                LONGEST_SPAN,
+                last.repeats
+                    + (sinceLast <= 0 ? 0 : last.readersSoFar >= HOT_READERS ? LONGEST_SPAN : 1));
+        span = repeats < 2 ? 0 : Math.min(LONGEST_SPAN, 1 << Math.min(repeats + 1, 16));
+        template = repeats < 2 ? template : both;
+      }
+    }
+    var asked =
+        new OwnedObligation(
+            this, join, template, group.anchor, span, from, request.nodes, !group.isGlobal());
+    asked.setKey(request.high, request.low);
+    asked.repeats = repeats;
+    if (template.formula() != null) {
+      asked.setBindings(group.bindings);
+    } else if (last == null || last.anchor() <= group.anchor) {
+      if (last != null) {
+        unshare(last);
+      }
+      asked.sharedHandle = shared.add(request.name(), asked);
+    }
+    send(asked);
+    if (!asked.isFormula()
+        && requireNonNull(asked.source()).needsWholeKeys()
+        && group instanceof TriggerInstances triggered) {
+      asked.setStructuredKey(shapes.of(triggered.trigger, join));
+    }
+    depend(group, join, asked);
+  }
+
+  private WaitQueue queueFor(OwnedObligation asked, ObligationSource source) {
+    NodeSet nodes = asked.nodes();
+    int node = nodes.get(0);
+    latestQueues =
+        node < latestQueues.length ? latestQueues : Arrays.copyOf(latestQueues, 2 * node + 1);
+    WaitQueue queue = nodes.size() == 1 ? latestQueues[node] : null;
+    if (queue == null || !source.equals(queue.source)) {
+      queue =
+          bySource
+              .computeIfAbsent(source, SourceQueues::new)
+              .of(new QueueName(nodes, asked.isReadByNode()));
+      if (nodes.size() == 1) {
+        latestQueues[node] = queue;
+      }
+    }
+    return queue;
+  }
+
+  private @Nullable OwnedObligation findShared(Request request) {
+    long name = request.name();
+    for (int at = shared.first(name); at != DigestTable.NONE; at = shared.next(at)) {
+      OwnedObligation each = shared.fits(at, name, Long.SIZE) ? shared.item(at) : null;
+      if (each != null
+          && each.join.equals(request.join)
+          && each.keyHigh() == request.high
+          && each.keyLow() == request.low
+          && each.nodes().equals(request.nodes)) {
+        return each;
+      }
+    }
+    return null;
+  }
+
+  private void unshare(OwnedObligation asked) {
+    if (asked.sharedHandle != DigestTable.NONE) {
+      shared.remove(asked.sharedHandle);
+      asked.sharedHandle = DigestTable.NONE;
+    }
+  }
+
+  private void prefetchReaders(int from) {
+    long read = 0;
+    for (int i = from; i < Math.min(withNews.size(), from + Prefetch.BUNCH); i++) {
+      Dependency reader = withNews.get(i).readers;
+      read += reader == null ? 0 : reader.group.originMs;
+    }
+    Prefetch.keep(read);
   }
 
   private Dependency depend(InstanceGroup group, Join join, OwnedObligation asked) {
@@ -282,7 +381,7 @@ final class Obligations {
 
   private void drop(OwnedObligation asked) {
     if (!asked.isParked && !asked.isFormula() && !asked.isDropped) {
-      shared.remove(nameOf(asked.keyHigh(), asked.join, asked.nodes()), asked);
+      unshare(asked);
       if (!routes.isLocal(asked.nodes())) {
         costs.measured(asked.join, asked.matchCount() / (double) asked.readersSoFar);
       }
@@ -299,9 +398,5 @@ final class Obligations {
     deferred += (isDeferred ? 1 : 0) - (asked.isCountedAsDeferred ? 1 : 0);
     asked.matchesCounted = matches;
     asked.isCountedAsDeferred = isDeferred;
-  }
-
-  private static long nameOf(long high, Join join, NodeSet nodes) {
-    return high + HashCommon.mix((long) join.id() << Integer.SIZE ^ nodes.hashCode());
   }
 }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.OutgoingObligation;
 import obligo.monitor.obligation.Status;
+import obligo.monitor.plan.DigestTable;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Selector;
@@ -35,6 +36,9 @@ final class OwnedObligation extends OutgoingObligation {
   /** Whether it has not been sent, because its nodes are far behind. */
   boolean isParked;
 
+  /** Its place among the obligations that later instances may share, if it is there. */
+  int sharedHandle = DigestTable.NONE;
+
   @Nullable WaitQueue queue;
   @Nullable Dependency readers;
   int readersSoFar;
@@ -60,6 +64,15 @@ final class OwnedObligation extends OutgoingObligation {
     this.join = join;
     this.toRendezvous = toRendezvous;
     this.keptFrom = from();
+  }
+
+  /** Reads each cache line of it: see {@link obligo.model.Prefetch}. */
+  long prefetch() {
+    return anchor() + message() + pruneAt + (readers == null ? 0 : 1);
+  }
+
+  long prefetchMatches() {
+    return matches == null ? 0 : matches.rows().length + template().prefetch();
   }
 
   int matchCount() {

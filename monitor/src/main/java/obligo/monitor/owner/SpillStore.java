@@ -1,6 +1,5 @@
 package obligo.monitor.owner;
 
-import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import obligo.monitor.plan.NodeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What waits for nodes that are far behind, until one of them is near enough to be asked. A group
@@ -54,6 +54,9 @@ final class SpillStore {
     }
   }
 
+  /** A group that has this many matches, and cannot drop them while a node lags, is put aside. */
+  private static final int MOST_MATCHES_WHILE_WAITING = 100_000;
+
   private final LaggingNodes laggingNodes;
   private final Map<NodeSet, Section> sections = new LinkedHashMap<>();
 
@@ -69,6 +72,29 @@ final class SpillStore {
   void park(Dependency dependency) {
     OwnedObligation parked = dependency.obligation;
     sectionOf(parked.nodes()).parked.add(dependency, parked.from());
+  }
+
+  /**
+   * Says whether a group should leave memory, since nothing that it has asked can move it on. If
+   * so, it gives the nodes that it waits for, each with the epoch that they must be near.
+   */
+  Map<NodeSet, Long> stuckOn(InstanceGroup group) {
+    if ((isEmpty() && laggingNodes.isEmpty())
+        || !group.mayBeSpilled()
+        || (group.queued != null && !group.queued.isEmpty())) {
+      return Map.of();
+    }
+    Map<NodeSet, Long> awaited = new LinkedHashMap<>();
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      OwnedObligation asked = each.obligation;
+      if (!each.isReleased && asked.isParked) {
+        awaited.merge(asked.nodes(), asked.from(), Math::min);
+      } else if (!each.isReleased && asked.through() < FOREVER) {
+        NodeSet lagging = laggingNodesOfOverfull(group);
+        return lagging == null ? Map.of() : Map.of(lagging, FOREVER);
+      }
+    }
+    return awaited;
   }
 
   void add(NodeSet nodes, long from, Item item) {
@@ -91,8 +117,11 @@ final class SpillStore {
     for (Section section : List.copyOf(sections.values())) {
       NodeSet nodes = section.parked.nodes;
       long limit = nodes.stream().mapToLong(laggingNodes::limitOf).max().orElseThrow();
-      for (; work < budget && section.parked.firstDue() <= Math.min(limit, FOREVER); work++) {
-        evaluator.unpark(requireNonNull(section.parked.poll(limit)));
+      while (work < budget && section.parked.firstDue() <= Math.min(limit, FOREVER)) {
+        for (Dependency parked : section.parked.poll(limit, budget - work)) {
+          evaluator.unpark(parked);
+          work++;
+        }
       }
       while (hasRoom
           && work < budget
@@ -125,6 +154,24 @@ final class SpillStore {
               .filter(laggingNodes::contains)
               .forEach(node -> waits.add(node, laggingNodes.watermarkOf(node), byRule));
         });
+  }
+
+  /** The lagging nodes of a group whose other nodes' matches have piled up, or else null. */
+  private @Nullable NodeSet laggingNodesOfOverfull(InstanceGroup group) {
+    long matches = 0;
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      matches += each.isReleased ? 0 : each.obligation.matchCount();
+    }
+    for (Dependency each = group.dependencies;
+        each != null && matches > MOST_MATCHES_WHILE_WAITING;
+        each = each.nextOfGroup) {
+      NodeSet lagging =
+          each.isReleased ? null : each.obligation.nodes().filter(laggingNodes::contains);
+      if (lagging != null) {
+        return lagging;
+      }
+    }
+    return null;
   }
 
   private Section sectionOf(NodeSet nodes) {

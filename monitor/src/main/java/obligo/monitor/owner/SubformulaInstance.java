@@ -44,7 +44,7 @@ final class SubformulaInstance extends InstanceGroup {
   }
 
   @Override
-  void retire(int slot, String reason, InstanceEvaluator evaluator) {
+  void retire(int slot, String reason, GroupProgression progression) {
 
     asked.setStatus(Status.ABANDONED);
     forget(slot);

@@ -45,6 +45,11 @@ final class SubformulaPolicy {
     }
   }
 
+  /** False if no part of a rule {@link #travels}, which is usual and quick to tell. */
+  boolean mayTravel(RulePlan rule) {
+    return choice == Tuning.Choice.ALWAYS || denseJoins > 0 || rule.hasDensePart();
+  }
+
   boolean travels(Subformula part) {
     if (choice != Tuning.Choice.WHEN_CHEAPER) {
       return choice == Tuning.Choice.ALWAYS;

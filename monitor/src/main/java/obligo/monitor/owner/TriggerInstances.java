@@ -48,6 +48,11 @@ final class TriggerInstances extends InstanceGroup {
   }
 
   @Override
+  long prefetch() {
+    return super.prefetch() + sheet.epochInstances.prefetch(entry);
+  }
+
+  @Override
   List<Integer> ruleNumbers(int slot) {
     return List.of(sheet.epochInstances.rule(entry, slot));
   }

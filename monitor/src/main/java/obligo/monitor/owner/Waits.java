@@ -1,9 +1,17 @@
 package obligo.monitor.owner;
 
+import static java.util.Objects.requireNonNull;
+import static obligo.model.Epochs.FOREVER;
+
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import obligo.monitor.obligation.Watermarks;
 
 /** A count of the instances that wait for nodes that are behind. */
 public final class Waits {
@@ -17,6 +25,33 @@ public final class Waits {
 
   public Collection<ForNode> all() {
     return byNode.values();
+  }
+
+  /** Counts the instances that wait in these queues for a watermark before {@code late}. */
+  void addOverdue(Stream<WaitQueue> queues, long late) {
+    Map<Integer, Set<InstanceGroup>> waiting = new TreeMap<>();
+    Map<Integer, Long> watermarks = new HashMap<>();
+    for (WaitQueue queue : queues.toList()) {
+      Watermarks told = requireNonNull(queue.source).watermarks();
+      int[] behind = queue.nodes.stream().filter(node -> told.epochOf(node) + 1 < late).toArray();
+      for (int node : behind) {
+        watermarks.merge(node, told.epochOf(node), Math::max);
+        queue.forEachDueBefore(
+            late,
+            each -> {
+              if (each.group.mayBeSpilled() && each.obligation.through(node) < FOREVER) {
+                waiting.computeIfAbsent(node, _ -> new HashSet<>()).add(each.group);
+              }
+            });
+      }
+    }
+    waiting.forEach(
+        (node, groups) -> {
+          long watermark = requireNonNull(watermarks.get(node));
+          Map<String, Long> byRule = new HashMap<>();
+          groups.forEach(group -> group.countWaits(watermark, late, byRule));
+          add(node, watermark, byRule);
+        });
   }
 
   void add(int node, long watermark, Map<String, Long> byRule) {

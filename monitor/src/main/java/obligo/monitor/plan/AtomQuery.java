@@ -26,6 +26,7 @@ public final class AtomQuery implements Query {
   private final RowTest[] tests;
   private final long fields;
   private final Use use;
+  private final boolean countsNodes;
 
   AtomQuery(
       int id, Formula.Atom atom, Join join, Index index, RowTest[] tests, long fields, Use use) {
@@ -36,6 +37,7 @@ public final class AtomQuery implements Query {
     this.tests = tests;
     this.fields = fields;
     this.use = use;
+    this.countsNodes = use.mostNodes > 0;
   }
 
   @Override
@@ -66,8 +68,18 @@ public final class AtomQuery implements Query {
     return fields;
   }
 
+  /** Whether the rules count the nodes at which it holds, and not its events. */
+  public boolean countsNodes() {
+    return countsNodes;
+  }
+
   public Use use() {
     return use;
+  }
+
+  /** Reads what judging it will: see {@link obligo.model.Prefetch}. */
+  public long prefetch() {
+    return join.id() + index.id() + use.first + (tests.length == 0 ? 0 : tests[0].offset());
   }
 
   /** Whether an event with the right key passes the other tests. Its row begins at {@code at}. */

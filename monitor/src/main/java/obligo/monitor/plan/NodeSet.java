@@ -11,11 +11,17 @@ public final class NodeSet {
   private final int[] nodes;
   private final int hash;
 
+  // Copies, which spare most readers a look at the array.
+  private final int size;
+  private final int first;
+
   /** A bit for each member, if there are several. */
   private final @Nullable BitSet members;
 
   private NodeSet(int[] nodes) {
     this.nodes = nodes;
+    this.size = nodes.length;
+    this.first = nodes[0];
     this.hash = Arrays.hashCode(nodes);
     this.members =
         nodes.length == 1 ? null : stream().collect(BitSet::new, BitSet::set, BitSet::or);
@@ -35,15 +41,15 @@ public final class NodeSet {
   }
 
   public int size() {
-    return nodes.length;
+    return size;
   }
 
   public int get(int i) {
-    return nodes[i];
+    return i == 0 ? first : nodes[i];
   }
 
   public boolean contains(int node) {
-    return members == null ? nodes[0] == node : members.get(node);
+    return members == null ? first == node : members.get(node);
   }
 
   public IntStream stream() {

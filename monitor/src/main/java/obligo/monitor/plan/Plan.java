@@ -131,6 +131,14 @@ public final class Plan {
     return Bindings.of(trigger, type, boundTexts.get(trigger.type()), digests);
   }
 
+  /**
+   * An equal template, which is nearly always the same object for all who ask. Then sessions share
+   * it in the processor's cache, and comparing it costs nothing.
+   */
+  public Template intern(Template template) {
+    return requests.intern(template);
+  }
+
   /** A rule of which some subformulas travel whole: those whose bits are set. */
   public RulePlan variant(RulePlan rule, int travelling) {
     return variants.computeIfAbsent(new Variant(rule, travelling), this::compile);
@@ -138,7 +146,7 @@ public final class Plan {
 
   /** How many epochs before its own an instance can read. */
   long lookBack() {
-    return rules.stream().mapToLong(rule -> Math.max(0, -rule.reach().first())).max().orElse(0);
+    return rules.stream().mapToLong(RulePlan::lookBack).max().orElse(0);
   }
 
   private RulePlan compile(Variant variant) {

@@ -1,14 +1,25 @@
 package obligo.monitor.plan;
 
 import static java.util.Objects.requireNonNull;
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import obligo.monitor.logic.Awaited;
 import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.logic.EpochSet;
+import obligo.monitor.logic.FlatCode;
+import obligo.monitor.logic.MatchSeries;
+import obligo.monitor.logic.NodeAnswer;
+import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Reach;
 
 /**
@@ -28,14 +39,20 @@ final class Requests {
    */
   private static final long LATEST_DUE = 32;
 
+  private static final int MOST_TEMPLATES = 1 << 15;
+
   private final int version;
   private final List<? extends Query> queries;
   private final Comparator<Index> order;
+  private final Progression progression = new Progression(FOREVER);
 
   /** For each join and index, the furthest that any rule reads. Rounding goes no further. */
   private final Map<List<Object>, AtomQuery.Use> hulls = new HashMap<>();
 
-  private final Map<Template, Template> interned = new HashMap<>();
+  private final Map<Template, Template> templates = new ConcurrentHashMap<>();
+
+  /** Thousands of rules share a few of these, which so stay in the processor's cache. */
+  private final Map<List<RulePlan.Request>, RulePlan.Request[]> requestLists = new HashMap<>();
 
   Requests(int version, List<AtomQuery> queries, List<Index> indexes) {
     this.version = version;
@@ -63,18 +80,56 @@ final class Requests {
             .forEach(part -> byJoin.put(part.join(), part.template()));
       }
     }
+    int[] flat = FlatCode.of(formula);
+    boolean readsOnlyAtoms = windows.keySet().stream().allMatch(query -> query < queries.size());
     return new RulePlan(
         formula,
+        flat,
+        flat != null && triggered && readsOnlyAtoms ? firstDue(flat, reach) : RulePlan.AT_ONCE,
+        Math.max(0, -reach.first()),
         reach,
         windows.keySet().stream().mapToInt(Integer::intValue).toArray(),
         windows.values().toArray(RulePlan.Window[]::new),
-        byJoin.entrySet().stream()
-            .map(
-                entry ->
-                    new RulePlan.Request(
-                        entry.getKey(), interned.computeIfAbsent(entry.getValue(), same -> same)))
-            .toArray(RulePlan.Request[]::new),
-        subformulas.toArray(Subformula[]::new));
+        requestLists.computeIfAbsent(
+            byJoin.entrySet().stream()
+                .map(entry -> new RulePlan.Request(entry.getKey(), intern(entry.getValue())))
+                .toList(),
+            list -> list.toArray(RulePlan.Request[]::new)),
+        subformulas.toArray(Subformula[]::new),
+        subformulas.stream().anyMatch(Subformula::likelyDense));
+  }
+
+  /** Judges an instance that no node has answered for, and sees what it waits for. */
+  private long firstDue(int[] flat, Reach reach) {
+    record Silence(long through, EpochSet gaps, MatchSeries series) implements NodeAnswer {}
+    long anchor = Math.max(0, -reach.first());
+    var silence = new Silence(anchor + reach.first() - 1, EpochSet.NONE, new MatchSeries());
+    progression.begin(
+        query -> {
+          AtomQuery atom = (AtomQuery) queries.get(query);
+          NodeSet named = atom.join().named();
+          var answers =
+              new NodeAnswer
+                  [named == null ? 1 : Math.clamp(atom.use().mostNodes(), 1, named.size())];
+          Arrays.fill(answers, silence);
+          return answers;
+        },
+        anchor);
+    if (progression.judge(flat) != CoreFormula.Truth.UNKNOWN) {
+      return RulePlan.AT_ONCE;
+    }
+    Awaited awaited = progression.awaited();
+    return plus(
+        IntStream.range(0, awaited.size()).mapToLong(awaited::epoch).min().orElseThrow(), -anchor);
+  }
+
+  /** See {@link Plan#intern}. */
+  Template intern(Template template) {
+    Template known = templates.get(template);
+    if (known == null && templates.size() < MOST_TEMPLATES) {
+      known = templates.putIfAbsent(template, template);
+    }
+    return known == null ? template : known;
   }
 
   private Template template(Reads.Read read, AtomQuery query, Reach reach, boolean triggered) {

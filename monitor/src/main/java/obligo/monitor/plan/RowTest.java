@@ -4,6 +4,9 @@ import obligo.language.Comparison;
 
 /** A test of an atom that is not part of its key, compiled to work on words. */
 sealed interface RowTest {
+  /** Where the tested value is in a row. */
+  int offset();
+
   /** The row begins at {@code at}. */
   boolean passes(long[] rows, int at, long[] bindings);
 

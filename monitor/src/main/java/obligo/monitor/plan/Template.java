@@ -2,13 +2,11 @@ package obligo.monitor.plan;
 
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import obligo.monitor.logic.Reach;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +20,10 @@ public final class Template {
 
   private final int version;
   private final Selector[] selectors;
+
+  /** The ids of the selectors' indexes, which so take one look at memory and not several. */
+  private final int[] indexIds;
+
   private final @Nullable Subformula formula;
   private final long due;
   private final boolean filterable;
@@ -41,6 +43,8 @@ public final class Template {
   public Template(int version, List<Selector> selectors, long due, boolean filterable) {
     this.version = version;
     this.selectors = selectors.toArray(Selector[]::new);
+    this.indexIds = new int[this.selectors.length];
+    Arrays.setAll(indexIds, slot -> selectors.get(slot).index().id());
     this.formula = null;
     this.due = due;
     this.filterable = filterable;
@@ -65,6 +69,7 @@ public final class Template {
   Template(int version, Subformula formula, Reach reach) {
     this.version = version;
     this.selectors = new Selector[0];
+    this.indexIds = new int[0];
     this.formula = formula;
     this.due = Math.max(0, reach.last());
     this.filterable = false;
@@ -89,12 +94,17 @@ public final class Template {
 
   /** The place of an index among the selectors, or -1. */
   public int slotOf(Index index) {
-    for (int slot = 0; slot < selectors.length; slot++) {
-      if (selectors[slot].index().equals(index)) {
+    for (int slot = 0; slot < indexIds.length; slot++) {
+      if (indexIds[slot] == index.id()) {
         return slot;
       }
     }
     return -1;
+  }
+
+  /** Reads what {@link #slotOf} will: see {@link obligo.model.Prefetch}. */
+  public int prefetch() {
+    return indexIds.length;
   }
 
   public @Nullable Subformula formula() {
@@ -136,11 +146,17 @@ public final class Template {
 
   /** A template that serves both. If either does already, it is returned itself. */
   Template merge(Template other, Comparator<Index> order) {
-    Map<Index, Selector> merged = new TreeMap<>(order);
-    Stream.concat(Arrays.stream(selectors), Arrays.stream(other.selectors))
-        .forEach(each -> merged.merge(each.index(), each, Selector::merge));
-    Template both =
-        new Template(version, List.copyOf(merged.values()), Math.min(due, other.due), filterable);
+    List<Selector> merged = new ArrayList<>(Arrays.asList(selectors));
+    for (Selector each : other.selectors) {
+      int slot = slotOf(each.index());
+      if (slot < 0) {
+        merged.add(each);
+      } else {
+        merged.set(slot, selectors[slot].merge(each));
+      }
+    }
+    merged.sort(Comparator.comparing(Selector::index, order));
+    Template both = new Template(version, merged, Math.min(due, other.due), filterable);
     return both.equals(this) ? this : both.equals(other) ? other : both;
   }
 

@@ -10,7 +10,7 @@ public final class TemplateCache {
 
   private final @Nullable Template[] rows = new Template[3 * ROWS];
 
-  /** A template that serves both. It is {@code one} itself if that already does. */
+  /** A template that serves both. It equals {@code one} if that already does. */
   @SuppressWarnings("ReferenceEquality") // An equal object only costs working it out again.
   public Template merge(Template one, Template other, Plan plan) {
     if (one == other) {
@@ -19,9 +19,9 @@ public final class TemplateCache {
     int row = 3 * (HashCommon.mix(31 * one.hashCode() + other.hashCode()) & (ROWS - 1));
     Template known = rows[row + 2];
     if (known != null && one.equals(rows[row]) && other.equals(rows[row + 1])) {
-      return known.equals(one) ? one : known;
+      return known;
     }
-    Template merged = one.merge(other, Comparator.comparingInt(plan::numberOf));
+    Template merged = plan.intern(one.merge(other, Comparator.comparingInt(plan::numberOf)));
     rows[row] = one;
     rows[row + 1] = other;
     rows[row + 2] = merged;

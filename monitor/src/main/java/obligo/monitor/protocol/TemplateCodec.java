@@ -55,7 +55,11 @@ final class TemplateCodec {
     }
     long due = offset(DUE, template.due());
     boolean filterable = choice(template.filterable());
-    return given != null ? given : new Template(version, selectors, due, filterable);
+    if (given != null) {
+      return given;
+    }
+    var read = new Template(version, selectors, due, filterable);
+    return count == 0 ? read : plans.version(version).intern(read);
   }
 
   NodeSet code(@Nullable NodeSet given) {

@@ -48,7 +48,7 @@ class ProgressionTest {
 
     assertThat(progress(new CoreFormula.Count(A, 0, 30, 2)))
         .isEqualTo(new CoreFormula.Count(A, 5, 30, 1));
-    assertThat(progression.awaitedEpoch(0)).isEqualTo(130);
+    assertThat(progression.awaited().epoch(0)).isEqualTo(130);
   }
 
   @Test
@@ -95,7 +95,7 @@ class ProgressionTest {
 
     progress(chain);
 
-    assertThat(progression.awaitedEpoch(0)).isEqualTo(125);
+    assertThat(progression.awaited().epoch(0)).isEqualTo(125);
   }
 
   @Test

@@ -52,7 +52,7 @@ class VerdictCacheTest {
     progression.begin(knowledge, 100);
 
     assertThat(progression.progress(formula)).isSameAs(formula);
-    assertThat(progression.awaitedEpoch(0)).isEqualTo(135);
+    assertThat(progression.awaited().epoch(0)).isEqualTo(135);
   }
 
   @ParameterizedTest
@@ -110,8 +110,9 @@ class VerdictCacheTest {
   }
 
   private boolean isDue(Progression progression) {
-    return IntStream.range(0, progression.awaited())
-        .anyMatch(i -> nodes[progression.awaitedQuery(i)].through >= progression.awaitedEpoch(i));
+    return IntStream.range(0, progression.awaited().size())
+        .anyMatch(
+            i -> nodes[progression.awaited().query(i)].through >= progression.awaited().epoch(i));
   }
 
   static CoreFormula formula(SplittableRandom random, int depth) {

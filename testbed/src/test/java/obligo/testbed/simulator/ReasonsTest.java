@@ -33,12 +33,23 @@ class ReasonsTest {
 
   @Test
   void anAtomIsNotAbsentFromEpochsAfterTheInstanceStoppedReadingIt() {
+    // So long an until has no flat code, and so its instance is rewritten as it goes.
+    String formula =
+        "(eventually[0,60] %s or eventually[0,60] %s) and (not %s until[0,90] %s)"
+            .formatted(CAPTURE, RELEASE, REFUND, REFUND);
+
+    assertThat(reasonOf(formula, Map.of("capture", 40, "release", 55)))
+        .matches("capture at \\+40; no release up to \\+4[0-9]; no refund");
+  }
+
+  @Test
+  void anInstanceThatIsNeverRewrittenReadsAllItsAtomsToTheEnd() {
     String formula =
         "(eventually[0,60] %s or eventually[0,60] %s) and eventually[0,90] %s"
             .formatted(CAPTURE, RELEASE, REFUND);
 
     assertThat(reasonOf(formula, Map.of("capture", 40, "release", 55)))
-        .matches("capture at \\+40; no release up to \\+4[0-9]; no refund");
+        .isEqualTo("capture at +40; release at +55; no refund");
   }
 
   @Test

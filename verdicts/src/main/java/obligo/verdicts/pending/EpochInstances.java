@@ -105,12 +105,13 @@ public final class EpochInstances {
     return Bits.read(open(), firstInstance(entry) + from, firstInstance(entry + 1));
   }
 
-  /** Loads this entry into the processor's cache: see {@link obligo.model.Prefetch}. */
+  /** Reads what a verdict of this entry will: see {@link obligo.model.Prefetch}. */
   public long prefetch(int entry) {
-    Entries all = entries();
-    return all.open()[all.firstInstance()[entry] >>> 6]
-        + all.rules()[all.firstRule()[entry]]
-        + all.rules()[all.firstRule()[entry + 1] - 1];
+    if (entries == null) {
+      return 0;
+    }
+    int word = entries.firstInstance()[entry] >>> 6;
+    return entries.open()[word] + (unreported == null ? 0 : unreported.decided[word]);
   }
 
   public boolean isOpen(int entry) {

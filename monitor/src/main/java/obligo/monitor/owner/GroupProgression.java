@@ -1,0 +1,224 @@
+package obligo.monitor.owner;
+
+import static java.util.Objects.requireNonNull;
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
+
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import obligo.monitor.logic.Awaited;
+import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.logic.Knowledge;
+import obligo.monitor.logic.Progression;
+import obligo.monitor.logic.Reach;
+import obligo.monitor.obligation.GapTable;
+import obligo.monitor.plan.Join;
+import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.RulePlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Progresses the instances of one group at a time, by the answers to its obligations. A group's
+ * turn lasts from {@link #begin} to {@link #finish}, which has it wait for what is still needed.
+ */
+final class GroupProgression {
+  private final Plans plans;
+  private final Obligations obligations;
+  private final DependencyIndex byJoin = new DependencyIndex();
+  private final Answers answers;
+  private final Progression progression;
+  private boolean hasParked;
+  private long otherWork;
+
+  /** See {@link Progression#Progression(long)} for the stride. */
+  GroupProgression(int nodes, Plans plans, Obligations obligations, GapTable gaps, long stride) {
+    this.plans = plans;
+    this.obligations = obligations;
+    answers = new Answers(nodes, gaps, byJoin);
+    progression = new Progression(stride);
+  }
+
+  void begin(InstanceGroup group) {
+    byJoin.index(group);
+    answers.show(group, group.isGlobal() && group.span() > 0 ? group.firstRead() : 0);
+    progression.begin(answers, group.anchor);
+    hasParked = false;
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      each.awaited = Dependency.NOT_AWAITED;
+      hasParked |= each.obligation.isParked;
+    }
+  }
+
+  /** Has a group wait for what its instances need. {@code isWhole} if all have had their turn. */
+  void finish(InstanceGroup group, boolean isWhole) {
+    Awaited awaited = progression.awaited();
+    for (int i = 0; i < awaited.size(); i++) {
+      await(group, awaited.query(i), awaited.epoch(i));
+    }
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      if (each.awaited != Dependency.NOT_AWAITED) {
+        awaitWatermark(each, isWhole);
+      } else if (isWhole && !each.isReleased) {
+        each.answeredAtRelease = each.obligation.through();
+        obligations.release(each);
+      }
+    }
+  }
+
+  /**
+   * Spares a new group its first turn, if that could only find that it must wait. Returns false if
+   * it needs the turn.
+   */
+  boolean awaitFirstAnswers(InstanceGroup group) {
+    if (group.isGlobal()
+        || group.isRewritten()
+        || plans.latestVersion() > group.plan.version().number()) {
+      return false;
+    }
+    long due = FOREVER;
+    for (RulePlan rule : group.rules) {
+      if (rule != null && (rule.firstDue() == RulePlan.AT_ONCE || group.anchor < rule.lookBack())) {
+        return false;
+      }
+      due = rule == null ? due : Math.min(due, plus(group.anchor, rule.firstDue()));
+    }
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      if (obligations.mayBeAnsweredAlready(each.obligation)) {
+        return false;
+      }
+    }
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      each.awaited = due;
+      awaitWatermark(each, /* replaces= */ true);
+    }
+    return true;
+  }
+
+  /** Rewrites an instance's residual by all that is known, and decides it if it can be. */
+  void progressResidual(InstanceGroup group, int slot) {
+    CoreFormula.Truth truth = verdictOf(group, slot);
+    if (truth != null) {
+      String reason =
+          truth == CoreFormula.Truth.TRUE ? null : reasonFor(group, slot, group.anchor, truth);
+      decide(group, slot, truth, reason);
+      return;
+    }
+    long lastChance = group.lastChance(slot, plans);
+    if (lastChance == FOREVER) {
+      return;
+    }
+    // A slow node makes even an instance wait whose rule has gone.
+    IntStream.Builder read = IntStream.builder();
+    Reach.queries(group.residual(slot), read);
+    int[] queries = read.build().toArray();
+    if (answeredThrough(queries) >= lastChance) {
+      group.retire(slot, Reasons.RETIRED, this);
+    } else {
+      await(group, queries, lastChance);
+    }
+  }
+
+  void decide(InstanceGroup group, int slot, CoreFormula.Truth truth, @Nullable String reason) {
+    group.decide(slot, truth, reason);
+    group.forget(slot);
+  }
+
+  /** The answers of the group. */
+  Knowledge knowledge() {
+    return answers;
+  }
+
+  Plans plans() {
+    return plans;
+  }
+
+  /** Whether one of the group's rules reads such an obligation. */
+  boolean readsAny(RulePlan rule, Predicate<OwnedObligation> test) {
+    for (RulePlan.Request request : rule.requests()) {
+      for (Dependency each = byJoin.first(request.join()); each != null; each = each.nextOfJoin) {
+        if (test.test(each.obligation)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The last epoch that all the nodes of these queries have answered for. */
+  long answeredThrough(int[] queries) {
+    long through = FOREVER;
+    for (int query : queries) {
+      through = Math.min(through, Progression.through(answers.nodeAnswers(query)));
+    }
+    return through;
+  }
+
+  /** Has the group woken when these queries' nodes reach an epoch. */
+  void await(InstanceGroup group, int[] queries, long epoch) {
+    for (int query : queries) {
+      await(group, query, epoch);
+    }
+  }
+
+  String reasonFor(InstanceGroup group, int slot, long epoch, CoreFormula.Truth truth) {
+    return Reasons.of(
+        group.plan,
+        requireNonNull(group.rules[slot]),
+        answers,
+        epoch,
+        truth == CoreFormula.Truth.UNKNOWN);
+  }
+
+  /** A running count, in the units of {@link Progression#work}. */
+  long work() {
+    return progression.work() + answers.work() + otherWork;
+  }
+
+  /** Adds work that progression did not count itself. */
+  void countWork(long units) {
+    otherWork += units;
+  }
+
+  /**
+   * Null if the instance stays open. The fast path keeps every obligation of an open one, which a
+   * group that may have to leave memory cannot afford.
+   */
+  private CoreFormula.@Nullable Truth verdictOf(InstanceGroup group, int slot) {
+    int[] flat =
+        hasParked || group.isRewritten(slot) ? null : requireNonNull(group.rules[slot]).flat();
+    CoreFormula.Truth judged = flat == null ? null : progression.judge(flat);
+    if (judged != null) {
+      return judged == CoreFormula.Truth.UNKNOWN ? null : judged;
+    }
+    CoreFormula left = progression.progress(group.residual(slot));
+    if (left instanceof CoreFormula.Truth truth) {
+      return truth;
+    }
+    group.setResidual(slot, left);
+    return null;
+  }
+
+  private void await(InstanceGroup group, int query, long epoch) {
+    Join join = group.plan.query(query).join();
+    for (Dependency each = byJoin.first(join); each != null; each = each.nextOfJoin) {
+      each.awaited = Math.min(each.awaited, epoch);
+    }
+  }
+
+  private static void awaitWatermark(Dependency dependency, boolean replaces) {
+    OwnedObligation asked = dependency.obligation;
+    WaitQueue queue = asked.queue;
+    if (queue == null || dependency.isReleased) {
+      return;
+    }
+    long through = asked.through();
+    if (through == FOREVER) {
+      WaitQueue.remove(dependency);
+      return;
+    }
+    long awaited =
+        replaces ? dependency.awaited : Math.min(dependency.awaited, queue.dueOf(dependency));
+    long due = Math.min(Math.max(Math.max(awaited, through + 1), asked.due()), asked.last());
+    queue.add(dependency, asked.isFormula() ? asked.due() : due);
+  }
+}

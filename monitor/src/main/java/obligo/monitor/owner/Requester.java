@@ -1,0 +1,175 @@
+package obligo.monitor.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import obligo.monitor.obligation.Obligation;
+import obligo.monitor.plan.Join;
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.RulePlan;
+import obligo.monitor.plan.Subformula;
+import obligo.monitor.plan.Template;
+import obligo.monitor.plan.TemplateCache;
+
+/**
+ * Works out what a group of instances must ask, and of which nodes. All that its rules want of one
+ * join becomes one obligation, and what is meant for a node that is far behind is parked.
+ */
+final class Requester {
+  /** From this epoch on, even a subformula that reads the whole past may travel. */
+  private static final int EARLY_EPOCHS = 1_000;
+
+  private final NodeSet[] singletons;
+  private final Routes routes;
+  private final TemplateCache templates;
+  private final SubformulaPolicy subformulas;
+  private final Obligations obligations;
+  private final LaggingNodes laggingNodes;
+  private final SpillStore spillStore;
+
+  private final List<Obligations.Request> prepared = new ArrayList<>();
+
+  // The joins of the group that is asking, and what it wants of each.
+  private final List<Join> joins = new ArrayList<>();
+  private final List<Template> wanted = new ArrayList<>();
+
+  /** By a join's id, where it is in {@link #joins}. An entry is stale unless the join is there. */
+  private int[] positions = new int[0];
+
+  /** {@code singletons} has a set of one for each node, at the place of its number. */
+  Requester(
+      NodeSet[] singletons,
+      Routes routes,
+      TemplateCache templates,
+      SubformulaPolicy subformulas,
+      Obligations obligations,
+      LaggingNodes laggingNodes,
+      SpillStore spillStore) {
+    this.singletons = singletons;
+    this.routes = routes;
+    this.templates = templates;
+    this.subformulas = subformulas;
+    this.obligations = obligations;
+    this.laggingNodes = laggingNodes;
+    this.spillStore = spillStore;
+  }
+
+  /** Gives each instance of a new group the variant of its rule that is likely to cost least. */
+  void chooseSubformulas(InstanceGroup group) {
+    for (int slot = 0; slot < group.rules.length; slot++) {
+      RulePlan rule = group.rules[slot];
+      if (rule != null && subformulas.mayTravel(rule)) {
+        int travelling = 0;
+        for (int i = 0; i < rule.subformulas().length; i++) {
+          travelling |= travels(rule.subformulas()[i], group) ? 1 << i : 0;
+        }
+        group.rules[slot] = travelling == 0 ? rule : group.plan.variant(rule, travelling);
+      }
+    }
+  }
+
+  /** Asks for all that the open instances of these groups read. */
+  void askFor(List<? extends InstanceGroup> groups) {
+    for (InstanceGroup group : groups) {
+      prepare(group);
+    }
+    flush();
+  }
+
+  /** Sends a parked obligation to those of its nodes that are now near enough. */
+  void unpark(Dependency parked) {
+    InstanceGroup group = parked.group;
+    obligations.release(parked);
+    Dependency before = null;
+    for (Dependency each = group.dependencies; !parked.equals(each); each = before.nextOfGroup) {
+      before = requireNonNull(each);
+    }
+    if (before == null) {
+      group.dependencies = parked.nextOfGroup;
+    } else {
+      before.nextOfGroup = parked.nextOfGroup;
+    }
+    OwnedObligation unsent = parked.obligation;
+    request(group, parked.join, unsent.template(), unsent.nodes(), unsent.from());
+    flush();
+  }
+
+  private void prepare(InstanceGroup group) {
+    for (RulePlan rule : group.rules) {
+      for (int i = 0; rule != null && i < rule.requests().length; i++) {
+        merge(rule.requests()[i], group);
+      }
+    }
+    long from = group.isRewritten() || group.isGlobal() ? group.firstRead() : 0;
+    for (int i = 0; i < joins.size(); i++) {
+      Join join = joins.get(i);
+      NodeSet nodes = nodesOf(group, join);
+      if (group.isGlobal()) {
+        for (NodeSet some : routes.byPartition(nodes)) {
+          request(group, join, wanted.get(i), some, from);
+        }
+      } else {
+        request(group, join, wanted.get(i), nodes, from);
+      }
+    }
+    joins.clear();
+    wanted.clear();
+  }
+
+  private void flush() {
+    obligations.requestAll(prepared);
+    prepared.clear();
+  }
+
+  private boolean travels(Subformula part, InstanceGroup group) {
+    if (!subformulas.travels(part) || isCutShort(part, group.anchor)) {
+      return false;
+    }
+    NodeSet nodes = nodesOf(group, part.join());
+    return !routes.isLocal(nodes)
+        && (laggingNodes.isEmpty() || nodes.stream().noneMatch(laggingNodes::contains));
+  }
+
+  /**
+   * A window that lies before epoch 0 needs no answer, so it must not wait for a node that is away.
+   */
+  private static boolean isCutShort(Subformula part, long anchor) {
+    return anchor < EARLY_EPOCHS && anchor + part.body().reach().first() < 0;
+  }
+
+  private void merge(RulePlan.Request request, InstanceGroup group) {
+    int id = request.join().id();
+    positions = id < positions.length ? positions : Arrays.copyOf(positions, 2 * id + 1);
+    int at = positions[id];
+    if (at >= joins.size() || !joins.get(at).equals(request.join())) {
+      positions[id] = joins.size();
+      joins.add(request.join());
+      wanted.add(request.template());
+    } else {
+      wanted.set(at, templates.merge(wanted.get(at), request.template(), group.plan));
+    }
+  }
+
+  private NodeSet nodesOf(InstanceGroup group, Join join) {
+    NodeSet named = join.named();
+    return named != null ? named : singletons[group.nodeOf(join.place())];
+  }
+
+  private void request(
+      InstanceGroup group, Join join, Template template, NodeSet nodes, long from) {
+    NodeSet near = nodes;
+    if (!laggingNodes.isEmpty() && group.mayBeSpilled() && template.formula() == null) {
+      long first = Math.max(from, Obligation.usualFrom(template, group.anchor));
+      NodeSet far = nodes.filter(node -> first > laggingNodes.limitOf(node));
+      if (far != null) {
+        spillStore.park(obligations.park(group, join, template, far, from));
+        near = nodes.filter(node -> !far.contains(node));
+      }
+    }
+    if (near != null) {
+      prepared.add(obligations.prepare(group, join, template, near, from));
+    }
+  }
+}
