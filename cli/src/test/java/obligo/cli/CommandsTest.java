@@ -170,6 +170,22 @@ class CommandsTest {
   }
 
   @Test
+  void placeLearnsFromASampleTraceWhichNodesAreBusy() throws IOException {
+    write("event a() rule r on e: a at n expect next a at n");
+    Files.writeString(folder.resolve("topology.json"), "{\"nodes\": [\"m\", \"n\"]}");
+    Files.writeString(
+        Files.createDirectory(folder.resolve("trace")).resolve("n.jsonl"),
+        "{\"node\": \"n\", \"epoch\": 0, \"events\": [%s{\"type\": \"a\"}]}"
+            .formatted("{\"type\": \"a\"},".repeat(10_000)));
+
+    run("place", folder, "--data", folder.resolve("run"), "--machine=m1");
+
+    Deployment deployment = new DataFolder(folder.resolve("run")).deployment();
+    assertThat(deployment.process("n").busy()).isTrue();
+    assertThat(deployment.process("m").busy()).isFalse();
+  }
+
+  @Test
   void replaceMovesOnlyTheLostMachineAndCertifiesItsProcessesAnew() throws IOException {
     run("place", RESPONSE, "--data", folder, "--machine=m1", "--machine=m2", "--machine=m3");
     var data = new DataFolder(folder);

@@ -3,7 +3,9 @@ package obligo.cli.deploy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import obligo.cli.ClusterOptions;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
@@ -34,7 +36,10 @@ import picocli.CommandLine.Parameters;
       "    --machine m1,east,10.0.0.1 --machine m2,east,10.0.0.2 --machine 10.0.0.3"
     })
 public final class PlaceCommand implements Subcommand {
-  @Parameters(paramLabel = "FOLDER", description = "Holds topology.json and the rules.")
+  @Parameters(
+      paramLabel = "FOLDER",
+      description =
+          "Holds topology.json and the rules. A sample in trace/ says how busy each node is.")
   Path folder = Path.of("");
 
   @Option(names = "--data", required = true, paramLabel = "DIR", description = "Where to write.")
@@ -61,12 +66,16 @@ public final class PlaceCommand implements Subcommand {
       throw new BadInput(data + " holds a cluster already; use another --data");
     }
     var topology = workload.topology();
+    Map<String, Double> rates = new HashMap<>(SampleRates.of(workload));
+    for (String node : options.busyNodes(topology)) {
+      rates.merge(node, Placement.BUSY_EVENTS_PER_SECOND, Math::max);
+    }
     Deployment deployment =
         target.create(
             workload,
             Placement.plan(
                 DataFolder.WORKLOAD,
-                Placement.spread(topology.nodes(), options.busyNodes(topology), parsed),
+                Placement.spread(topology.nodes(), node -> rates.getOrDefault(node, 0.0), parsed),
                 parsed,
                 options.settings(Settings.DEFAULT).withClientTls(!insecure).withInsecure(insecure),
                 PortPlan.counting()));

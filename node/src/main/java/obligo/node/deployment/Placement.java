@@ -1,12 +1,13 @@
 package obligo.node.deployment;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
@@ -22,19 +24,35 @@ import obligo.node.deployment.Deployment.Role;
 /**
  * Makes a deployment, given the machine that each node runs on. Every site gets its own partitions
  * and log processes, so that no acknowledgement and no verdict waits for another site. Log
- * processes go to the machines with the fewest processes: list machines with no nodes to give them
- * their own.
+ * processes go to the machines with the least load: list machines with no nodes to give them their
+ * own.
  */
 public final class Placement {
   private static final int NODES_PER_PARTITION = 50;
 
-  /** A node, and the machine that its ledger sends to. */
-  public record Home(String node, Machine machine, boolean busy) {}
+  /** From this rate on, a node's process deserves a large heap and the optimising compiler. */
+  public static final double BUSY_EVENTS_PER_SECOND = 10_000;
+
+  /** What a process costs when idle, as the rate of events that would cost as much. */
+  private static final double IDLE_EVENTS_PER_SECOND = 5_000;
+
+  /** The room kept for a partition's leader, as a share of what the partition's nodes cost. */
+  private static final double HUB_SHARE = 0.2;
+
+  /** The same for a log process that leads no partition until another fails. */
+  private static final double FOLLOWER_SHARE = 0.04;
+
+  /** A node, the machine that its ledger sends to, and its rate, which is 0 if it is not known. */
+  public record Home(String node, Machine machine, double eventsPerSecond) {
+    public boolean busy() {
+      return eventsPerSecond >= BUSY_EVENTS_PER_SECOND;
+    }
+  }
 
   private final List<Machine> machines;
   private final PortPlan ports;
   private final List<ProcessSpec> processes = new ArrayList<>();
-  private final Map<Machine, Integer> load = new HashMap<>();
+  private final Map<Machine, Double> load = new HashMap<>();
   private final List<Deployment.Partition> partitions = new ArrayList<>();
   private final Map<String, Integer> partitionOfNode = new HashMap<>();
 
@@ -50,15 +68,72 @@ public final class Placement {
     return plan(rules, spread(nodes, busy, machines), machines, settings, PortPlan.free());
   }
 
-  /** Deals nodes out over machines, the busy ones first so that they do not meet. */
+  /** For nodes of which it is known only whether they are busy. */
   public static List<Home> spread(List<String> nodes, Set<String> busy, List<Machine> machines) {
-    List<String> order = nodes.stream().sorted(comparing(node -> !busy.contains(node))).toList();
-    return nodes.stream()
-        .map(
-            node ->
-                new Home(
-                    node, machines.get(order.indexOf(node) % machines.size()), busy.contains(node)))
-        .toList();
+    return spread(nodes, node -> busy.contains(node) ? BUSY_EVENTS_PER_SECOND : 0, machines);
+  }
+
+  /**
+   * Deals nodes out from the busiest down, first over the sites and then over each site's machines.
+   * Room is kept for the log's processes.
+   */
+  public static List<Home> spread(
+      List<String> nodes, ToDoubleFunction<String> eventsPerSecond, List<Machine> machines) {
+    ToDoubleFunction<String> cost = node -> cost(eventsPerSecond.applyAsDouble(node));
+    List<String> order = nodes.stream().sorted(comparingDouble(cost).reversed()).toList();
+    Map<String, List<Machine>> sites =
+        machines.stream().collect(groupingBy(Machine::site, LinkedHashMap::new, toList()));
+    Map<String, List<String>> members = new LinkedHashMap<>();
+    Map<String, Double> siteLoad = new HashMap<>();
+    for (String node : order) {
+      String site =
+          Collections.min(sites.keySet(), comparingDouble(it -> siteLoad.getOrDefault(it, 0.0)));
+      siteLoad.merge(
+          site, cost.applyAsDouble(node) / sites.getOrDefault(site, machines).size(), Double::sum);
+      members.computeIfAbsent(site, _ -> new ArrayList<>()).add(node);
+    }
+    Map<String, Home> homes = new HashMap<>();
+    members.forEach(
+        (site, ofSite) -> {
+          List<Machine> here = sites.getOrDefault(site, machines);
+          double[] costs = ofSite.stream().mapToDouble(cost).toArray();
+          int[] chosen = deal(costs, here.size(), partitionsFor(ofSite.size(), members.size()));
+          for (int i = 0; i < chosen.length; i++) {
+            String node = ofSite.get(i);
+            homes.put(
+                node, new Home(node, here.get(chosen[i]), eventsPerSecond.applyAsDouble(node)));
+          }
+        });
+    return nodes.stream().map(homes::get).toList();
+  }
+
+  /** Gives each node of a site, in turn, the number of the machine with the least load. */
+  private static int[] deal(double[] costs, int machines, int partitions) {
+    if (machines <= Address.SEATS) {
+      // Every machine holds every journal, so each needs as many processes to hold them in.
+      return IntStream.range(0, costs.length).map(node -> node % machines).toArray();
+    }
+    double partitionCost = Arrays.stream(costs).sum() / partitions;
+    double[] load = new double[machines];
+    for (int log = 0; log < Math.min(machines, Address.SEATS * partitions); log++) {
+      load[log] = (log < partitions ? HUB_SHARE : FOLLOWER_SHARE) * partitionCost;
+    }
+    int[] chosen = new int[costs.length];
+    for (int node = 0; node < costs.length; node++) {
+      chosen[node] =
+          IntStream.range(0, machines).boxed().min(comparingDouble(it -> load[it])).orElseThrow();
+      load[chosen[node]] += costs[node];
+    }
+    return chosen;
+  }
+
+  /** What a node's process costs, as a rate of events. */
+  public static double cost(double eventsPerSecond) {
+    return IDLE_EVENTS_PER_SECOND + eventsPerSecond;
+  }
+
+  private static int partitionsFor(int nodesOfSite, int sites) {
+    return Math.max(sites == 1 ? 2 : 1, Math.round(nodesOfSite / (float) NODES_PER_PARTITION));
   }
 
   /**
@@ -73,11 +148,16 @@ public final class Placement {
       throw new BadInput("a deployment needs a node and a machine");
     }
     Placement placement = new Placement(machines, ports);
-    homes.forEach(home -> placement.add(home.node(), Role.NODE, home.machine(), home.busy()));
+    for (Home home : homes) {
+      placement.add(home.node(), Role.NODE, home.machine(), home.busy());
+      placement.load.merge(home.machine(), cost(home.eventsPerSecond()), Double::sum);
+    }
     Map<String, List<Home>> sites =
         homes.stream()
             .collect(groupingBy(home -> home.machine().site(), LinkedHashMap::new, toList()));
-    sites.forEach((site, members) -> placement.addLog(site, members, sites.size() == 1 ? 2 : 1));
+    sites.forEach(
+        (site, members) ->
+            placement.addLog(site, members, partitionsFor(members.size(), sites.size())));
     Journals journals = new Journals(placement.processes, settings.journal().seats());
     List<Deployment.Node> nodes =
         homes.stream()
@@ -99,22 +179,29 @@ public final class Placement {
         List.copyOf(placement.partitions));
   }
 
-  private void addLog(String site, List<Home> members, int leastPartitions) {
-    int count = Math.max(leastPartitions, Math.round(members.size() / (float) NODES_PER_PARTITION));
+  private void addLog(String site, List<Home> members, int count) {
+    // Every replica applies every record, so each gets a process of its own where there is room.
+    long here = machines.stream().filter(machine -> machine.site().equals(site)).count();
+    boolean apart = here >= Address.SEATS * (count + 1L);
+    int stride = apart ? count : 1;
     List<String> logs =
         addLogProcesses(
             site,
-            Math.max(Address.SEATS, Math.min(count, machines.size())),
+            apart
+                ? Address.SEATS * count
+                : Math.max(Address.SEATS, Math.min(count, machines.size())),
             members.stream().anyMatch(Home::busy));
     // Busy nodes are dealt out first, so that the partitions get equal shares of them.
-    List<Home> order = members.stream().sorted(comparing(home -> !home.busy())).toList();
+    List<Home> order =
+        members.stream().sorted(comparingDouble(Home::eventsPerSecond).reversed()).toList();
     for (int i = 0; i < order.size(); i++) {
       partitionOfNode.put(order.get(i).node(), partitions.size() + i % count);
     }
     for (int partition = 0; partition < count; partition++) {
       partitions.add(
           new Deployment.Partition(
-              IntStream.range(partition, partition + Address.SEATS)
+              IntStream.iterate(partition, seat -> seat + stride)
+                  .limit(Address.SEATS)
                   .mapToObj(seat -> logs.get(seat % logs.size()))
                   .toList()));
     }
@@ -129,8 +216,9 @@ public final class Placement {
               machines,
               comparingInt((Machine candidate) -> Collections.frequency(taken, candidate))
                   .thenComparing(candidate -> !candidate.site().equals(site))
-                  .thenComparingInt(candidate -> load.getOrDefault(candidate, 0)));
+                  .thenComparingDouble(candidate -> load.getOrDefault(candidate, 0.0)));
       taken.add(machine);
+      load.merge(machine, cost(0), Double::sum);
       names.add(unusedLogName());
       add(names.getLast(), Role.LOG, machine, busy);
     }
@@ -147,7 +235,6 @@ public final class Placement {
   }
 
   private void add(String name, Role role, Machine machine, boolean busy) {
-    load.merge(machine, busy ? 4 : 1, Integer::sum);
     processes.add(
         new ProcessSpec(
             name,

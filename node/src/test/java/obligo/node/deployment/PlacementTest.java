@@ -1,8 +1,12 @@
 package obligo.node.deployment;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import obligo.node.deployment.Deployment.Role;
@@ -13,6 +17,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
+  private static final List<Machine> SITE_BY_SITE =
+      IntStream.range(0, 80)
+          .mapToObj(it -> new Machine("m" + it, "site" + it / 20, "host" + it))
+          .toList();
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 40, 400})
   void oneMachineHasThreeLogProcessesWhateverItsNodes(int nodes) {
@@ -47,6 +56,36 @@ class PlacementTest {
       boolean busy = deployment.process(node.name()).busy();
       assertThat(node.seats()).allMatch(seat -> deployment.process(seat).busy() == busy);
     }
+  }
+
+  @Test
+  void sitesGetEqualLoadsHoweverTheirMachinesAreListed() {
+    Map<String, Double> loads =
+        skewedHomes().stream()
+            .collect(
+                groupingBy(
+                    home -> home.machine().site(), summingDouble(Placement.Home::eventsPerSecond)));
+
+    assertThat(Collections.max(loads.values())).isLessThan(1.25 * Collections.min(loads.values()));
+  }
+
+  @Test
+  void withMachinesEnoughAHubHasOneToItselfAndEachReplicaOfTheLogAProcess() {
+    Deployment deployment =
+        Placement.plan("rules", skewedHomes(), SITE_BY_SITE, Settings.DEFAULT, PortPlan.counting());
+
+    assertThat(deployment.partitions().stream().flatMap(it -> it.seats().stream()))
+        .hasSize(24)
+        .doesNotHaveDuplicates();
+    assertThat(deployment.partitions())
+        .extracting(partition -> deployment.process(partition.seats().getFirst()).machine())
+        .allMatch(machine -> deployment.processesOn(machine).size() == 1);
+  }
+
+  private static List<Placement.Home> skewedHomes() {
+    List<String> names = IntStream.rangeClosed(1, 400).mapToObj(String::valueOf).toList();
+    return Placement.spread(
+        names, rank -> 100_000 / Math.pow(Double.parseDouble(rank), 0.6), SITE_BY_SITE);
   }
 
   @Test

@@ -7,21 +7,17 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.node.deployment.Machine;
+import obligo.node.deployment.Placement;
 import obligo.node.deployment.Placement.Home;
 import obligo.testbed.workload.Meridian;
 
 /** Decides where a workload's nodes run, as an operator who knew their rates would. */
 public final class Homes {
-  private static final double BUSY_EVENTS_PER_SECOND = 10_000;
-
-  /** What a process costs when idle, as the rate of events that would cost as much. */
-  private static final double IDLE_EVENTS_PER_SECOND = 5_000;
-
   private Homes() {}
 
   public static Set<String> busy(Meridian workload) {
     return IntStream.range(0, workload.sizing().nodes())
-        .filter(node -> workload.rateAt(node) >= BUSY_EVENTS_PER_SECOND)
+        .filter(node -> workload.rateAt(node) >= Placement.BUSY_EVENTS_PER_SECOND)
         .mapToObj(workload.topology().nodes()::get)
         .collect(Collectors.toSet());
   }
@@ -39,10 +35,9 @@ public final class Homes {
     for (int node :
         IntStream.range(0, nodes).boxed().sorted(comparingDouble(n -> -rates[n])).toList()) {
       boolean apart = workload.isSettlementNode(node) && !forSettlement.isEmpty();
-      Machine machine =
-          (apart ? forSettlement : general).house(rates[node] + IDLE_EVENTS_PER_SECOND);
+      Machine machine = (apart ? forSettlement : general).house(Placement.cost(rates[node]));
       String name = workload.topology().nodes().get(node);
-      homes[node] = new Home(name, machine, rates[node] >= BUSY_EVENTS_PER_SECOND);
+      homes[node] = new Home(name, machine, rates[node]);
     }
     return List.of(homes);
   }
