@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -38,6 +40,9 @@ public final class PendingInstances {
 
   /** A skip list, so that a caller may close epochs while it iterates over them. */
   private final NavigableMap<Long, EpochInstances> pendingEpochs = new ConcurrentSkipListMap<>();
+
+  /** The same by hash. A record looks up dozens, and the list's nodes are seldom in the cache. */
+  private final Long2ObjectMap<EpochInstances> pendingByKey = new Long2ObjectOpenHashMap<>();
 
   private final UnreportedChanges changes = new UnreportedChanges();
   private final EpochInstances.Builder nextEpochInstances = new EpochInstances.Builder();
@@ -138,7 +143,7 @@ public final class PendingInstances {
    * What {@link #declare} or {@link #declareGlobal} returned for an epoch, while any of it is open.
    */
   public @Nullable EpochInstances epochInstances(long epoch) {
-    return pendingEpochs.get(epoch);
+    return pendingByKey.get(epoch);
   }
 
   /** A view of the pending epochs, oldest first. They may be decided during iteration. */
@@ -273,7 +278,7 @@ public final class PendingInstances {
     for (Decisions decisions : report.decided()) {
       long key = decisions.epochInstances.key();
       boolean known =
-          decisions.epochInstances.equals(fresh.getOrDefault(key, pendingEpochs.get(key)));
+          decisions.epochInstances.equals(fresh.getOrDefault(key, pendingByKey.get(key)));
       require(key > last && known && decisions.areSound(), "decides what is not open");
       last = key;
     }
@@ -343,6 +348,7 @@ public final class PendingInstances {
 
   private void file(EpochInstances epochInstances) {
     pendingEpochs.put(epochInstances.key(), epochInstances);
+    pendingByKey.put(epochInstances.key(), epochInstances);
     openInstances += epochInstances.openInstances();
     openEntries += epochInstances.openEntries();
   }
@@ -351,6 +357,7 @@ public final class PendingInstances {
     openEntries--;
     if (!epochInstances.isOpen()) {
       pendingEpochs.remove(epochInstances.key());
+      pendingByKey.remove(epochInstances.key());
     }
   }
 
