@@ -51,10 +51,12 @@ final class DriveCommand implements Callable<Integer> {
 
   @Option(
       names = "--start",
-      required = true,
       paramLabel = "UNIX_SECONDS",
-      description = "When epoch 0 begins. The same for every driver.")
-  long start;
+      description = {
+        "When epoch 0 begins. The same for every driver.",
+        "Without it, the driver prints ready once it is, and reads the time from standard input."
+      })
+  @Nullable Long start;
 
   @Option(names = "--part", required = true, paramLabel = "FILE", description = "Where to write.")
   Path file = Path.of("");
@@ -78,22 +80,31 @@ final class DriveCommand implements Callable<Integer> {
     Report.requireWritable(file);
     Connection connection = Connection.to(new DataFolder(data));
     List<String> own = machines.stream().distinct().toList();
-    Instant begin = Instant.ofEpochSecond(start);
-    Schedule byOwnClock = new Schedule(begin);
-    try (Sounder sounder = sounder(connection.deployment(), byOwnClock)) {
-      Workload workload = workload(Assignment.nodesOn(connection.deployment(), own));
-      List<String> named = options.named(workload.rules().topology());
-      try (var assignment = Assignment.open(workload, connection, own)) {
-        workload.prepare(assignment);
+    Workload workload = workload(Assignment.nodesOn(connection.deployment(), own));
+    List<String> named = options.named(workload.rules().topology());
+    try (var assignment = Assignment.open(workload, connection, own)) {
+      workload.prepare(assignment);
+      Instant begin = Instant.ofEpochSecond(start == null ? askForStart() : start);
+      Schedule byOwnClock = new Schedule(begin);
+      try (Sounder sounder = sounder(connection.deployment(), byOwnClock)) {
         Schedule schedule = sounder == null ? byOwnClock : sounder.agree();
         try (var driver =
             new Driver(workload, assignment, assignment.run(begin, named), schedule)) {
-          Part part = drive(driver);
+          Part part = drive(driver, begin);
           return save(
               sounder == null ? part : part.with(List.of(sounder.reading(workload.phases()))));
         }
       }
     }
+  }
+
+  private static long askForStart() {
+    IO.println("ready");
+    String line = IO.readln();
+    if (line == null || !line.strip().matches("\\d{1,12}")) {
+      throw new BadInput("give the start in Unix seconds, with --start or on standard input");
+    }
+    return Long.parseLong(line.strip());
   }
 
   private Workload workload(List<String> nodes) throws IOException {
@@ -119,8 +130,8 @@ final class DriveCommand implements Callable<Integer> {
     return null;
   }
 
-  private Part drive(Driver driver) throws InterruptedException {
-    long spare = start - Instant.now().getEpochSecond();
+  private Part drive(Driver driver, Instant begin) throws InterruptedException {
+    long spare = begin.getEpochSecond() - Instant.now().getEpochSecond();
     System.err.println(
         spare > 0 ? "ready, " + spare + " s before the start" : "ready, but " + -spare + " s late");
     return driver.drive(options.patience(), it -> System.err.println(it.line()));

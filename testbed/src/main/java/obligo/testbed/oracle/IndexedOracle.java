@@ -13,7 +13,7 @@ import obligo.model.Batch;
  * An {@link Oracle} for traces of hundreds of millions of events. It has the same table of
  * meanings, but finds events through indexes, and counts time in epochs. Threads may share it.
  */
-public final class IndexedOracle {
+public final class IndexedOracle implements Rulings {
   /** A broad rule has millions of instances, so its epochs are shared out in this many runs. */
   private static final int RUNS_A_RULE = 16;
 
@@ -26,15 +26,12 @@ public final class IndexedOracle {
     this.trace = new IndexedTrace(rules, ledgers);
   }
 
-  /** Whether some batch has {@code through}, and so ends epochs before their time. */
+  @Override
   public boolean endsEpochsAhead() {
     return trace.endsEpochsAhead();
   }
 
-  /**
-   * Something that rules on instances of one rule, on one thread. It gives nothing for an instance
-   * that does not exist. For met and broken, the moment in a ruling is the decidable epoch.
-   */
+  @Override
   public Function<Instance, Optional<Oracle.Ruling>> judgeOf(int rule) {
     return indexed(rule)::judge;
   }

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import obligo.cli.Obligo;
 import obligo.cli.cluster.DataFolder;
 import obligo.formats.Json;
 import obligo.testbed.bench.plan.Plan;
 import obligo.testbed.bench.results.Documents;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectMapper;
 
 class BenchTest {
   @TempDir Path folder;
@@ -29,6 +33,15 @@ class BenchTest {
     assertThat(report.get("delay_ms").get("count").integer())
         .isEqualTo(verdicts.get("expected").integer() - verdicts.get("undecided").integer())
         .isGreaterThan(10_000);
+    if (OS.LINUX.isCurrentOs()) {
+      JsonNode tree = new ObjectMapper().readTree(Files.readString(file));
+      assertThat(List.of("monitor", "links", "storage", "clients"))
+          .allMatch(job -> tree.get("threads").get(job).asDouble() > 0);
+      assertThat(tree.get("hub_work").get("steady_cores").asDouble())
+          .isPositive()
+          .isLessThanOrEqualTo(tree.get("busiest_log").get("steady_cores").asDouble());
+      assertThat(tree.get("course").get(4).get("bytes_an_event").asDouble()).isPositive();
+    }
   }
 
   @Test

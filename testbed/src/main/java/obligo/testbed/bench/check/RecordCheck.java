@@ -19,6 +19,7 @@ import obligo.testbed.oracle.Digest;
 import obligo.testbed.oracle.IndexedOracle;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Oracle;
+import obligo.testbed.oracle.Rulings;
 import obligo.testbed.workload.Sizing;
 
 /**
@@ -64,6 +65,14 @@ public final class RecordCheck {
    * judges every instance, which takes much longer.
    */
   public void compareWith(IndexedOracle oracle, RuleSet rules, Optional<String> expectedChecksum) {
+    compareSampleWith(oracle, rules);
+    if (expectedChecksum.isEmpty() || !compareWith(expectedChecksum.get())) {
+      compareWith(oracle.digest(), rules);
+    }
+  }
+
+  /** Judges and times the sample, and says nothing of the other verdicts. */
+  public void compareSampleWith(Rulings oracle, RuleSet rules) {
     if (record.digest().rules() != rules.rules().size()) {
       throw new BadInput("the folder's rules are not those of the run");
     }
@@ -73,9 +82,6 @@ public final class RecordCheck {
         .parallelStream()
         .map(run -> judge(run, oracle))
         .forEachOrdered(run -> run.forEach(each -> take(each, rules, oracle.endsEpochsAhead())));
-    if (expectedChecksum.isEmpty() || !compareWith(expectedChecksum.get())) {
-      compareWith(oracle.digest(), rules);
-    }
   }
 
   public Assessment assessment() {
@@ -97,7 +103,7 @@ public final class RecordCheck {
     return ofOneRule.stream().gather(Gatherers.windowFixed(1_000));
   }
 
-  private static List<Judged> judge(List<Arrival> ofOneRule, IndexedOracle oracle) {
+  private static List<Judged> judge(List<Arrival> ofOneRule, Rulings oracle) {
     var judge = oracle.judgeOf(ofOneRule.getFirst().instance().rule());
     return ofOneRule.stream().map(it -> new Judged(it, judge.apply(it.instance()))).toList();
   }

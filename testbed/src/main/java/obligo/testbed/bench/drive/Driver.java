@@ -76,8 +76,10 @@ public final class Driver implements AutoCloseable {
       if (!complete && quietSeconds > 0 && feeders.stream().allMatch(Feeder::isDone)) {
         // The last verdicts may still be on their way from the log, so the lingering starts now.
         complete = playback.isComplete();
-        quietSeconds = complete ? 0 : quietSeconds;
-        second = Math.max(second, (int) (schedule.nanosSinceStart() / 1_000_000_000));
+        // Asking processes that are down takes seconds, and those count towards giving up.
+        int now = Math.max(second, (int) (schedule.nanosSinceStart() / 1_000_000_000));
+        quietSeconds = complete ? 0 : quietSeconds + now - second;
+        second = now;
       }
       if (complete && quietSeconds >= LINGER_SECONDS) {
         break;

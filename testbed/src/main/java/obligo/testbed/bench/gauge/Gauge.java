@@ -23,17 +23,19 @@ public final class Gauge {
 
   private static final Duration PATIENCE = Duration.ofMillis(800);
 
-  private record Counters(double cpuS, Traffic traffic) {
-    static final Counters ZERO = new Counters(0, Traffic.ZERO);
+  private record Counters(double cpuS, long events, Traffic traffic) {
+    static final Counters ZERO = new Counters(0, 0, Traffic.ZERO);
 
     static Counters of(ProcessReport report) {
       long messages = report.monitoring().messages() + report.copy().messages();
       return new Counters(
-          report.cpuS(), new Traffic(messages, report.monitoring().bytes(), report.copy().bytes()));
+          report.cpuS(),
+          report.events(),
+          new Traffic(messages, report.monitoring().bytes(), report.copy().bytes()));
     }
 
     Counters plus(Counters other) {
-      return new Counters(cpuS + other.cpuS, traffic.plus(other.traffic));
+      return new Counters(cpuS + other.cpuS, events + other.events, traffic.plus(other.traffic));
     }
   }
 
@@ -42,13 +44,18 @@ public final class Gauge {
   private final Operator process;
   private final Phases phases;
   private final int[] rssMib;
-  private final int[] cpuMs;
+  private final long[] cpuMs;
+  private final long[] monitoringBytes;
+  private final long[] events;
+  private final boolean isHere;
   private long pid;
   private int sampledAt = -1;
   private Counters ofEarlierLives = Counters.ZERO;
   private Counters latest = Counters.ZERO;
   private Counters atSteadyStart = Counters.ZERO;
   private @Nullable Counters atSteadyEnd;
+  private ThreadTimes threadsAtSteadyStart = ThreadTimes.NONE;
+  private ThreadTimes threadsAtSteadyEnd = ThreadTimes.NONE;
   private int maxRssMib;
   private int restarts;
   private int missedSamples;
@@ -60,7 +67,10 @@ public final class Gauge {
         new Operator(connection.only(connection.deployment().process(name)).withPatience(PATIENCE));
     this.phases = phases;
     rssMib = new int[phases.steps()];
-    cpuMs = new int[phases.steps()];
+    cpuMs = new long[phases.steps()];
+    monitoringBytes = new long[phases.steps()];
+    events = new long[phases.steps()];
+    isHere = KernelGauge.isHere(connection.deployment().process(name).host());
   }
 
   /** Runs until it is interrupted. */
@@ -80,18 +90,22 @@ public final class Gauge {
   /** A missed sample widens the steady part at either end, so it never flatters a share. */
   public synchronized Usage usage() {
     Counters end = atSteadyEnd == null ? latest : atSteadyEnd;
+    double steadyCpuS = end.cpuS() - atSteadyStart.cpuS();
     return new Usage(
         name,
         role,
         latest.cpuS(),
-        end.cpuS() - atSteadyStart.cpuS(),
+        steadyCpuS,
+        threadsAtSteadyEnd.since(threadsAtSteadyStart, steadyCpuS),
         maxRssMib,
         latest.traffic(),
         end.traffic().minus(atSteadyStart.traffic()),
         restarts,
         missedSamples,
         rssMib.clone(),
-        cpuMs.clone());
+        cpuMs.clone(),
+        monitoringBytes.clone(),
+        events.clone());
   }
 
   private synchronized void record(int second, Optional<ProcessReport> sample) {
@@ -99,9 +113,17 @@ public final class Gauge {
     if (second <= phases.warmupSeconds()) {
       atSteadyStart = latest;
     }
+    if (second == phases.warmupSeconds() && sample.isPresent()) {
+      threadsAtSteadyStart = threads();
+    }
     if (second >= phases.seconds() && atSteadyEnd == null && sample.isPresent()) {
       atSteadyEnd = latest;
+      threadsAtSteadyEnd = threads();
     }
+  }
+
+  private ThreadTimes threads() {
+    return isHere ? ThreadTimes.of(pid) : ThreadTimes.NONE;
   }
 
   private void take(int second, ProcessReport sample) {
@@ -116,17 +138,22 @@ public final class Gauge {
     if (second > 0 && second <= phases.seconds()) {
       rssMib[(second - 1) / phases.stepSeconds()] = (int) sample.rssMib();
     }
-    spread(latest.cpuS() - before.cpuS(), second);
+    spread(cpuMs, 1000 * (latest.cpuS() - before.cpuS()), second);
+    spread(
+        monitoringBytes,
+        (double) latest.traffic().minus(before.traffic()).monitoringBytes(),
+        second);
+    spread(events, (double) (latest.events() - before.events()), second);
+    sampledAt = second;
   }
 
-  /** Shares CPU time out evenly over the seconds since the last sample. */
-  private void spread(double cpuS, int until) {
+  /** Shares an amount out evenly over the seconds since the last sample. */
+  private void spread(long[] steps, double amount, int until) {
     if (sampledAt >= 0) {
       for (int second = sampledAt; second < Math.min(until, phases.seconds()); second++) {
-        cpuMs[second / phases.stepSeconds()] += (int) Math.round(1000 * cpuS / (until - sampledAt));
+        steps[second / phases.stepSeconds()] += Math.round(amount / (until - sampledAt));
       }
     }
-    sampledAt = until;
   }
 
   private Optional<ProcessReport> read() {

@@ -8,8 +8,10 @@ import static obligo.testbed.bench.plan.Phases.Period.WARMUP;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +30,7 @@ import obligo.testbed.bench.check.RecordCheck;
 import obligo.testbed.bench.check.VerdictRecord;
 import obligo.testbed.bench.drive.Part;
 import obligo.testbed.bench.gauge.KernelGauge;
+import obligo.testbed.bench.gauge.ThreadTimes.Job;
 import obligo.testbed.bench.gauge.Usage;
 import obligo.testbed.bench.plan.Phases;
 import org.HdrHistogram.Histogram;
@@ -161,6 +164,32 @@ public final class Results {
         .orElseThrow();
   }
 
+  /**
+   * The log process that worked most. Relaying, rendezvous and the log happen nowhere else. Its
+   * work includes collecting garbage, serving subscribers and its rules of {@code on epoch}.
+   */
+  Usage busiestHub() {
+    return processes().stream()
+        .filter(it -> it.role() == Role.LOG)
+        .max(Comparator.comparingDouble(Usage::steadyWorkS))
+        .orElseThrow();
+  }
+
+  /** The steady cores of these processes' threads, by what they work for. */
+  Map<Job, Double> coresByJob(List<Usage> processes) {
+    Map<Job, Double> cores = new EnumMap<>(Job.class);
+    for (Usage process : processes) {
+      process
+          .steadyJobsS()
+          .forEach((job, s) -> cores.merge(job, s / run().phases().steadySeconds(), Double::sum));
+    }
+    return cores;
+  }
+
+  double hubWork() {
+    return busiestHub().steadyWorkS() / run().phases().steadySeconds();
+  }
+
   double steadyCores(Usage process) {
     return process.steadyCpuS() / run().phases().steadySeconds();
   }
@@ -200,6 +229,7 @@ public final class Results {
             driver's lag     %s (steady)
             monitor          %.1f cores steady, %.0f s in all; %d MiB at most, %d MiB median
               busiest        %s %.2f cores, %s %.2f
+              a hub's work   %.2f cores at most, compiling aside
             kernel's count   %s
             machines         %s
             """,
@@ -223,6 +253,7 @@ public final class Results {
             steadyCores(busiest(Role.NODE)),
             busiest(Role.LOG).name(),
             steadyCores(busiest(Role.LOG)),
+            hubWork(),
             describe(kernel()),
             weather().describe());
     return Stream.concat(findings.examples().stream(), failures().stream())

@@ -63,6 +63,12 @@ public final class ResultsJson {
           .put("name", busiest.name())
           .put("steady_cores", round(results.steadyCores(busiest)));
     }
+    report.set("threads", threads(results.processes()));
+    report
+        .putObject("hub_work")
+        .put("name", results.busiestHub().name())
+        .put("steady_cores", round(results.hubWork()))
+        .set("threads", threads(List.of(results.busiestHub())));
     report.put("max_rss_mib", results.maxRssMib()).put("median_rss_mib", results.medianRssMib());
     report.put("driver_cpu_s", round(results.driverCpuS()));
     report.set("verdicts", Documents.JSON.valueToTree(results.findings()));
@@ -97,8 +103,17 @@ public final class ResultsJson {
           .put("monitoring_bytes", usage.steady().monitoringBytes())
           .put("copy_bytes", usage.steady().copyBytes())
           .put("restarts", usage.restarts())
-          .put("missed_samples", usage.missedSamples());
+          .put("missed_samples", usage.missedSamples())
+          .set("threads", threads(List.of(usage)));
     }
+  }
+
+  private ObjectNode threads(List<Usage> processes) {
+    ObjectNode threads = Documents.JSON.createObjectNode();
+    results
+        .coresByJob(processes)
+        .forEach((job, cores) -> threads.put(name(job), Math.round(cores * 1000) / 1000.0));
+    return threads;
   }
 
   private void addCourse(ArrayNode course) {
@@ -124,6 +139,11 @@ public final class ResultsJson {
             .sorted()
             .toArray();
     point.put("cores", round(cpuMs / 1000.0 / seconds));
+    long events = processes.stream().mapToLong(usage -> usage.events()[step]).sum();
+    long bytes = processes.stream().mapToLong(usage -> usage.monitoringBytes()[step]).sum();
+    if (events > 0) {
+      point.put("bytes_an_event", round((double) bytes / events));
+    }
     if (rss.length > 0) {
       point.put("max_rss_mib", rss[rss.length - 1]).put("median_rss_mib", rss[rss.length / 2]);
     }
