@@ -4,6 +4,7 @@ import java.util.function.LongConsumer;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.Wire;
+import obligo.monitor.metrics.TrafficListener;
 
 /** How the network, the processors, the disks and the clocks of a {@link VirtualCluster} behave. */
 public interface Conditions {
@@ -48,6 +49,11 @@ public interface Conditions {
   /** Asked once for each monitor. */
   default Capacity capacityOf(Address seat) {
     return Capacity.UNLIMITED;
+  }
+
+  /** Asked once for each monitor. */
+  default TrafficListener listenerOf(Address seat) {
+    return TrafficListener.NONE;
   }
 
   /** Asked once for each monitor. */

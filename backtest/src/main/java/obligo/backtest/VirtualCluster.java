@@ -57,7 +57,7 @@ public final class VirtualCluster {
   private final List<MemoryPartition> partitions = new ArrayList<>();
   private final @Nullable VirtualMonitor[][] seats;
   private final SequencedSet<VirtualMonitor> ready = new LinkedHashSet<>();
-  private @Nullable PlanCache sharedPlannings;
+  private @Nullable PlanCache sharedPlans;
   private boolean localJournals;
   private long checkpoints;
 
@@ -121,7 +121,7 @@ public final class VirtualCluster {
    * Says, before the start, that the rules are compiled once, and not by each monitor for itself.
    */
   public void sharePlans() {
-    sharedPlannings = new PlanCache(plan.seed());
+    sharedPlans = new PlanCache(plan.seed());
   }
 
   /** Gives every participant's lead to its first seat. */
@@ -261,7 +261,7 @@ public final class VirtualCluster {
             return conditions.overheadBytes();
           }
         };
-    // A hub has its register at hand; a node knows only what it was deployed with.
+    // A hub has its state machine at hand; a node knows only what it was deployed with.
     Rulebook known =
         layout.isHub(participant)
             ? partitionOf(participant).stateMachine().rulebook()
@@ -274,11 +274,12 @@ public final class VirtualCluster {
             replica.term(),
             nonces.nextLong(),
             known,
-            sharedPlannings == null ? new PlanCache(plan.seed()) : sharedPlannings,
+            sharedPlans == null ? new PlanCache(plan.seed()) : sharedPlans,
             plan.tuning(),
             conditions.budget(),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
-            Throttle.NONE);
+            Throttle.NONE,
+            conditions.listenerOf(self));
     if (layout.isHub(participant)) {
       return new HubMonitor(
           context,

@@ -26,6 +26,7 @@ public final class EpochReader implements AutoCloseable {
   private final ExecutorService parsers = Executors.newWorkStealingPool();
   private final Queue<List<CompletableFuture<Slice>>> ahead = new ArrayDeque<>();
   private List<CompletableFuture<Slice>> newest;
+  private long firstEpoch;
   private long epochsBegun;
   private boolean hasNext = true;
 
@@ -37,6 +38,27 @@ public final class EpochReader implements AutoCloseable {
             .toList();
   }
 
+  /** Begins at the earliest epoch that any node has a batch of, and not at epoch 0. */
+  public static EpochReader fromTheFirstBatch(List<? extends Iterator<Batch>> ledgers) {
+    var reader = new EpochReader(ledgers);
+    try {
+      reader.firstEpoch =
+          await(reader.newest).stream()
+              .flatMap(slice -> slice.following.stream())
+              .mapToLong(Batch::epoch)
+              .min()
+              .orElse(0);
+    } catch (RuntimeException e) {
+      reader.close();
+      throw e;
+    }
+    return reader;
+  }
+
+  public long firstEpoch() {
+    return firstEpoch;
+  }
+
   public boolean hasNext() {
     return hasNext;
   }
@@ -44,12 +66,16 @@ public final class EpochReader implements AutoCloseable {
   /** Past the end of the trace, every node's list is empty. */
   public List<List<Batch>> next() {
     while (ahead.size() <= EPOCHS_AHEAD) {
-      beginEpoch(epochsBegun++);
+      beginEpoch(firstEpoch + epochsBegun++);
     }
+    List<Slice> slices = await(ahead.remove());
+    hasNext = slices.stream().anyMatch(slice -> slice.following.isPresent());
+    return slices.stream().map(Slice::batches).toList();
+  }
+
+  private static List<Slice> await(List<CompletableFuture<Slice>> slices) {
     try {
-      List<Slice> slices = ahead.remove().stream().map(CompletableFuture::join).toList();
-      hasNext = slices.stream().anyMatch(slice -> slice.following.isPresent());
-      return slices.stream().map(Slice::batches).toList();
+      return slices.stream().map(CompletableFuture::join).toList();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

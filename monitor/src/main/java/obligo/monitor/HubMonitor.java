@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import obligo.formats.Format;
 import obligo.model.Layout;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.owner.GlobalOwner;
@@ -87,7 +88,14 @@ public final class HubMonitor implements Monitor {
     routes = new Routes(layout, self, tuning.relay(), sessions, null);
     evaluator =
         new InstanceEvaluator(
-            layout.nodes(), plans, tuning, context.budget(), policy, routes, gaps);
+            layout.nodes(),
+            plans,
+            tuning,
+            context.budget(),
+            policy,
+            routes,
+            gaps,
+            context.traffic());
     router = new Router(layout, plans, tuning, policy, gaps, sessions::with, evaluator::admit);
     membership = new Membership(layout, self, sessions::with, this::ownsNothing);
     checkpoints = new Checkpoints(tuning, policy, producer);
@@ -266,6 +274,11 @@ public final class HubMonitor implements Monitor {
       if (membership.isOwn(sender) || context.layout().isHub(sender)) {
         logServer.receive(sender, from.seat(), message, policy.nowMs());
       }
+    }
+
+    @Override
+    public TrafficListener traffic() {
+      return context.traffic();
     }
 
     @Override

@@ -3,6 +3,7 @@ package obligo.monitor;
 import java.util.function.Consumer;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.plan.PlanCache;
 
 /**
@@ -26,4 +27,5 @@ public record MonitorContext(
     Tuning tuning,
     Budget budget,
     Consumer<Runnable> spare,
-    Throttle throttle) {}
+    Throttle throttle,
+    TrafficListener traffic) {}

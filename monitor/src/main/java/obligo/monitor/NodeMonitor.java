@@ -13,6 +13,7 @@ import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.LocalSource;
@@ -103,7 +104,9 @@ public final class NodeMonitor implements Monitor {
             layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, new SessionHost());
     transport = sessions.transport();
     routes = new Routes(layout, self, tuning.relay(), sessions, local);
-    evaluator = new InstanceEvaluator(layout.nodes(), plans, tuning, budget, policy, routes, gaps);
+    evaluator =
+        new InstanceEvaluator(
+            layout.nodes(), plans, tuning, budget, policy, routes, gaps, context.traffic());
     checkpoints = new Checkpoints(tuning, policy, producer);
     loggedInstances = context.alone() ? new LoggedInstances(producer) : null;
     checkpoint = journal.checkpoint().map(Format.CHECKPOINT::open).orElse(null);
@@ -471,9 +474,16 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
+    public TrafficListener traffic() {
+      return context.traffic();
+    }
+
+    @Override
     public void enclose(int peer, Consumer<byte[]> logMessages) {
       if (peer == hub) {
-        producer.drain(policy.nowMs(), logMessages);
+        producer.drain(
+            policy.nowMs(),
+            logMessages.andThen(message -> context.traffic().recordsSent(message.length)));
       }
     }
   }

@@ -767,7 +767,7 @@ components:
     Process:
       description: Counters start from zero when the process does.
       type: object
-      required: [name, pid, events, batches, cpu_s, rss_mib, max_rss_mib, monitoring, copy, replicas]
+      required: [name, pid, events, batches, cpu_s, rss_mib, max_rss_mib, monitoring, copy, obligations, replicas]
       properties:
         name: {type: string}
         pid: {type: integer, format: int64}
@@ -778,6 +778,11 @@ components:
         max_rss_mib: {type: number}
         monitoring: {$ref: "#/components/schemas/Traffic"}
         copy: {$ref: "#/components/schemas/Traffic"}
+        obligations:
+          description: How many its owners have sent to other monitors, in each of the two forms.
+          type: object
+          required: [atoms, subformulas]
+          properties: {atoms: {type: integer, format: int64}, subformulas: {type: integer, format: int64}}
         replicas:
           type: array
           items:

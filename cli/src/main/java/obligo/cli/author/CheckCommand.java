@@ -2,10 +2,13 @@ package obligo.cli.author;
 
 import static obligo.cli.Words.counted;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.cli.Subcommand;
+import obligo.cli.traffic.Floorplan;
+import obligo.cli.traffic.TrafficPrediction;
 import obligo.formats.Json;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
@@ -14,6 +17,10 @@ import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.monitor.explain.PlanSummary;
 import obligo.monitor.plan.PlanCache;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Settings;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,7 +34,8 @@ import picocli.CommandLine.Parameters;
       "",
       "Examples:",
       "  ./obligo check examples/response",
-      "  ./obligo check examples/chain --plan"
+      "  ./obligo check examples/chain --plan",
+      "  ./obligo check my-rules --plan --sample --deployment deployment.json"
     })
 public final class CheckCommand implements Subcommand {
   /** Which hub owns a rule is the same in every cluster that has two partitions or more. */
@@ -44,11 +52,27 @@ public final class CheckCommand implements Subcommand {
   @Option(names = "--rule", paramLabel = "NAME", description = "Give the plan of just this rule.")
   List<String> names = new ArrayList<>();
 
+  @Option(
+      names = "--sample",
+      description = "Also predict each join's bytes, and the total, from the folder's trace/.")
+  boolean sample;
+
+  @Option(
+      names = "--deployment",
+      paramLabel = "FILE",
+      description = "Predict for its sites, partitions and settings. Default: four sites.")
+  @Nullable Path deploymentFile;
+
   @Override
-  public Integer call() {
-    RuleSet rules = WorkloadFolder.load(folder).ruleSet();
-    if (plan || !names.isEmpty()) {
+  public Integer call() throws IOException {
+    WorkloadFolder workload = WorkloadFolder.load(folder);
+    RuleSet rules = workload.ruleSet();
+    boolean predicts = sample || deploymentFile != null;
+    if (plan || predicts || !names.isEmpty()) {
       System.out.print(PlanText.of(chosen(PlanSummary.of(rules, HUBS))));
+      if (predicts) {
+        System.out.print(PredictionText.of(predict(workload), names));
+      }
       return 0;
     }
     new PlanCache(0).prepare(Rulebook.of(rules).version(1)); // As every process will.
@@ -59,6 +83,22 @@ public final class CheckCommand implements Subcommand {
         counted(rules.states().size(), "state"),
         counted(rules.topology().nodes().size(), "node"));
     return 0;
+  }
+
+  private TrafficPrediction predict(WorkloadFolder workload) throws IOException {
+    Floorplan floorplan = Floorplan.of(workload.topology());
+    Settings settings = Settings.DEFAULT;
+    if (deploymentFile != null) {
+      Deployment deployment = DeploymentFile.read(deploymentFile);
+      deployment.requireNodesOf(workload);
+      floorplan = Floorplan.of(deployment);
+      settings = deployment.settings();
+    }
+    return TrafficPrediction.of(
+        workload,
+        floorplan,
+        settings,
+        epochs -> System.err.println("ran " + epochs + " epochs of the sample"));
   }
 
   private List<PlanSummary> chosen(List<PlanSummary> all) {

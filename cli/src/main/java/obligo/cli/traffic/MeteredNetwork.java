@@ -11,7 +11,10 @@ import obligo.backtest.Conditions;
 import obligo.backtest.VirtualTime;
 import obligo.model.Layout;
 import obligo.monitor.Address;
+import obligo.monitor.metrics.ObligationCounts;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.node.link.WireCosts;
+import obligo.node.report.ObligationCounter;
 
 /** A healthy network that counts what crosses it. */
 public class MeteredNetwork implements Conditions {
@@ -107,6 +110,7 @@ public class MeteredNetwork implements Conditions {
   private final DatagramLinks links =
       new DatagramLinks((from, to) -> count(Flow.BARE_RECEIPTS, from, to, 0, Framing.BARE_RECEIPT));
   private final Capacity capacity;
+  private final ObligationCounter obligations = new ObligationCounter();
   private boolean counting;
   private long bytesEver;
 
@@ -139,6 +143,16 @@ public class MeteredNetwork implements Conditions {
   @Override
   public Capacity capacityOf(Address seat) {
     return capacity;
+  }
+
+  @Override
+  public TrafficListener listenerOf(Address seat) {
+    return obligations;
+  }
+
+  /** All obligations so far, those of the warm-up too. */
+  public ObligationCounts obligationsEver() {
+    return obligations.counts();
   }
 
   public Port portOf(int participant) {

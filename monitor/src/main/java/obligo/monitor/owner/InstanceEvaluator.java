@@ -8,6 +8,7 @@ import java.util.Map;
 import obligo.model.Prefetch;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Status;
@@ -66,14 +67,16 @@ public final class InstanceEvaluator {
       Budget budget,
       FlushPolicy policy,
       Routes routes,
-      GapTable gaps) {
+      GapTable gaps,
+      TrafficListener traffic) {
     var templates = new TemplateCache();
     var subformulas = new SubformulaPolicy(tuning.subformulas());
     this.plans = plans;
     this.policy = policy;
     woken = new WokenGroups(policy);
     obligations =
-        new Obligations(routes, plans.digests(), templates, subformulas, policy, woken::add);
+        new Obligations(
+            routes, plans.digests(), templates, subformulas, policy, traffic, woken::add);
     laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
     spillStore = new SpillStore(laggingNodes);
     requester =

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import obligo.model.Prefetch;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.ObligationSource;
 import obligo.monitor.plan.DigestTable;
@@ -58,6 +59,7 @@ final class Obligations {
   private final SubformulaPolicy costs;
   private final Consumer<InstanceGroup> wake;
   private final FlushPolicy policy;
+  private final TrafficListener traffic;
   private final KeyShapes shapes = new KeyShapes();
 
   /** The latest obligation for each key of each join. */
@@ -113,12 +115,14 @@ final class Obligations {
       TemplateCache templates,
       SubformulaPolicy costs,
       FlushPolicy policy,
+      TrafficListener traffic,
       Consumer<InstanceGroup> wake) {
     this.routes = routes;
     this.digests = digests;
     this.templates = templates;
     this.costs = costs;
     this.policy = policy;
+    this.traffic = traffic;
     this.wake = wake;
   }
 
@@ -182,6 +186,15 @@ final class Obligations {
     ObligationSource source = routes.sourceFor(asked.nodes(), asked.toRendezvous, asked.keyLow());
     asked.queue = queueFor(asked, source);
     source.ask(asked);
+    if (!routes.isLocal(asked.nodes())) {
+      traffic.obligationSent(asked.join, asked.template(), asked.nodes());
+    }
+  }
+
+  void countMatches(OwnedObligation asked, int matches) {
+    if (!routes.isLocal(asked.nodes())) {
+      traffic.matchesReceived(asked.join, asked.template(), matches);
+    }
   }
 
   /** Lets go of a dependency, and of its obligation if nothing else reads that. */

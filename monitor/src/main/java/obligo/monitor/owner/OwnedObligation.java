@@ -137,6 +137,7 @@ final class OwnedObligation extends OutgoingObligation {
 
   @Override
   protected void onMatches(Matches more) {
+    table.countMatches(this, more.size());
 
     if (matches == null) {
       matches = more;
@@ -148,7 +149,10 @@ final class OwnedObligation extends OutgoingObligation {
 
   @Override
   protected void onStatus(Status status) {
-    truth = status.isTruth() ? status : truth;
+    if (status.isTruth()) {
+      truth = status;
+      table.countMatches(this, 1);
+    }
     table.announce(this);
   }
 

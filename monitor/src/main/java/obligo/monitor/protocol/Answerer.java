@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import obligo.model.BadInput;
+import obligo.monitor.metrics.TrafficListener.Content;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.obligation.Watermarks;
+import obligo.monitor.plan.Index;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Template;
 import obligo.monitor.protocol.MessageModel.Field;
@@ -21,12 +23,12 @@ import obligo.monitor.time.FlushPolicy;
 public final class Answerer implements IncomingObligation.Outbox {
   private static final class OpenFeed {
     final Feed feed;
-    final boolean ofState;
+    final Index index;
     int bits;
 
-    OpenFeed(Feed feed, boolean ofState) {
+    OpenFeed(Feed feed, Index index) {
       this.feed = feed;
-      this.ofState = ofState;
+      this.index = index;
     }
   }
 
@@ -164,7 +166,8 @@ public final class Answerer implements IncomingObligation.Outbox {
     for (var entry : feeds.entrySet()) {
       OpenFeed each = entry.getValue();
       Feed.Keys keys = each.feed.take();
-      out.feeds.write(entry.getKey(), each.ofState, keys, each.bits, now);
+      out.model.charge(Content.FEED, each.index);
+      out.feeds.write(entry.getKey(), each.index.ofState(), keys, each.bits, now);
       work += keys.digests().size() * Work.SMALL_ITEM;
     }
     originMs = Long.MAX_VALUE;
@@ -198,7 +201,7 @@ public final class Answerer implements IncomingObligation.Outbox {
   private void change(FeedCodec.Change change) {
     Feed.Terms terms = change.terms();
     if (terms != null) {
-      feeds.put(change.id(), new OpenFeed(handler.open(terms), terms.index().ofState()));
+      feeds.put(change.id(), new OpenFeed(handler.open(terms), terms.index()));
     }
     OpenFeed known = feeds.get(change.id());
     if (known == null) {
@@ -237,12 +240,14 @@ public final class Answerer implements IncomingObligation.Outbox {
   private int writeAnswers(MessageCodec out, long now) {
     answered.removeIf(each -> !each.hasAnswer() && each.takeStatus() == Status.UNCHANGED);
     answered.sort(Comparator.comparingLong(IncomingObligation::id));
+    out.model.endCharge();
     out.model.number(Field.ANSWERS, answered.size());
     int work = 0;
     long id = -1;
     long check = 0;
     boolean anyChecked = false;
     for (IncomingObligation each : answered) {
+      out.model.charge(Content.ANSWER, each.template());
       id = out.answers.id(id, each.id());
       Matches matches = each.takeMatches();
       work += Work.ANSWER + (matches == null ? 0 : matches.size() * Work.SMALL_ITEM);
@@ -255,6 +260,7 @@ public final class Answerer implements IncomingObligation.Outbox {
         anyChecked = true;
       }
     }
+    out.model.endCharge();
     if (anyChecked) {
       out.model.raw(Long.SIZE, check);
     }

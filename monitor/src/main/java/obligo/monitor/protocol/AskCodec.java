@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import obligo.model.Epochs;
+import obligo.monitor.metrics.TrafficListener.Content;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.OutgoingObligation;
@@ -119,6 +120,7 @@ final class AskCodec {
       codeHead(each);
       codeBindings(each.template(), each.bindings());
     }
+    model.endCharge();
   }
 
   List<IncomingObligation> read(Receiver maker) {
@@ -169,6 +171,9 @@ final class AskCodec {
   }
 
   private Template codeHead(@Nullable Obligation given) {
+    if (given != null) {
+      model.charge(Content.OBLIGATION, given.template());
+    }
     template = templates.code(0, given == null ? null : given.template(), spelling::code);
     int rank = template.rank();
     anchor =

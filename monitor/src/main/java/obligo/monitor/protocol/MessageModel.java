@@ -4,6 +4,8 @@ import static obligo.model.Epochs.FOREVER;
 
 import obligo.formats.Zigzag;
 import obligo.model.BadInput;
+import obligo.monitor.metrics.TrafficListener;
+import obligo.monitor.metrics.TrafficListener.Content;
 import obligo.verdicts.coding.BitModel;
 import obligo.verdicts.coding.Coder;
 import org.jspecify.annotations.Nullable;
@@ -87,12 +89,40 @@ final class MessageModel {
   private final @Nullable BitModel[] nodeOdds = new BitModel[2];
   private Coder coder = Coder.writer();
 
+  // What the bits since chargedFrom have been spent on.
+  private TrafficListener listener = TrafficListener.NONE;
+  private Content content = Content.OBLIGATION;
+  private @Nullable Object subject;
+  private long chargedFrom;
+
   MessageModel(int nodes) {
     this.nodes = nodes;
   }
 
   void begin(Coder next) {
     coder = next;
+  }
+
+  /** Has this listener told what the bits of messages are spent on. */
+  void reportTo(TrafficListener to) {
+    listener = to;
+  }
+
+  /**
+   * Charges what follows to a template or an index, until the next charge or {@link #endCharge}.
+   */
+  void charge(Content next, Object nextSubject) {
+    endCharge();
+    content = next;
+    subject = nextSubject;
+    chargedFrom = coder.bits();
+  }
+
+  void endCharge() {
+    if (subject != null) {
+      listener.bitsSent(content, subject, coder.bits() - chargedFrom);
+      subject = null;
+    }
   }
 
   boolean reading() {

@@ -107,6 +107,7 @@ public final class Session {
     dueMs = Long.MAX_VALUE;
     Coder coder = Coder.writer();
     out.model.begin(coder);
+    out.model.reportTo(all.listenerFor(peer));
     // No odds, so that the reader can look at it without learning anything.
     if (coder.raw(1, asker.version() > toldVersion ? 1 : 0) == 1) {
       toldVersion = (int) coder.raw(Integer.SIZE - 1, asker.version());

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import obligo.model.Layout;
 import obligo.monitor.Address;
 import obligo.monitor.Wire;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.plan.NodeSet;
@@ -41,6 +42,10 @@ public final class Sessions {
 
     /** See {@link Transport.Listener#enclose}. */
     void enclose(int peer, Consumer<byte[]> logMessages);
+
+    default TrafficListener traffic() {
+      return TrafficListener.NONE;
+    }
   }
 
   private final Layout layout;
@@ -180,6 +185,10 @@ public final class Sessions {
 
   void noticed(int peer, Notices notices) {
     host.noticed(peer, notices);
+  }
+
+  TrafficListener listenerFor(int peer) {
+    return peer == self ? TrafficListener.NONE : host.traffic();
   }
 
   void countWork(int units) {

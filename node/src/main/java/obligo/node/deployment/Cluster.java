@@ -6,14 +6,12 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import obligo.formats.Sha256;
 import obligo.formats.TopologyJson;
 import obligo.formats.Vocabulary;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.WorkloadFolder;
-import obligo.model.BadInput;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
 import obligo.monitor.plan.PlanCache;
@@ -43,13 +41,7 @@ public record Cluster(
   /** With these rules, in place of those that the deployment names. */
   public static Cluster of(Deployment deployment, WorkloadFolder folder) {
     RuleSet rules = folder.ruleSet();
-    List<String> nodes = deployment.nodes().stream().map(Deployment.Node::name).toList();
-    if (!nodes.equals(rules.topology().nodes())) {
-      throw new BadInput(
-          "the deployment must list the nodes of "
-              + folder.path().resolve("topology.json")
-              + ", in the same order");
-    }
+    deployment.requireNodesOf(folder);
     return new Cluster(
         deployment.layout(),
         new Seats(deployment),

@@ -3,6 +3,7 @@ package obligo.node.deployment;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 
@@ -52,6 +53,16 @@ public record Deployment(
    * @param seats the processes that hold it; the first is its preferred leader
    */
   public record Partition(List<String> seats) {}
+
+  /** Throws {@link BadInput} unless it has the nodes of a folder's topology. */
+  public void requireNodesOf(WorkloadFolder folder) {
+    if (!nodes.stream().map(Node::name).toList().equals(folder.topology().nodes())) {
+      throw new BadInput(
+          "the deployment must list the nodes of "
+              + folder.path().resolve("topology.json")
+              + ", in the same order");
+    }
+  }
 
   public Layout layout() {
     return new Layout(nodes.stream().map(Node::partition).toList(), partitions.size());

@@ -17,6 +17,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
@@ -220,6 +221,9 @@ public final class Host implements AutoCloseable {
         usage.maxRssMib(),
         monitoring.traffic(),
         copy.traffic(),
+        replicas.values().stream()
+            .map(replica -> replica.obligations.counts())
+            .reduce(ObligationCounts.ZERO, ObligationCounts::plus),
         seats.stream().map(CompletableFuture::join).toList(),
         askMonitors ? activity() : null);
   }

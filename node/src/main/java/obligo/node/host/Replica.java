@@ -14,6 +14,7 @@ import obligo.monitor.MonitorContext;
 import obligo.monitor.MonitorStatus;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Cluster;
+import obligo.node.report.ObligationCounter;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ProcessReport.Lead;
 import obligo.storage.Group;
@@ -31,6 +32,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   final Cluster cluster;
   final Address address;
   final MonitorThread monitors;
+  final ObligationCounter obligations = new ObligationCounter();
   private final Tuning tuning;
   private final Store store;
   private volatile @Nullable ClockThrottle throttle;
@@ -117,7 +119,8 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         tuning,
         Budget.forHeap(Runtime.getRuntime().maxMemory()),
         task -> Spare.compileSoon(rulesCompiled(), task),
-        fresh);
+        fresh,
+        obligations);
   }
 
   private CompletableFuture<ClockThrottle.Reach> reachOf(int node, int failures) {

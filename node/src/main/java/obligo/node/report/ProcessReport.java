@@ -3,6 +3,7 @@ package obligo.node.report;
 import java.util.List;
 import java.util.Map;
 import obligo.model.Position;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.link.Traffic;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param events those that it has acknowledged
  * @param monitoring what it has sent from its monitoring port
  * @param copy what it has sent from its copy port
+ * @param obligations those that its owners have sent to other monitors
  * @param activity absent if only the counters were asked for
  */
 public record ProcessReport(
@@ -24,6 +26,7 @@ public record ProcessReport(
     double maxRssMib,
     Traffic monitoring,
     Traffic copy,
+    ObligationCounts obligations,
     List<Replica> replicas,
     @Nullable Activity activity) {
 

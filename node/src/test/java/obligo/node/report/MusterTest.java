@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.link.Traffic;
@@ -73,7 +74,9 @@ class MusterTest {
 
     private Optional<ProcessReport> answerOf(String process) {
       Traffic none = new Traffic(0, 0, 0, 0, 0, 0, 0);
-      return Optional.of(new ProcessReport(process, 0, 0, 0, 0, 0, 0, none, none, List.of(), null))
+      return Optional.of(
+              new ProcessReport(
+                  process, 0, 0, 0, 0, 0, 0, none, none, ObligationCounts.ZERO, List.of(), null))
           .filter(_ -> !down.contains(process));
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.formats.Cursor;
 import obligo.formats.LogPosition;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.link.Traffic;
 import obligo.node.report.Activity;
 import obligo.node.report.Activity.Percentiles;
@@ -71,13 +72,26 @@ class LookTest {
   private static ProcessReport node(String name, long pid, long events, long originMs) {
     var activity =
         new Activity(List.of(new Activity.Intake(name, events, 0, 0, 0, originMs)), List.of());
-    return new ProcessReport(name, pid, events, 0, 0, 0, 0, NONE, NONE, List.of(), activity);
+    return new ProcessReport(
+        name, pid, events, 0, 0, 0, 0, NONE, NONE, ObligationCounts.ZERO, List.of(), activity);
   }
 
   private static ProcessReport log(int partition, Percentiles origins) {
     var output =
         new Activity.Output(partition, 40, 90, new LogPosition(40, 1), Counts.ZERO, origins);
     var activity = new Activity(List.of(), List.of(output));
-    return new ProcessReport("log-" + partition, 9, 0, 0, 0, 0, 0, NONE, NONE, List.of(), activity);
+    return new ProcessReport(
+        "log-" + partition,
+        9,
+        0,
+        0,
+        0,
+        0,
+        0,
+        NONE,
+        NONE,
+        ObligationCounts.ZERO,
+        List.of(),
+        activity);
   }
 }

@@ -20,6 +20,7 @@ import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.monitor.Monitor;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Settings;
 import obligo.verdicts.VerdictStateMachine;
@@ -65,6 +66,7 @@ final class LoadRun {
   private Optional<Disturbance> disturbance = Optional.empty();
   private List<Integer> targets = List.of();
   private Baseline baseline = Baseline.ZERO;
+  private ObligationCounts obligations = ObligationCounts.ZERO;
   private long clusterNanos;
 
   LoadRun(Load load, Settings settings, Capacity capacity, boolean parallel) {
@@ -108,6 +110,7 @@ final class LoadRun {
     meter.count(steady);
     CpuUsage before = CpuUsage.of(cluster);
     long bytesBefore = meter.bytesEver();
+    ObligationCounts obligationsBefore = meter.obligationsEver();
     int end = Math.min((second + 1) * EPOCHS_PER_SECOND, load.phases().epochs());
     long sent = 0;
     for (int epoch = second * EPOCHS_PER_SECOND; epoch < end; epoch++) {
@@ -118,6 +121,7 @@ final class LoadRun {
     used.add(before, after);
     if (steady) {
       cpu.add(before, after);
+      obligations = obligations.plus(meter.obligationsEver().minus(obligationsBefore));
     }
     int busiest = used.busiestOf(participants());
     return new Second(
@@ -183,11 +187,15 @@ final class LoadRun {
     return meter;
   }
 
+  ObligationCounts obligations() {
+    return obligations;
+  }
+
   Baseline baseline() {
     return baseline;
   }
 
-  /** Real time in the monitors, the registers and what joins them up. */
+  /** Real time in the monitors, the state machines and what joins them up. */
   long clusterNanos() {
     return clusterNanos;
   }

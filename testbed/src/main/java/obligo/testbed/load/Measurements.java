@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import obligo.cli.traffic.MeteredNetwork.Flow;
 import obligo.cli.traffic.MeteredNetwork.Tally;
 import obligo.model.Layout;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.baseline.Baseline;
 
 /**
@@ -22,6 +23,7 @@ record Measurements(
     double seconds,
     Baseline baseline,
     Map<Flow, Tally> flows,
+    ObligationCounts obligations,
     List<Cores> cores,
     List<LoadRun.Second> course,
     List<String> loads,
@@ -52,6 +54,7 @@ record Measurements(
         seconds,
         run.baseline(),
         flows,
+        run.obligations(),
         List.of(
             cores("all", "all", run.participants(), run.cpu(), seconds),
             cores("busiest_node", run.nameOf(node), IntStream.of(node), run.cpu(), seconds),

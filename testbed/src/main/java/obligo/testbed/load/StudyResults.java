@@ -84,6 +84,7 @@ public final class StudyResults {
         line(
             """
             traffic:  %.3f bytes an event, in %,.0f packets a second
+            asked:    %s
             shares:   %s, with the log's copies estimated
             cores:    %s
             delay:    %s
@@ -92,6 +93,7 @@ public final class StudyResults {
             verdicts: %,d met, %,d broken, %,d undecided; %swrong: %,d""",
             report.bytesAnEvent(),
             packets() / measured.seconds(),
+            measured.obligations().describe(),
             report.shares(),
             String.join(", ", measured.cores().stream().map(Measurements.Cores::describe).toList()),
             Histograms.describe(assessment.histograms().sum(DELAY)),
@@ -112,6 +114,7 @@ public final class StudyResults {
     ObjectNode json = Documents.shares(report());
     json.put("packets", packets()).put("seconds", measured.seconds()).put("wrong", wrong());
     assessment.checksum().ifPresent(it -> json.put("checksum", it));
+    json.set("obligations", Documents.tree(measured.obligations()));
     json.set("verdicts", Documents.tree(assessment.findings()));
     json.set("delay_ms", Documents.delays(it -> assessment.histograms().sum(DELAY, it)));
     json.put("late", lateVerdicts());

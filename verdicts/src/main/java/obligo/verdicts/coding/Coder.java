@@ -50,6 +50,11 @@ public final class Coder {
     return reading;
   }
 
+  /** A count that grows by the bits that are coded. It is never more than one bit out. */
+  public long bits() {
+    return (long) position * Byte.SIZE + Long.numberOfLeadingZeros(range);
+  }
+
   public int bit(BitModel model, int context, int bit) {
     int coded = code(model.chance(context), bit);
     model.learn(context, coded);

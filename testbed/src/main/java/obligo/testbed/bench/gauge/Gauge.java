@@ -9,6 +9,7 @@ import obligo.cli.report.Traffic;
 import obligo.client.Operator;
 import obligo.client.Refused;
 import obligo.client.Unavailable;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Deployment;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
@@ -23,19 +24,24 @@ public final class Gauge {
 
   private static final Duration PATIENCE = Duration.ofMillis(800);
 
-  private record Counters(double cpuS, long events, Traffic traffic) {
-    static final Counters ZERO = new Counters(0, 0, Traffic.ZERO);
+  private record Counters(double cpuS, long events, Traffic traffic, ObligationCounts obligations) {
+    static final Counters ZERO = new Counters(0, 0, Traffic.ZERO, ObligationCounts.ZERO);
 
     static Counters of(ProcessReport report) {
       long messages = report.monitoring().messages() + report.copy().messages();
       return new Counters(
           report.cpuS(),
           report.events(),
-          new Traffic(messages, report.monitoring().bytes(), report.copy().bytes()));
+          new Traffic(messages, report.monitoring().bytes(), report.copy().bytes()),
+          report.obligations());
     }
 
     Counters plus(Counters other) {
-      return new Counters(cpuS + other.cpuS, events + other.events, traffic.plus(other.traffic));
+      return new Counters(
+          cpuS + other.cpuS,
+          events + other.events,
+          traffic.plus(other.traffic),
+          obligations.plus(other.obligations));
     }
   }
 
@@ -100,6 +106,7 @@ public final class Gauge {
         maxRssMib,
         latest.traffic(),
         end.traffic().minus(atSteadyStart.traffic()),
+        end.obligations().minus(atSteadyStart.obligations()),
         restarts,
         missedSamples,
         rssMib.clone(),

@@ -2,6 +2,7 @@ package obligo.testbed.bench.gauge;
 
 import java.util.Map;
 import obligo.cli.report.Traffic;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Deployment;
 
 /**
@@ -24,6 +25,7 @@ public record Usage(
     int maxRssMib,
     Traffic whole,
     Traffic steady,
+    ObligationCounts steadyObligations,
     int restarts,
     int missedSamples,
     int[] rssMib,

@@ -20,6 +20,7 @@ import obligo.cli.report.Report;
 import obligo.cli.report.Traffic;
 import obligo.model.BadInput;
 import obligo.model.Verdict;
+import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.baseline.Baseline;
 import obligo.node.deployment.Deployment.Role;
 import obligo.testbed.bench.check.Assessment;
@@ -147,6 +148,12 @@ public final class Results {
         .toList();
   }
 
+  ObligationCounts steadyObligations() {
+    return processes().stream()
+        .map(Usage::steadyObligations)
+        .reduce(ObligationCounts.ZERO, ObligationCounts::plus);
+  }
+
   double cpuS() {
     return processes().stream().mapToDouble(Usage::cpuS).sum();
   }
@@ -221,6 +228,7 @@ public final class Results {
             """
             verdicts         %,d checked, %,d broken, %,d wrong%s
             shares           %s; %.3f bytes an event
+            obligations      %s (steady)
             delay            %s
               steady         %s
               steady broken  %s
@@ -239,6 +247,7 @@ public final class Results {
             checksum().map(it -> "; checksum " + it).orElse(""),
             steady().shares(),
             steady().bytesAnEvent(),
+            steadyObligations().describe(),
             Histograms.describe(overall(DELAY)),
             Histograms.describe(during(STEADY, DELAY)),
             Histograms.describe(during(STEADY, DELAY, Verdict.BROKEN)),

@@ -47,6 +47,7 @@ public final class ResultsJson {
     report.put("machines", results.run().machines().size());
     report.put("start_unix_ms", results.run().startUnixMs());
     report.setAll(shares(results.steady()));
+    report.set("obligations", Documents.tree(results.steadyObligations()));
     report.put("wrong", results.findings().wrong());
     results.checksum().ifPresent(it -> report.put("checksum", it));
     report.set("delay_ms", delays(labels -> results.overall(DELAY, labels)));

@@ -1,0 +1,119 @@
+package obligo.cli.traffic;
+
+import static java.util.Comparator.comparingDouble;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import obligo.cli.traffic.SampleRun.Step;
+import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.TraceFiles;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.monitor.explain.JoinSummary;
+import obligo.node.baseline.Baseline;
+import obligo.node.baseline.TraceBaseline;
+import obligo.node.deployment.Settings;
+
+/**
+ * The monitoring traffic of the part of a sample that follows its warm-up. Bytes are totals over
+ * that part.
+ *
+ * @param baseline its events, and what a central collector would be sent for them
+ * @param joins those that caused any traffic, the cheapest first
+ * @param verdictBytes on their way from their owners to the log
+ * @param watermarkBytes with all else that a message holds whatever it carries
+ * @param headerBytes those of IP, UDP or TCP, and TLS
+ */
+public record TrafficPrediction(
+    int warmupEpochs,
+    int epochs,
+    double seconds,
+    Baseline baseline,
+    long messages,
+    List<JoinCost> joins,
+    double verdictBytes,
+    double watermarkBytes,
+    double headerBytes) {
+  /** Routes and coders have settled by then, and most instances of the first epoch are decided. */
+  private static final int WARMUP_STEPS = 4;
+
+  private static final int LEAST_EPOCHS = 20;
+
+  /** One join's share. {@code obligations} counts those that owners sent. */
+  public record JoinCost(JoinSummary join, long obligations, double bytes) {}
+
+  /**
+   * Runs a folder's trace. A sample that is shorter than twice the usual warm-up is half warm-up.
+   *
+   * @param progress hears how many epochs have been run
+   */
+  public static TrafficPrediction of(
+      WorkloadFolder folder, Floorplan floorplan, Settings settings, IntConsumer progress)
+      throws IOException {
+    RuleSet rules = folder.ruleSet();
+    List<Step> all;
+    try (var files =
+        new TraceFiles(folder, new Vocabulary(rules.schema(), rules.topology(), true))) {
+      all = SampleRun.run(rules, floorplan, settings, files.ledgers(), progress);
+    }
+    if (epochsOf(all) < LEAST_EPOCHS) {
+      throw new BadInput(
+          "%s holds %d epochs. A prediction needs %d, and 80 are better"
+              .formatted(folder.path().resolve("trace"), epochsOf(all), LEAST_EPOCHS));
+    }
+    int warmup = Math.min(WARMUP_STEPS, all.size() / 2);
+    List<Step> steps = all.subList(warmup, all.size());
+    // An answer may be to an obligation of the warm-up.
+    var attribution = new Attribution(JoinSummary.of(rules));
+    all.forEach(step -> attribution.weigh(step.counts()));
+    var counts = new TrafficCounts(false);
+    steps.forEach(step -> step.counts().moveTo(counts));
+    List<JoinCost> joins = costs(attribution, counts);
+    long payloadBytes = steps.stream().mapToLong(Step::payloadBytes).sum();
+    return new TrafficPrediction(
+        epochsOf(all) - epochsOf(steps),
+        epochsOf(steps),
+        epochsOf(steps) * (settings.tuning().epochMs() / 1000.0),
+        baselineOf(folder, steps.getFirst().firstEpoch(), epochsOf(steps)),
+        steps.stream().mapToLong(Step::messages).sum(),
+        joins,
+        (double) counts.recordBytes,
+        payloadBytes - counts.recordBytes - joins.stream().mapToDouble(JoinCost::bytes).sum(),
+        (double) (steps.stream().mapToLong(Step::bytes).sum() - payloadBytes));
+  }
+
+  public double totalBytes() {
+    return joins.stream().mapToDouble(JoinCost::bytes).sum()
+        + verdictBytes
+        + watermarkBytes
+        + headerBytes;
+  }
+
+  private static int epochsOf(List<Step> steps) {
+    return steps.stream().mapToInt(Step::epochs).sum();
+  }
+
+  private static List<JoinCost> costs(Attribution attribution, TrafficCounts counts) {
+    Map<JoinSummary, Long> obligations = new HashMap<>();
+    counts.obligations.forEach(
+        (request, count) -> obligations.merge(attribution.joinOf(request), count, Long::sum));
+    return attribution.bytesOf(counts).entrySet().stream()
+        .map(
+            it ->
+                new JoinCost(it.getKey(), obligations.getOrDefault(it.getKey(), 0L), it.getValue()))
+        .sorted(comparingDouble(JoinCost::bytes).thenComparing(it -> it.join().description()))
+        .toList();
+  }
+
+  private static Baseline baselineOf(WorkloadFolder folder, long firstEpoch, int epochs) {
+    return TraceBaseline.byEpoch(folder).stream()
+        .flatMap(ofNode -> ofNode.entrySet().stream())
+        .filter(epoch -> epoch.getKey() >= firstEpoch && epoch.getKey() < firstEpoch + epochs)
+        .map(Map.Entry::getValue)
+        .reduce(Baseline.ZERO, Baseline::plus);
+  }
+}

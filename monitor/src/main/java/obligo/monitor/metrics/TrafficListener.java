@@ -1,0 +1,36 @@
+package obligo.monitor.metrics;
+
+import obligo.monitor.plan.Join;
+import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.Template;
+
+/** Hears, on a monitor's thread, of what it exchanges with other monitors, and not with itself. */
+public interface TrafficListener {
+  TrafficListener NONE = new TrafficListener() {};
+
+  /** What a part of a message is about. */
+  enum Content {
+    /** Obligations of one template. */
+    OBLIGATION,
+    /** Answers to obligations of one template. */
+    ANSWER,
+    /** What a rendezvous and its members say to each other about one index. */
+    FEED
+  }
+
+  /** The owner has sent an obligation about these nodes. */
+  default void obligationSent(Join join, Template template, NodeSet nodes) {}
+
+  /** The owner has had so many matches for such an obligation. A subformula's truth counts as 1. */
+  default void matchesReceived(Join join, Template template, int matches) {}
+
+  /**
+   * So many bits have been written into a message.
+   *
+   * @param subject the template, or for a feed the index
+   */
+  default void bitsSent(Content content, Object subject, long bits) {}
+
+  /** The owner has sent the verdict log a message of so many bytes. */
+  default void recordsSent(int bytes) {}
+}

@@ -1,0 +1,168 @@
+package obligo.testbed.load;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import obligo.backtest.Capacity;
+import obligo.cli.traffic.Floorplan;
+import obligo.cli.traffic.TrafficPrediction;
+import obligo.cli.traffic.TrafficPrediction.JoinCost;
+import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
+import obligo.node.deployment.Settings;
+import obligo.testbed.workload.Folders;
+import obligo.testbed.workload.Meridian;
+import obligo.testbed.workload.Sizing;
+import obligo.testbed.workload.Variant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What {@code check --plan --sample} predicts. */
+class TrafficPredictionTest {
+  private static final long FIRST_EPOCH = 17_000_000_000L;
+  private static final int PER_EPOCH = 20;
+  private static final int MEMBERS = 6;
+
+  private static final String PAID =
+      "rule paid on o: order at shop expect eventually[0,5] paid(id == o.id) at bank\n";
+  private static final String PACKED =
+      "rule packed on o: order at shop expect eventually[0,5] packed(id == o.id) at depots\n";
+
+  @TempDir Path root;
+
+  @Test
+  void aShortSamplePredictsTheBytesOfALongerRunWithinAQuarter() throws IOException {
+    TrafficPrediction predicted = predict(meridian("sample", 5));
+    var run =
+        new LoadRun(
+            new FolderLoad(meridian("long", 14), 1, Surge.NONE, Optional.empty()),
+            Settings.DEFAULT,
+            Capacity.ONE_CORE,
+            /* parallel= */ false);
+    run.run(4, _ -> {});
+    List<LoadRun.Second> steady = run.course().subList(4, 14);
+
+    assertThat(predicted.totalBytes() / predicted.baseline().events())
+        .isCloseTo(
+            (double) steady.stream().mapToLong(LoadRun.Second::monitoringBytes).sum()
+                / steady.stream().mapToLong(LoadRun.Second::events).sum(),
+            withinPercentage(25));
+  }
+
+  /** The second join goes through a rendezvous, so most of its bytes are not its owner's. */
+  @Test
+  void aJoinsBytesAreWhatItAddsToMessages() throws IOException {
+    TrafficPrediction both = predict(shop("both", PAID + PACKED, 60));
+    Map<String, Double> joins =
+        both.joins().stream().collect(toMap(it -> it.join().description(), JoinCost::bytes));
+
+    assertThat(joins)
+        .containsOnlyKeys(
+            "order asks bank about paid by id", "order asks depots about packed by id");
+    assertThat(both.joins()).allMatch(it -> it.obligations() == (long) PER_EPOCH * both.epochs());
+    assertThat(joins.get("order asks bank about paid by id"))
+        .isCloseTo(joinBytes(predict(shop("paid", PAID, 60))), withinPercentage(25));
+    assertThat(joins.get("order asks depots about packed by id"))
+        .isCloseTo(joinBytes(predict(shop("packed", PACKED, 60))), withinPercentage(25));
+  }
+
+  /** A codec that did not say what its bits are for would leave them among the watermarks. */
+  @Test
+  void whatNoJoinAccountsForDoesNotGrowWithTheEvents() throws IOException {
+    TrafficPrediction few = predict(shop("few", PAID + PACKED, 60));
+    TrafficPrediction many = predict(shop("many", PAID + PACKED, 60, 10 * PER_EPOCH));
+
+    assertThat(many.watermarkBytes() - few.watermarkBytes())
+        .isLessThan((joinBytes(many) - joinBytes(few)) / 20);
+  }
+
+  @Test
+  void aSampleThatIsTooShortIsRefused() {
+    assertThatThrownBy(() -> predict(shop("short", PAID, 19)))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining("holds 19 epochs");
+  }
+
+  private static double joinBytes(TrafficPrediction predicted) {
+    return predicted.joins().stream().mapToDouble(JoinCost::bytes).sum();
+  }
+
+  private static TrafficPrediction predict(WorkloadFolder folder) throws IOException {
+    return TrafficPrediction.of(folder, Floorplan.of(folder.topology()), Settings.DEFAULT, _ -> {});
+  }
+
+  private WorkloadFolder meridian(String name, int seconds) throws IOException {
+    var workload = new Meridian(new Sizing(Variant.MERIDIAN, 8, 2000, 50, seconds, 1));
+    Path folder = Files.createDirectories(root.resolve(name));
+    Folders.writeRules(workload, folder);
+    Folders.writeTrace(workload, folder, () -> {});
+    return WorkloadFolder.load(folder);
+  }
+
+  private WorkloadFolder shop(String name, String rules, int epochs) throws IOException {
+    return shop(name, rules, epochs, PER_EPOCH);
+  }
+
+  /**
+   * As a sample would be, it is from the middle of a run, one file begins late and one is missing.
+   */
+  private WorkloadFolder shop(String name, String rules, int epochs, int perEpoch)
+      throws IOException {
+    Path folder = Files.createDirectories(root.resolve(name).resolve("trace")).resolve("..");
+    String depots =
+        IntStream.range(0, MEMBERS).mapToObj(i -> "\"d" + i + "\"").collect(joining(","));
+    Files.writeString(
+        folder.resolve("topology.json"),
+        "{\"nodes\": [\"shop\", \"bank\", \"idle\", %s], \"groups\": {\"depots\": [%s]}}"
+            .formatted(depots, depots));
+    Files.writeString(
+        folder.resolve("rules.obl"),
+        "event order(id: uuid) event paid(id: uuid) event packed(id: uuid)\n" + rules);
+    IntFunction<IntStream> orders =
+        epoch -> IntStream.range(epoch * perEpoch, (epoch + 1) * perEpoch);
+    write(folder, "shop", "order", IntStream.range(0, epochs), orders);
+    write(folder, "bank", "paid", IntStream.range(2, epochs), epoch -> orders.apply(epoch - 2));
+    for (int depot : IntStream.range(0, MEMBERS).toArray()) {
+      write(
+          folder,
+          "d" + depot,
+          "packed",
+          IntStream.range(0, epochs),
+          epoch -> orders.apply(epoch - 3).filter(id -> id % MEMBERS == depot));
+    }
+    return WorkloadFolder.load(folder);
+  }
+
+  private static void write(
+      Path folder, String node, String type, IntStream epochs, IntFunction<IntStream> ids)
+      throws IOException {
+    IntFunction<String> event =
+        id ->
+            "{\"type\": \"%s\", \"id\": \"%s\"}"
+                .formatted(type, UUID.nameUUIDFromBytes(ByteBuffer.allocate(4).putInt(id).array()));
+    Files.write(
+        folder.resolve("trace").resolve(node + ".jsonl"),
+        epochs
+            .mapToObj(
+                epoch ->
+                    "{\"node\": \"%s\", \"epoch\": %d, \"events\": [%s]}"
+                        .formatted(
+                            node,
+                            FIRST_EPOCH + epoch,
+                            ids.apply(epoch).mapToObj(event).collect(joining(","))))
+            .toList());
+  }
+}
