@@ -207,8 +207,8 @@ final class GroupProgression {
 
   private static void awaitWatermark(Dependency dependency, boolean replaces) {
     OwnedObligation asked = dependency.obligation;
-    WaitQueue queue = asked.queue;
-    if (queue == null || dependency.isReleased) {
+    WatermarkWaiters waiters = asked.waiters;
+    if (waiters == null || dependency.isReleased) {
       return;
     }
     long through = asked.through();
@@ -217,8 +217,8 @@ final class GroupProgression {
       return;
     }
     long awaited =
-        replaces ? dependency.awaited : Math.min(dependency.awaited, queue.dueOf(dependency));
+        replaces ? dependency.awaited : Math.min(dependency.awaited, waiters.dueOf(dependency));
     long due = Math.min(Math.max(Math.max(awaited, through + 1), asked.due()), asked.last());
-    queue.add(dependency, asked.isFormula() ? asked.due() : due);
+    waiters.add(dependency, asked.isFormula() ? asked.due() : due);
   }
 }

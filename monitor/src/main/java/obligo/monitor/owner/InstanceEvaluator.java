@@ -106,9 +106,7 @@ public final class InstanceEvaluator {
   /** Ends the instances of costly rules that a new version has changed or removed. */
   public void followVersions() {
     if (plans.areReady() && costly.abandonWithdrawn(plans, policy.nowMs())) {
-      obligations
-          .queues()
-          .forEach(queue -> queue.forEachDueBefore(Long.MAX_VALUE, each -> wake(each.group)));
+      obligations.forEachWaiting(each -> wake(each.group));
     }
   }
 
@@ -178,15 +176,14 @@ public final class InstanceEvaluator {
   /** Whether some instance waits for a node that is later than the promise allows. */
   public boolean awaitsALateNode() {
     return !spillStore.isEmpty()
-        || obligations.queues().anyMatch(queue -> queue.isOwedBefore(now + 1 - Waits.LATE_EPOCHS));
+        || obligations.overdue(late()).anyMatch(queue -> queue.isOwedBefore(late()));
   }
 
   /** Counts the instances whose watermarks are late. On a healthy cluster it visits none. */
   public Waits waits() {
     var waits = new Waits();
-    long late = now + 1 - Waits.LATE_EPOCHS;
-    waits.addOverdue(obligations.queues(), late);
-    spillStore.countWaits(late, waits);
+    waits.addOverdue(obligations.overdue(late()), late());
+    spillStore.countWaits(late(), waits);
     return waits;
   }
 
@@ -197,7 +194,7 @@ public final class InstanceEvaluator {
     if (epoch >= reviewedAt + REVIEW_EVERY_EPOCHS || openedSinceReview >= REVIEW_EVERY_GROUPS) {
       reviewedAt = epoch;
       openedSinceReview = 0;
-      laggingNodes.review(obligations.queues(), epoch);
+      laggingNodes.review(obligations.overdue(late()), epoch);
     }
   }
 
@@ -319,6 +316,11 @@ public final class InstanceEvaluator {
     } else {
       group.progress(slot, progression);
     }
+  }
+
+  /** A watermark for an epoch before this one is later than the promise allows. */
+  private long late() {
+    return now + 1 - Waits.LATE_EPOCHS;
   }
 
   private long lateBeforeMs() {

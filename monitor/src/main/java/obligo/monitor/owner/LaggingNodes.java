@@ -1,6 +1,5 @@
 package obligo.monitor.owner;
 
-import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
@@ -88,13 +87,13 @@ final class LaggingNodes {
   /**
    * Finds new ones among the nodes that are being waited for. {@code now} is this monitor's epoch.
    */
-  void review(Stream<WaitQueue> queues, long now) {
+  void review(Stream<WatermarkWaiters.ForNodes> queues, long now) {
     long overdue = now - lagEpochs;
     queues
         .filter(queue -> !routes.isLocal(queue.nodes) && queue.isOwedBefore(overdue))
         .forEach(
             queue -> {
-              Watermarks told = requireNonNull(queue.source).watermarks();
+              Watermarks told = queue.watermarks();
               queue.nodes.stream()
                   .filter(node -> told.epochOf(node) < overdue)
                   .forEach(

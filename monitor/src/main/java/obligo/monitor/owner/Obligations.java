@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +34,6 @@ final class Obligations {
   /** A key that so many instances have asked about gets the longest span at once. */
   private static final int HOT_READERS = 16;
 
-  private record QueueName(NodeSet nodes, boolean byNode) {}
-
   /** What a group wants of one join at some nodes, from an epoch on, with the digest of its key. */
   record Request(
       InstanceGroup group,
@@ -65,49 +61,19 @@ final class Obligations {
   /** The latest obligation for each key of each join. */
   private final DigestTable<OwnedObligation> shared = new DigestTable<>();
 
-  private final Map<ObligationSource, SourceQueues> bySource = new LinkedHashMap<>();
+  private final Map<ObligationSource, WatermarkWaiters> bySource = new LinkedHashMap<>();
   private final List<OwnedObligation> withNews = new ArrayList<>();
   private final LongArrayList newsOrigins = new LongArrayList();
 
   /** Those with no readers that later epochs may still use. */
   private final List<OwnedObligation> unread = new ArrayList<>();
 
-  /** By node, the queue that the last obligation about it alone went to. */
-  private @Nullable WaitQueue[] latestQueues = new WaitQueue[0];
-
   private long[] key = new long[4];
   private long newestAnchor;
   private long matchesHeld;
   private long dependencies;
   private long deferred;
-  private long work;
-
-  /** The wait queues of one source. */
-  private final class SourceQueues {
-    final ObligationSource source;
-    final Map<QueueName, WaitQueue> byName = new HashMap<>();
-    final List<WaitQueue> all = new ArrayList<>();
-
-    SourceQueues(ObligationSource source) {
-      this.source = source;
-      source.onAdvance(this::advance);
-    }
-
-    WaitQueue of(QueueName name) {
-      return byName.computeIfAbsent(
-          name,
-          _ -> {
-            all.add(new WaitQueue(name.nodes, source, name.byNode));
-            return all.getLast();
-          });
-    }
-
-    void advance() {
-      for (WaitQueue queue : all) {
-        work += queue.advance(wake) / 8;
-      }
-    }
-  }
+  private long looks;
 
   Obligations(
       Routes routes,
@@ -139,7 +105,7 @@ final class Obligations {
   }
 
   long work() {
-    return work;
+    return looks / 8;
   }
 
   Request prepare(InstanceGroup group, Join join, Template template, NodeSet nodes, long from) {
@@ -184,7 +150,7 @@ final class Obligations {
 
   void send(OwnedObligation asked) {
     ObligationSource source = routes.sourceFor(asked.nodes(), asked.toRendezvous, asked.keyLow());
-    asked.queue = queueFor(asked, source);
+    asked.waiters = waitersOf(source);
     source.ask(asked);
     if (!routes.isLocal(asked.nodes())) {
       traffic.obligationSent(asked.join, asked.template(), asked.nodes());
@@ -265,23 +231,32 @@ final class Obligations {
 
   /** A restate turns every key off that was unknown by default, and no answer says so. */
   void restated(int node) {
-    queues()
-        .filter(queue -> queue.nodes.contains(node))
-        .forEach(
-            queue ->
-                queue.forEachDueBefore(
-                    Long.MAX_VALUE,
-                    each -> {
-                      if (each.obligation.template().readsState()) {
-                        wake.accept(each.group);
-                      }
-                    }));
+    forEachWaiting(
+        each -> {
+          if (each.obligation.nodes().contains(node) && each.obligation.template().readsState()) {
+            wake.accept(each.group);
+          }
+        });
   }
 
-  Stream<WaitQueue> queues() {
-    return bySource.values().stream()
-        .flatMap(each -> each.all.stream())
-        .filter(queue -> !queue.isEmpty());
+  /** Visits the dependencies that wait for a watermark. */
+  void forEachWaiting(Consumer<Dependency> visitor) {
+    bySource.values().forEach(each -> each.forEach(visitor));
+  }
+
+  /** Queues that between them hold all that has waited since before this epoch, and some more. */
+  Stream<WatermarkWaiters.ForNodes> overdue(long late) {
+    bySource.values().forEach(each -> each.separateOverdue(late));
+    return bySource.values().stream().flatMap(WatermarkWaiters::byNodes);
+  }
+
+  private WatermarkWaiters waitersOf(ObligationSource source) {
+    WatermarkWaiters known = bySource.get(source);
+    if (known == null) {
+      known = new WatermarkWaiters(source, wake, more -> looks += more);
+      bySource.put(source, known);
+    }
+    return known;
   }
 
   private void request(Request request) {
@@ -332,24 +307,6 @@ final class Obligations {
       asked.setStructuredKey(shapes.of(triggered.trigger, join));
     }
     depend(group, join, asked);
-  }
-
-  private WaitQueue queueFor(OwnedObligation asked, ObligationSource source) {
-    NodeSet nodes = asked.nodes();
-    int node = nodes.get(0);
-    latestQueues =
-        node < latestQueues.length ? latestQueues : Arrays.copyOf(latestQueues, 2 * node + 1);
-    WaitQueue queue = nodes.size() == 1 ? latestQueues[node] : null;
-    if (queue == null || !source.equals(queue.source)) {
-      queue =
-          bySource
-              .computeIfAbsent(source, SourceQueues::new)
-              .of(new QueueName(nodes, asked.isReadByNode()));
-      if (nodes.size() == 1) {
-        latestQueues[node] = queue;
-      }
-    }
-    return queue;
   }
 
   private @Nullable OwnedObligation findShared(Request request) {

@@ -39,7 +39,9 @@ final class OwnedObligation extends OutgoingObligation {
   /** Its place among the obligations that later instances may share, if it is there. */
   int sharedHandle = DigestTable.NONE;
 
-  @Nullable WaitQueue queue;
+  /** Those of the source that it has been sent to. */
+  @Nullable WatermarkWaiters waiters;
+
   @Nullable Dependency readers;
   int readersSoFar;
   boolean hasNews;

@@ -42,11 +42,12 @@ final class SpillStore {
   }
 
   private static final class Section {
-    final WaitQueue parked;
+    final NodeSet nodes;
+    final WaitQueue parked = new WaitQueue(null);
     final NavigableMap<Long, List<Item>> items = new TreeMap<>();
 
     Section(NodeSet nodes) {
-      parked = new WaitQueue(nodes, null, false);
+      this.nodes = nodes;
     }
 
     long firstWanted() {
@@ -115,7 +116,7 @@ final class SpillStore {
     long work = 0;
     sections.values().removeIf(section -> section.firstWanted() == Long.MAX_VALUE);
     for (Section section : List.copyOf(sections.values())) {
-      NodeSet nodes = section.parked.nodes;
+      NodeSet nodes = section.nodes;
       long limit = nodes.stream().mapToLong(laggingNodes::limitOf).max().orElseThrow();
       while (work < budget && section.parked.firstDue() <= Math.min(limit, FOREVER)) {
         for (Dependency parked : section.parked.poll(limit, budget - work)) {

@@ -9,15 +9,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import obligo.model.Epochs;
-import obligo.model.Prefetch;
 import obligo.monitor.obligation.ObligationSource;
-import obligo.monitor.obligation.Watermarks;
-import obligo.monitor.plan.NodeSet;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The dependencies that wait for the watermarks of one set of nodes, by the epoch that they need.
- */
+/** Dependencies by the epoch that each waits for. One is in at most one queue. */
 final class WaitQueue {
   /**
    * Those that wait for one of a few successive epochs, in no order. One that leaves only leaves a
@@ -78,24 +73,21 @@ final class WaitQueue {
   private static final int MOST_PLACES_EACH = 32;
   private static final int EPOCHS_A_BUCKET = 8;
 
-  final NodeSet nodes;
-
-  /** Null for a queue of dependencies that are parked. */
+  /** Whose watermarks they wait for. Null for a queue of dependencies that are parked. */
   final @Nullable ObligationSource source;
 
-  private final boolean byNode;
   private final Long2ObjectSortedMap<Bucket> byDue = new Long2ObjectRBTreeMap<>();
   private @Nullable Bucket latest;
   private int size;
   private long firstDue = Long.MAX_VALUE;
 
-  /** A watermark that the nodes owe for these dependencies' obligations, and have not all sent. */
-  private long owed = Long.MAX_VALUE;
-
-  WaitQueue(NodeSet nodes, @Nullable ObligationSource source, boolean byNode) {
-    this.nodes = nodes;
+  WaitQueue(@Nullable ObligationSource source) {
     this.source = source;
-    this.byNode = byNode;
+  }
+
+  /** The queue that a dependency is in. */
+  static @Nullable WaitQueue of(Dependency dependency) {
+    return dependency.bucket == null ? null : dependency.bucket.queue;
   }
 
   boolean isEmpty() {
@@ -107,100 +99,8 @@ final class WaitQueue {
     return isEmpty() ? Long.MAX_VALUE : firstDue;
   }
 
-  /** Whether the nodes should have sent a watermark before this epoch, and perhaps have not. */
-  boolean isOwedBefore(long epoch) {
-    return owed < epoch;
-  }
-
   /** Has a dependency wait for an epoch, in place of whatever it waited for. */
   void add(Dependency dependency, long due) {
-    owed = Math.min(isEmpty() ? Long.MAX_VALUE : owed, dependency.obligation.due());
-    dependency.progress = byNode ? progressOf(dependency, due) : 0;
-    if (dueOf(dependency) != due) {
-      link(dependency, due);
-    }
-  }
-
-  /** The epoch that a dependency waits for in this queue, if it does. */
-  long dueOf(Dependency dependency) {
-    return dependency.bucket != null && dependency.bucket.queue.equals(this)
-        ? dependency.due
-        : Dependency.NOT_AWAITED;
-  }
-
-  static void remove(Dependency dependency) {
-    Bucket bucket = dependency.bucket;
-    if (bucket != null) {
-      bucket.queue.size--;
-      bucket.remove(dependency);
-    }
-  }
-
-  /** Takes out, and wakes, those whose watermarks have come. Returns how many it looked at. */
-  int advance(Consumer<InstanceGroup> wake) {
-    if (isEmpty()) {
-      return 0;
-    }
-    Watermarks now = requireNonNull(source).watermarks();
-    long lowest = now.lowest(nodes, 0);
-    owed = Math.max(owed, lowest + 1);
-    List<Dependency> due = dueBy(byNode ? now.highest(nodes) : lowest, Long.MAX_VALUE);
-    for (int i = 0; i < due.size(); i++) {
-      if (i % Prefetch.BUNCH == 0) {
-        prefetch(due, i);
-      }
-      Dependency each = due.get(i);
-      if (hasArrived(each)) {
-        remove(each);
-        wake.accept(each.group);
-      } else {
-        firstDue = Math.min(firstDue, each.due); // It is uncovered, or some of its nodes lag.
-      }
-    }
-    return due.size();
-  }
-
-  /** Takes out up to so many that wait for no later epoch than this. */
-  List<Dependency> poll(long epoch, long most) {
-    List<Dependency> due = dueBy(epoch, most);
-    due.forEach(WaitQueue::remove);
-    return due;
-  }
-
-  void forEachDueBefore(long epoch, Consumer<Dependency> visitor) {
-    for (Bucket bucket : byDue.headMap(numberOf(epoch) + 1).values()) {
-      for (int i = 0; i < bucket.end; i++) {
-        if (bucket.dues[i] < epoch) {
-          visitor.accept(requireNonNull(bucket.waiting[i]));
-        }
-      }
-    }
-  }
-
-  /** Finds them, and sets {@link #firstDue} as it will be once they have gone. */
-  private List<Dependency> dueBy(long epoch, long most) {
-    if (epoch < firstDue) {
-      return List.of();
-    }
-    List<Dependency> due = new ArrayList<>();
-    firstDue = Long.MAX_VALUE;
-    for (Bucket bucket : byDue.values()) {
-      if (bucket.number > numberOf(epoch) || due.size() >= most) {
-        firstDue = Math.min(firstDue, bucket.number * EPOCHS_A_BUCKET);
-        break;
-      }
-      for (int i = 0; i < bucket.end; i++) {
-        if (bucket.dues[i] <= Math.min(epoch, Epochs.FOREVER) && due.size() < most) {
-          due.add(requireNonNull(bucket.waiting[i]));
-        } else {
-          firstDue = Math.min(firstDue, bucket.dues[i]);
-        }
-      }
-    }
-    return due;
-  }
-
-  private void link(Dependency dependency, long due) {
     firstDue = Math.min(firstDue(), due);
     dependency.due = due;
     Bucket bucket = dependency.bucket;
@@ -220,37 +120,58 @@ final class WaitQueue {
     size++;
   }
 
-  private static void prefetch(List<Dependency> all, int from) {
-    long read = 0;
-    for (int i = from; i < Math.min(all.size(), from + Prefetch.BUNCH); i++) {
-      read += all.get(i).obligation.prefetch() + all.get(i).group.originMs;
+  static void remove(Dependency dependency) {
+    Bucket bucket = dependency.bucket;
+    if (bucket != null) {
+      bucket.queue.size--;
+      bucket.remove(dependency);
     }
-    Prefetch.keep(read);
   }
 
-  private boolean hasArrived(Dependency dependency) {
-    return byNode
-        ? progressOf(dependency, dependency.due) != dependency.progress
-        : dependency.obligation.through() >= dependency.due;
+  /** Takes out up to so many that wait for no later epoch than this. */
+  List<Dependency> poll(long epoch, long most) {
+    List<Dependency> due = dueBy(epoch, most);
+    due.forEach(WaitQueue::remove);
+    return due;
   }
 
-  /** A sum that changes whenever a node gets to this epoch, or further within the window. */
-  private long progressOf(Dependency dependency, long due) {
-    OwnedObligation asked = dependency.obligation;
-    Watermarks now = requireNonNull(source).watermarks();
-    long sum = 0;
-    int others = nodes.size();
-    for (int node : now.nodes()) {
-      if (nodes.contains(node)) {
-        sum += beyond(asked.through(node), due);
-        others--;
+  void forEachDueBefore(long epoch, Consumer<Dependency> visitor) {
+    if (firstDue() >= epoch) {
+      return;
+    }
+    for (Bucket bucket : byDue.headMap(numberOf(epoch) + 1).values()) {
+      for (int i = 0; i < bucket.end; i++) {
+        if (bucket.dues[i] < epoch) {
+          visitor.accept(requireNonNull(bucket.waiting[i]));
+        }
       }
     }
-    return sum + others * beyond(asked.throughOfMost(), due);
   }
 
-  private static long beyond(long through, long due) {
-    return through < due ? 0 : Math.min(through - due + 1, Epochs.MAX);
+  /**
+   * Finds up to so many that wait for no later epoch than this. Each must then be removed, or else
+   * be added again.
+   */
+  List<Dependency> dueBy(long epoch, long most) {
+    if (isEmpty() || epoch < firstDue) {
+      return List.of();
+    }
+    List<Dependency> due = new ArrayList<>();
+    firstDue = Long.MAX_VALUE;
+    for (Bucket bucket : byDue.values()) {
+      if (bucket.number > numberOf(epoch) || due.size() >= most) {
+        firstDue = Math.min(firstDue, bucket.number * EPOCHS_A_BUCKET);
+        break;
+      }
+      for (int i = 0; i < bucket.end; i++) {
+        if (bucket.dues[i] <= Math.min(epoch, Epochs.FOREVER) && due.size() < most) {
+          due.add(requireNonNull(bucket.waiting[i]));
+        } else {
+          firstDue = Math.min(firstDue, bucket.dues[i]);
+        }
+      }
+    }
+    return due;
   }
 
   private static long numberOf(long due) {

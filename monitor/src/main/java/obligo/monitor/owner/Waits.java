@@ -28,15 +28,15 @@ public final class Waits {
   }
 
   /** Counts the instances that wait in these queues for a watermark before {@code late}. */
-  void addOverdue(Stream<WaitQueue> queues, long late) {
+  void addOverdue(Stream<WatermarkWaiters.ForNodes> queues, long late) {
     Map<Integer, Set<InstanceGroup>> waiting = new TreeMap<>();
     Map<Integer, Long> watermarks = new HashMap<>();
-    for (WaitQueue queue : queues.toList()) {
-      Watermarks told = requireNonNull(queue.source).watermarks();
-      int[] behind = queue.nodes.stream().filter(node -> told.epochOf(node) + 1 < late).toArray();
+    for (WatermarkWaiters.ForNodes waiters : queues.toList()) {
+      Watermarks told = waiters.watermarks();
+      int[] behind = waiters.nodes.stream().filter(node -> told.epochOf(node) + 1 < late).toArray();
       for (int node : behind) {
         watermarks.merge(node, told.epochOf(node), Math::max);
-        queue.forEachDueBefore(
+        waiters.queue.forEachDueBefore(
             late,
             each -> {
               if (each.group.mayBeSpilled() && each.obligation.through(node) < FOREVER) {

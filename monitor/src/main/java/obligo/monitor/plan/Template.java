@@ -18,11 +18,19 @@ public final class Template {
   /** Asks for nothing but a watermark: its obligation ends when a node has reached its epoch. */
   public static final Template WATERMARK = new Template(1, List.of(), 0, false);
 
+  private static final int WORDS_A_SELECTOR = 4;
+
   private final int version;
   private final Selector[] selectors;
 
-  /** The ids of the selectors' indexes, which so take one look at memory and not several. */
-  private final int[] indexIds;
+  /**
+   * The selectors again, which so can be searched and compared with one look at memory.
+   *
+   * <pre>
+   * selector = index:32 limit:31 by-node:1  first  last  fields
+   * </pre>
+   */
+  private final long[] words;
 
   private final @Nullable Subformula formula;
   private final long due;
@@ -43,8 +51,7 @@ public final class Template {
   public Template(int version, List<Selector> selectors, long due, boolean filterable) {
     this.version = version;
     this.selectors = selectors.toArray(Selector[]::new);
-    this.indexIds = new int[this.selectors.length];
-    Arrays.setAll(indexIds, slot -> selectors.get(slot).index().id());
+    this.words = new long[WORDS_A_SELECTOR * this.selectors.length];
     this.formula = null;
     this.due = due;
     this.filterable = filterable;
@@ -52,7 +59,15 @@ public final class Template {
     long to = -from;
     int width = 0;
     boolean named = false;
+    int at = 0;
     for (Selector each : selectors) {
+      words[at++] =
+          (long) each.index().id() << Integer.SIZE
+              | (long) each.limit() << 1
+              | (each.byNode() ? 1 : 0);
+      words[at++] = each.first();
+      words[at++] = each.last();
+      words[at++] = each.fields();
       from = Math.min(from, each.first());
       to = Math.max(to, each.last());
       width = Math.max(width, each.fields() == 0 ? 0 : each.index().rowWidth());
@@ -62,14 +77,14 @@ public final class Template {
     last = to;
     rowWidth = width;
     byNode = named;
-    hash = 31 * (31 * selectors.hashCode() + Long.hashCode(due)) + version;
+    hash = 31 * (31 * Arrays.hashCode(words) + Long.hashCode(due)) + version;
   }
 
   /** A template of a subformula. Only its answer ends such an obligation, never a watermark. */
   Template(int version, Subformula formula, Reach reach) {
     this.version = version;
     this.selectors = new Selector[0];
-    this.indexIds = new int[0];
+    this.words = new long[0];
     this.formula = formula;
     this.due = Math.max(0, reach.last());
     this.filterable = false;
@@ -94,9 +109,9 @@ public final class Template {
 
   /** The place of an index among the selectors, or -1. */
   public int slotOf(Index index) {
-    for (int slot = 0; slot < indexIds.length; slot++) {
-      if (indexIds[slot] == index.id()) {
-        return slot;
+    for (int at = 0; at < words.length; at += WORDS_A_SELECTOR) {
+      if (words[at] >>> Integer.SIZE == index.id()) {
+        return at / WORDS_A_SELECTOR;
       }
     }
     return -1;
@@ -104,7 +119,7 @@ public final class Template {
 
   /** Reads what {@link #slotOf} will: see {@link obligo.model.Prefetch}. */
   public int prefetch() {
-    return indexIds.length;
+    return words.length;
   }
 
   public @Nullable Subformula formula() {
@@ -169,7 +184,7 @@ public final class Template {
             && due == that.due
             && filterable == that.filterable
             && Objects.equals(formula, that.formula)
-            && Arrays.equals(selectors, that.selectors));
+            && Arrays.equals(words, that.words));
   }
 
   @Override

@@ -1,0 +1,197 @@
+package obligo.monitor.owner;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import obligo.model.Epochs;
+import obligo.model.Prefetch;
+import obligo.monitor.obligation.ObligationSource;
+import obligo.monitor.obligation.Watermarks;
+import obligo.monitor.plan.NodeSet;
+
+/**
+ * The dependencies that wait for the watermarks of one source. Its nodes mostly keep in step, so
+ * most share one queue, which stays in the processor's cache where hundreds would not. A dependency
+ * moves to a queue for just its own nodes if those fall out of step or are late. It begins there if
+ * it must wait long, or if each node's progress matters to it.
+ */
+final class WatermarkWaiters {
+  /** Those that wait for one set of nodes. */
+  final class ForNodes {
+    final NodeSet nodes;
+    final WaitQueue queue = new WaitQueue(source);
+    private final boolean byNode;
+
+    /** A watermark that the nodes owe for these obligations, and have not all sent. */
+    private long owed = Long.MAX_VALUE;
+
+    private ForNodes(Name name) {
+      this.nodes = name.nodes;
+      this.byNode = name.byNode;
+    }
+
+    Watermarks watermarks() {
+      return source.watermarks();
+    }
+
+    /** Whether the nodes should have sent a watermark before this epoch, and perhaps have not. */
+    boolean isOwedBefore(long epoch) {
+      return owed < epoch;
+    }
+
+    private void add(Dependency dependency, long due) {
+      owed = Math.min(queue.isEmpty() ? Long.MAX_VALUE : owed, dependency.obligation.due());
+      dependency.progress = byNode ? progressOf(dependency.obligation, due) : 0;
+      queue.add(dependency, due);
+    }
+
+    private void advance() {
+      long lowest = watermarks().lowest(nodes, 0);
+      owed = Math.max(owed, lowest + 1);
+      wakeArrived(queue, byNode ? watermarks().highest(nodes) : lowest);
+    }
+  }
+
+  private record Name(NodeSet nodes, boolean byNode) {
+    // A record's own are slow until the optimising compiler gets to them.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Name that && byNode == that.byNode && nodes.equals(that.nodes);
+    }
+
+    @Override
+    public int hashCode() {
+      return nodes.hashCode();
+    }
+  }
+
+  /** A node that stalls is noticed no later than this, beyond the first watermark that it owes. */
+  private static final int LONGEST_SHARED_WAIT = 48;
+
+  private static final int OUT_OF_STEP_EPOCHS = 3;
+
+  final ObligationSource source;
+  private final Consumer<InstanceGroup> wake;
+  private final IntConsumer countLooks;
+  private final WaitQueue shared;
+  private final Map<Name, ForNodes> separate = new LinkedHashMap<>();
+
+  /** {@code countLooks} is told how many dependencies a watermark made it look at. */
+  WatermarkWaiters(ObligationSource source, Consumer<InstanceGroup> wake, IntConsumer countLooks) {
+    this.countLooks = countLooks;
+    this.source = source;
+    this.wake = wake;
+    this.shared = new WaitQueue(source);
+    source.onAdvance(this::advance);
+  }
+
+  /** Has a dependency wait for an epoch, in place of whatever it waited for. */
+  void add(Dependency dependency, long due) {
+    OwnedObligation asked = dependency.obligation;
+    if (asked.isReadByNode() || due - asked.due() > LONGEST_SHARED_WAIT) {
+      separately(asked).add(dependency, due);
+    } else if (dueOf(dependency) != due) {
+      shared.add(dependency, due);
+    }
+  }
+
+  /** The epoch that a dependency waits for from this source, if it does. */
+  long dueOf(Dependency dependency) {
+    WaitQueue queue = WaitQueue.of(dependency);
+    return queue != null && source.equals(queue.source) ? dependency.due : Dependency.NOT_AWAITED;
+  }
+
+  /** Makes sure that {@link #byNodes} has all that were asked, and are due, before this epoch. */
+  void separateOverdue(long late) {
+    List<Dependency> overdue = new ArrayList<>();
+    shared.forEachDueBefore(late, overdue::add);
+    for (Dependency each : overdue) {
+      if (each.obligation.anchor() < late) {
+        separately(each.obligation).add(each, each.due);
+      }
+    }
+  }
+
+  Stream<ForNodes> byNodes() {
+    return separate.values().stream().filter(each -> !each.queue.isEmpty());
+  }
+
+  void forEach(Consumer<Dependency> visitor) {
+    shared.forEachDueBefore(Long.MAX_VALUE, visitor);
+    byNodes().forEach(each -> each.queue.forEachDueBefore(Long.MAX_VALUE, visitor));
+  }
+
+  private ForNodes separately(OwnedObligation asked) {
+    return separate.computeIfAbsent(new Name(asked.nodes(), asked.isReadByNode()), ForNodes::new);
+  }
+
+  private void advance() {
+    wakeArrived(shared, source.watermarks().highest());
+    if (!separate.isEmpty()) {
+      separate.values().removeIf(each -> each.queue.isEmpty());
+      separate.values().forEach(ForNodes::advance);
+    }
+  }
+
+  /** Looks at those that wait for no later epoch than this. */
+  private void wakeArrived(WaitQueue queue, long epoch) {
+    List<Dependency> due = queue.dueBy(epoch, Long.MAX_VALUE);
+    countLooks.accept(due.size());
+    for (int i = 0; i < due.size(); i++) {
+      if (i % Prefetch.BUNCH == 0) {
+        prefetch(due, i);
+      }
+      Dependency each = due.get(i);
+      if (hasArrived(each)) {
+        WaitQueue.remove(each);
+        wake.accept(each.group);
+      } else if (queue.equals(shared) && isOutOfStep(each)) {
+        separately(each.obligation).add(each, each.due);
+      } else {
+        queue.add(each, each.due); // It is not covered yet, or some of its nodes lag.
+      }
+    }
+  }
+
+  private boolean isOutOfStep(Dependency dependency) {
+    long lowest = source.watermarks().lowest(dependency.obligation.nodes(), 0);
+    return dependency.due > lowest + OUT_OF_STEP_EPOCHS;
+  }
+
+  private boolean hasArrived(Dependency dependency) {
+    OwnedObligation asked = dependency.obligation;
+    return asked.isReadByNode()
+        ? progressOf(asked, dependency.due) != dependency.progress
+        : asked.through() >= dependency.due;
+  }
+
+  /** A sum that changes whenever a node gets to this epoch, or further within the window. */
+  private long progressOf(OwnedObligation asked, long due) {
+    long sum = 0;
+    int others = asked.nodes().size();
+    for (int node : source.watermarks().nodes()) {
+      if (asked.nodes().contains(node)) {
+        sum += beyond(asked.through(node), due);
+        others--;
+      }
+    }
+    return sum + others * beyond(asked.throughOfMost(), due);
+  }
+
+  private static long beyond(long through, long due) {
+    return through < due ? 0 : Math.min(through - due + 1, Epochs.MAX);
+  }
+
+  private static void prefetch(List<Dependency> all, int from) {
+    long read = 0;
+    for (int i = from; i < Math.min(all.size(), from + Prefetch.BUNCH); i++) {
+      Dependency each = all.get(i);
+      read += each.obligation.prefetch() + each.group.originMs;
+    }
+    Prefetch.keep(read);
+  }
+}
