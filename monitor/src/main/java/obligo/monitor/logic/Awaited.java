@@ -2,6 +2,7 @@ package obligo.monitor.logic;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import obligo.model.Epochs;
 
 /**
  * What some formulas wait for. None of them can be decided before a new match, or before a node
@@ -9,6 +10,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * read again.
  */
 public final class Awaited {
+  /**
+   * In place of an epoch: nothing more is wanted of the query, but its answers will be read again.
+   */
+  public static final long KEPT = Epochs.FOREVER + 1;
+
   private final IntArrayList queries = new IntArrayList();
   private final LongArrayList epochs = new LongArrayList();
 

@@ -66,7 +66,7 @@ final class FlatEvaluator {
       all = truth == decisive || (truth == UNKNOWN && all != decisive) ? truth : all;
     }
     for (int i = awaitedBefore; all == decisive && i < awaited.size(); i++) {
-      awaited.set(i, FOREVER);
+      awaited.set(i, Awaited.KEPT);
     }
     return all;
   }
@@ -86,14 +86,15 @@ final class FlatEvaluator {
       through = Math.min(through, answer.through());
     }
     Truth truth = seen >= code[at + FlatCode.LEAST] ? TRUE : through >= last ? FALSE : UNKNOWN;
-    awaited.add(query, truth == UNKNOWN ? last : FOREVER);
+    awaited.add(query, truth == UNKNOWN ? last : Awaited.KEPT);
     return truth == UNKNOWN && through >= first + stride ? null : truth;
   }
 
   private @Nullable Truth judgeNodes(int[] code, int at, Knowledge knowledge, long anchor) {
     Truth truth = bitmaps.truthOfNodes(code, at, knowledge, anchor);
     awaited.add(
-        code[at + FlatCode.QUERY], truth == UNKNOWN ? anchor + code[at + FlatCode.TO] : FOREVER);
+        code[at + FlatCode.QUERY],
+        truth == UNKNOWN ? anchor + code[at + FlatCode.TO] : Awaited.KEPT);
     return truth;
   }
 
@@ -105,7 +106,7 @@ final class FlatEvaluator {
     if (truth == UNKNOWN && bitmaps.epochsOver() > stride) {
       return null;
     }
-    long due = truth == UNKNOWN ? bitmaps.due() : FOREVER;
+    long due = truth == UNKNOWN ? bitmaps.due() : Awaited.KEPT;
     for (int i = 0; i < code[at + FlatCode.ATOMS]; i++) {
       awaited.add(code[FlatCode.atomOf(at, i) + FlatCode.QUERY], due);
     }

@@ -27,7 +27,7 @@ final class GroupProgression {
   private final DependencyIndex byJoin = new DependencyIndex();
   private final Answers answers;
   private final Progression progression;
-  private boolean hasParked;
+
   private long otherWork;
 
   /** See {@link Progression#Progression(long)} for the stride. */
@@ -42,10 +42,9 @@ final class GroupProgression {
     byJoin.index(group);
     answers.show(group, group.isGlobal() && group.span() > 0 ? group.firstRead() : 0);
     progression.begin(answers, group.anchor);
-    hasParked = false;
+
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       each.awaited = Dependency.NOT_AWAITED;
-      hasParked |= each.obligation.isParked;
     }
   }
 
@@ -55,12 +54,19 @@ final class GroupProgression {
     for (int i = 0; i < awaited.size(); i++) {
       await(group, awaited.query(i), awaited.epoch(i));
     }
+    Dependency kept = null;
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       if (each.awaited != Dependency.NOT_AWAITED) {
         awaitWatermark(each, isWhole);
       } else if (isWhole && !each.isReleased) {
         each.answeredAtRelease = each.obligation.through();
         obligations.release(each);
+      }
+      // Only an instance that has been rewritten can need, as evidence, what it no longer reads.
+      if (each.isReleased && !group.isRewritten()) {
+        group.unlink(kept, each);
+      } else {
+        kept = each;
       }
     }
   }
@@ -179,13 +185,9 @@ final class GroupProgression {
     otherWork += units;
   }
 
-  /**
-   * Null if the instance stays open. The fast path keeps every obligation of an open one, which a
-   * group that may have to leave memory cannot afford.
-   */
+  /** Null if the instance stays open. */
   private CoreFormula.@Nullable Truth verdictOf(InstanceGroup group, int slot) {
-    int[] flat =
-        hasParked || group.isRewritten(slot) ? null : requireNonNull(group.rules[slot]).flat();
+    int[] flat = group.isRewritten(slot) ? null : requireNonNull(group.rules[slot]).flat();
     CoreFormula.Truth judged = flat == null ? null : progression.judge(flat);
     if (judged != null) {
       return judged == CoreFormula.Truth.UNKNOWN ? null : judged;

@@ -247,6 +247,9 @@ public final class InstanceEvaluator {
       groups--;
       for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
         obligations.release(each);
+        if (each.obligation.readersSoFar == 1 && each.obligation.isDropped) {
+          each.obligation.matches = null; // Its session holds it until its window ends.
+        }
       }
       group.dependencies = null;
       group.onClosed();
@@ -339,7 +342,7 @@ public final class InstanceEvaluator {
       return;
     }
     progression.finish(group, isWhole);
-    Map<NodeSet, Long> awaited = spillStore.stuckOn(group);
+    Map<NodeSet, Long> awaited = spillStore.stuckOn(group, isWhole);
     if (!awaited.isEmpty()) {
       close(group);
       awaited.forEach((nodes, from) -> group.spill(spillStore, nodes, from));

@@ -148,6 +148,15 @@ abstract class InstanceGroup {
     }
   }
 
+  /** Takes a dependency out of its list, given the one before it. */
+  final void unlink(@Nullable Dependency before, Dependency gone) {
+    if (before == null) {
+      dependencies = gone.nextOfGroup;
+    } else {
+      before.nextOfGroup = gone.nextOfGroup;
+    }
+  }
+
   final void forget(int slot) {
     rules[slot] = null;
     open--;

@@ -2,8 +2,13 @@ package obligo.monitor.owner;
 
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.OutgoingObligation;
@@ -53,10 +58,16 @@ final class LaggingNodes {
     @Nullable WatermarkRequest nextWanted;
   }
 
+  /** The nodes of a place that are too far behind to be asked, and the others if there are any. */
+  record Split(NodeSet far, @Nullable NodeSet near) {}
+
   private final Routes routes;
   private final FlushPolicy policy;
   private final long lagEpochs;
   private final Int2ObjectSortedMap<LaggingNode> byNode = new Int2ObjectRBTreeMap<>();
+
+  /** The last split of each place. To make one takes as long as dozens of obligations. */
+  private final Map<NodeSet, Split> splits = new HashMap<>();
 
   LaggingNodes(Routes routes, FlushPolicy policy, long lagEpochs) {
     this.routes = routes;
@@ -70,6 +81,27 @@ final class LaggingNodes {
 
   boolean contains(int node) {
     return byNode.containsKey(node);
+  }
+
+  boolean containsAny(NodeSet nodes) {
+    return !isEmpty() && !tooFarFor(nodes, Long.MAX_VALUE).isEmpty();
+  }
+
+  /** Null if all these nodes can be sent an obligation that begins at this epoch. */
+  @Nullable Split split(NodeSet nodes, long first) {
+    IntList far = isEmpty() ? IntList.of() : tooFarFor(nodes, first);
+    if (far.isEmpty()) {
+      return null;
+    }
+    Split split = splits.get(nodes);
+    if (split == null
+        || split.far.size() != far.size()
+        || !far.intStream().allMatch(split.far::contains)) {
+      NodeSet those = NodeSet.of(far.toIntArray());
+      split = new Split(those, nodes.filter(node -> !those.contains(node)));
+      splits.put(nodes, split);
+    }
+    return split;
   }
 
   /** The last epoch that an obligation for this node may begin at. */
@@ -117,6 +149,15 @@ final class LaggingNodes {
     }
   }
 
+  /**
+   * Moves the first epoch of an obligation up towards its anchor, so that the instances of one
+   * epoch are read from the journal together. It is still sent by the time that its node has that
+   * epoch.
+   */
+  long roundUp(long from, long anchor) {
+    return Math.max(from, Math.min(anchor, from + lagEpochs / 2));
+  }
+
   /** Takes note of the answers, and forgets the nodes that have caught up. */
   void step(long now) {
     for (int node : byNode.keySet().toIntArray()) {
@@ -127,10 +168,24 @@ final class LaggingNodes {
         cancel(laggingNode.nextWanted);
         cancel(laggingNode.caughtUp);
         byNode.remove(node);
+        splits.clear();
       } else if (laggingNode.caughtUp == null) {
         laggingNode.caughtUp = new WatermarkRequest(node, now - lagEpochs / 2);
       }
     }
+  }
+
+  private IntList tooFarFor(NodeSet nodes, long first) {
+    if (nodes.size() == 1) {
+      return first > limitOf(nodes.get(0)) ? IntList.of(nodes.get(0)) : IntList.of();
+    }
+    var far = new IntArrayList();
+    for (Int2ObjectMap.Entry<LaggingNode> each : byNode.int2ObjectEntrySet()) {
+      if (nodes.contains(each.getIntKey()) && first > each.getValue().reached + lagEpochs) {
+        far.add(each.getIntKey());
+      }
+    }
+    return far;
   }
 
   private static @Nullable WatermarkRequest unlessAnswered(

@@ -86,11 +86,7 @@ final class Requester {
     for (Dependency each = group.dependencies; !parked.equals(each); each = before.nextOfGroup) {
       before = requireNonNull(each);
     }
-    if (before == null) {
-      group.dependencies = parked.nextOfGroup;
-    } else {
-      before.nextOfGroup = parked.nextOfGroup;
-    }
+    group.unlink(before, parked);
     OwnedObligation unsent = parked.obligation;
     request(group, parked.join, unsent.template(), unsent.nodes(), unsent.from());
     flush();
@@ -128,8 +124,7 @@ final class Requester {
       return false;
     }
     NodeSet nodes = nodesOf(group, part.join());
-    return !routes.isLocal(nodes)
-        && (laggingNodes.isEmpty() || nodes.stream().noneMatch(laggingNodes::contains));
+    return !routes.isLocal(nodes) && !laggingNodes.containsAny(nodes);
   }
 
   /**
@@ -162,10 +157,10 @@ final class Requester {
     NodeSet near = nodes;
     if (!laggingNodes.isEmpty() && group.mayBeSpilled() && template.formula() == null) {
       long first = Math.max(from, Obligation.usualFrom(template, group.anchor));
-      NodeSet far = nodes.filter(node -> first > laggingNodes.limitOf(node));
-      if (far != null) {
-        spillStore.park(obligations.park(group, join, template, far, from));
-        near = nodes.filter(node -> !far.contains(node));
+      LaggingNodes.Split split = laggingNodes.split(nodes, first);
+      if (split != null) {
+        spillStore.park(obligations.park(group, join, template, split.far(), from));
+        near = split.near();
       }
     }
     if (near != null) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import obligo.monitor.logic.Awaited;
 import obligo.monitor.plan.NodeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +79,10 @@ final class SpillStore {
   /**
    * Says whether a group should leave memory, since nothing that it has asked can move it on. If
    * so, it gives the nodes that it waits for, each with the epoch that they must be near.
+   *
+   * @param isWhole whether all its instances have just had a turn
    */
-  Map<NodeSet, Long> stuckOn(InstanceGroup group) {
+  Map<NodeSet, Long> stuckOn(InstanceGroup group, boolean isWhole) {
     if ((isEmpty() && laggingNodes.isEmpty())
         || !group.mayBeSpilled()
         || (group.queued != null && !group.queued.isEmpty())) {
@@ -88,9 +91,10 @@ final class SpillStore {
     Map<NodeSet, Long> awaited = new LinkedHashMap<>();
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       OwnedObligation asked = each.obligation;
-      if (!each.isReleased && asked.isParked) {
-        awaited.merge(asked.nodes(), asked.from(), Math::min);
-      } else if (!each.isReleased && asked.through() < FOREVER) {
+      boolean isWanted = !each.isReleased && !(isWhole && each.awaited == Awaited.KEPT);
+      if (isWanted && asked.isParked) {
+        awaited.merge(asked.nodes(), laggingNodes.roundUp(asked.from(), group.anchor), Math::min);
+      } else if (isWanted && asked.through() < FOREVER) {
         NodeSet lagging = laggingNodesOfOverfull(group);
         return lagging == null ? Map.of() : Map.of(lagging, FOREVER);
       }

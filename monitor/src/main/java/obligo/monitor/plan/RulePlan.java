@@ -1,6 +1,5 @@
 package obligo.monitor.plan;
 
-import java.util.Arrays;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Reach;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +54,6 @@ public record RulePlan(
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(queries) + Long.hashCode(reach.span());
+    return System.identityHashCode(this);
   }
 }

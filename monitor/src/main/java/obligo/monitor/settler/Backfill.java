@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.plan.Digests;
@@ -15,27 +17,66 @@ import obligo.monitor.plan.Template;
 /**
  * Searches the journal for obligations whose past is no longer in memory, as when their owner is
  * catching up. It sweeps upwards through the epochs, a chunk at a time, and each chunk serves all
- * the obligations that need it. So the more there are, the less each costs.
+ * the obligations that need it. So the more there are, the less each costs. An owner's next
+ * obligations will need much the same epochs, so the latest chunks are kept for a while.
  */
 final class Backfill {
-  private static final int CHUNK_EVENTS = 200_000;
+  /** A run of epochs in some indexes. It can grow at its end until it is full. */
+  private final class Chunk {
+    final long first;
+    final Map<Index, History> histories = new LinkedHashMap<>();
+    long next;
+    int entries;
+    long usedAt;
+
+    Chunk(long first, Set<Index> indexes) {
+      this.first = first;
+      this.next = first;
+      indexes.forEach(index -> histories.put(index, new History(index, digests, first)));
+    }
+
+    boolean isFull() {
+      return entries >= CHUNK_ENTRIES;
+    }
+
+    /** Whether it has this epoch, or could soon. */
+    boolean reaches(long epoch) {
+      return first <= epoch && (epoch < next || (epoch == next && !isFull()));
+    }
+
+    void append(Batch epoch) {
+      var events = new EventsByType(epoch, digests);
+      for (History history : histories.values()) {
+        history.append(events);
+        entries += events.places(history.index().type()).size();
+      }
+      next = epoch.through() + 1;
+    }
+  }
+
+  private static final int CHUNK_ENTRIES = 200_000;
+  private static final int MOST_CHUNKS = 32;
+  private static final long KEPT_EPOCHS = 50;
 
   /** It is cheaper to read across a hole of so many epochs than to begin another chunk. */
   private static final long BRIDGED_EPOCHS = 16;
 
   private final SavedEpochs journal;
   private final Digests digests;
+  private final int mostKeptEntries;
   private final IntArrayList found = new IntArrayList();
-  private final Map<Index, History> chunk = new LinkedHashMap<>();
-  private final List<Watch> served = new ArrayList<>();
-  private long start;
-  private long next;
-  private long last = -1;
-  private int events;
 
-  Backfill(SavedEpochs journal, Digests digests) {
+  /** The one that was used last comes last. While some watches are served, that is theirs. */
+  private final List<Chunk> chunks = new ArrayList<>();
+
+  private final List<Watch> served = new ArrayList<>();
+  private long sweptTo;
+  private long last = -1;
+
+  Backfill(SavedEpochs journal, Digests digests, int mostKeptEntries) {
     this.journal = journal;
     this.digests = digests;
+    this.mostKeptEntries = mostKeptEntries;
   }
 
   boolean isReading() {
@@ -47,56 +88,81 @@ final class Backfill {
    */
   void begin(List<Watch> waiting, long limit) {
     waiting.sort(Comparator.comparingLong(watch -> watch.cursor));
-    long position = waiting.getLast().cursor >= next ? next : 0;
+    long position = waiting.getLast().cursor >= sweptTo ? sweptTo : 0;
+    Set<Index> indexes = new LinkedHashSet<>();
     for (Watch watch : waiting) {
       if (watch.cursor >= position && (served.isEmpty() || watch.cursor <= last + BRIDGED_EPOCHS)) {
-        if (served.isEmpty()) {
-          start = watch.cursor;
-          last = start;
-        }
+        last =
+            Math.max(served.isEmpty() ? watch.cursor : last, Math.min(limit, watch.asked.last()));
         served.add(watch);
-        last = Math.max(last, Math.min(limit, watch.asked.last()));
         Template template = watch.asked.template();
         for (int slot = 0; slot < template.selectors(); slot++) {
-          Index index = template.selector(slot).index();
-          if (!index.ofState()) {
-            chunk.computeIfAbsent(index, _ -> new History(index, digests, start));
-          }
+          indexes.add(template.selector(slot).index());
         }
       }
     }
-    next = start;
-    events = 0;
+    indexes.removeIf(Index::ofState);
+    chunks.add(takeChunk(served.getFirst().cursor, indexes));
+    chunks.getLast().usedAt = limit;
   }
 
   /** Reads on in the chunk, and searches it once it is whole. Returns its work. */
   long read(long budget) {
+    Chunk chunk = chunks.getLast();
     long work = 1;
     // If the journal has dropped these epochs meanwhile, the settler will say so as a gap.
-    boolean isLost = next < journal.first();
-    while (!isLost && next <= last && events < CHUNK_EVENTS) {
+    while (chunk.next >= journal.first() && chunk.next <= last && !chunk.isFull()) {
       if (work > budget) {
         return work;
       }
-      Batch epoch = journal.read(next);
-      var byType = new EventsByType(epoch, digests);
-      for (History history : chunk.values()) {
-        history.append(byType);
-        events += byType.places(history.index().type()).size();
-      }
-      next = epoch.through() + 1;
+      Batch epoch = journal.read(chunk.next);
+      chunk.append(epoch);
       work += 1 + epoch.events().size();
     }
     for (Watch watch : served) {
-      Template template = watch.asked.template();
-      for (int slot = 0; slot < template.selectors() && !watch.asked.isOver(); slot++) {
-        History history = chunk.get(template.selector(slot).index());
-        work += history == null ? 0 : watch.search(history, slot, watch.cursor, next - 1, found);
-      }
-      watch.cursor = Math.max(watch.cursor, next);
+      work += watch.cursor < chunk.next ? search(chunk, watch) : 0;
     }
     served.clear();
-    chunk.clear();
+    sweptTo = chunk.next;
+    while (chunks.size() > MOST_CHUNKS
+        || chunks.stream().mapToLong(each -> each.entries).sum() > mostKeptEntries) {
+      chunks.removeFirst();
+    }
+    return work;
+  }
+
+  /** Forgets the chunks that nobody has needed lately, now that the settler is at this epoch. */
+  void trim(long next) {
+    while (!isReading() && !chunks.isEmpty() && chunks.getFirst().usedAt < next - KEPT_EPOCHS) {
+      chunks.removeFirst();
+    }
+  }
+
+  /**
+   * One that is kept, if it will do. Otherwise a new one, with the indexes of any that it replaces.
+   */
+  private Chunk takeChunk(long first, Set<Index> indexes) {
+    for (int i = chunks.size() - 1; i >= 0; i--) {
+      if (chunks.get(i).reaches(first)) {
+        Chunk kept = chunks.remove(i);
+        if (kept.histories.keySet().containsAll(indexes)) {
+          return kept;
+        }
+        indexes.addAll(kept.histories.keySet());
+      }
+    }
+    return new Chunk(first, indexes);
+  }
+
+  private int search(Chunk chunk, Watch watch) {
+    int work = 0;
+    Template template = watch.asked.template();
+    for (int slot = 0; slot < template.selectors() && !watch.asked.isOver(); slot++) {
+      History history = chunk.histories.get(template.selector(slot).index());
+      work +=
+          history == null ? 0 : watch.search(history, slot, watch.cursor, chunk.next - 1, found);
+    }
+    watch.cursor = chunk.next;
     return work;
   }
 }

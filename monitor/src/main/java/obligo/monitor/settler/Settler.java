@@ -70,7 +70,7 @@ public final class Settler implements ObligationHandler {
     this.subformulas = subformulas;
     histories =
         new Histories(journal, plans.digests(), tuning.historyEpochs(), tuning.historyEvents());
-    backfill = new Backfill(journal, plans.digests());
+    backfill = new Backfill(journal, plans.digests(), tuning.historyEvents() / 4);
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
   }
 
@@ -118,6 +118,7 @@ public final class Settler implements ObligationHandler {
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
     histories.trim(next);
+    backfill.trim(next);
     density.add(events, states.mostKeys());
   }
 
