@@ -48,7 +48,7 @@ groups:
         expr: obligo_spoiled_streams > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.replica }} got a malformed letter, and reads no more from its sender, whom its log names. Restart either"
+          summary: "{{ $labels.replica }} got a malformed message, and reads no more from its sender, whom its log names. Restart either"
 
       - alert: ObligoRuleCostly
         expr: obligo_costly_rules > 0

@@ -132,9 +132,9 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
-  /v1/inquiries/sightings:
+  /v1/inquiries/matches:
     post:
-      operationId: inquireSightings
+      operationId: inquireMatches
       tags: [internal]
       summary: A step of `explain`, for a journal's answers to obligations. Its form may change.
       x-role: reader
@@ -145,7 +145,7 @@ paths:
             schema: {type: object, required: [node, lookups, from, to]}
             example: {node: b, from: 0, to: 2, lookups: [{query: 0, name: reply, from: 0, to: 2, tests: [{field: id, comparison: EQUAL, values: ["1"]}]}]}
       responses:
-        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [first_kept, through, rest, gaps, sightings]}}}}
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [first_kept, through, rest, gaps, matches]}}}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -523,7 +523,7 @@ components:
     Obligation:
       description: An atom that was asked of one node, with the answers up to the story's last step.
       type: object
-      required: [node, atom, from, gaps, sightings]
+      required: [node, atom, from, gaps, matches]
       properties:
         node: {type: string}
         atom: {type: string}
@@ -533,7 +533,7 @@ components:
         gaps:
           type: array
           items: {type: object, required: [from, to], properties: {from: {type: integer, format: int64}, to: {type: integer, format: int64}}}
-        sightings:
+        matches:
           description: The last hundred. Each is a count of events with the first of them, or a state's new value.
           type: array
           items:

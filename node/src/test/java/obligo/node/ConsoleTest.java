@@ -146,13 +146,13 @@ class ConsoleTest {
     browser.click(".blame li a");
     browser.sees(".lane", "reply(id == 1)");
     browser.sees(".steps tr:last-child", "true");
-    assertThat(browser.texts(".lane .sighting")).hasSize(1);
+    assertThat(browser.texts(".lane .match")).hasSize(1);
 
     browser.click("nav a[href='#/']");
     browser.sees(".feed li", "askid2");
     browser.click(".feed li:last-child .explain a");
     browser.sees(".lane .decided", "broken");
-    assertThat(browser.texts(".lane .sighting")).isEmpty();
+    assertThat(browser.texts(".lane .match")).isEmpty();
   }
 
   @Test

@@ -176,7 +176,7 @@ class ExplainTest {
                 "'name':'up','tests':[{'field':'unit','comparison':'LESS','values':['x']}]"))) {
       var request =
           cluster
-              .request("b", "/v1/inquiries/sightings", cluster.token)
+              .request("b", "/v1/inquiries/matches", cluster.token)
               .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
       assertThat(cluster.send(request).statusCode()).as(body).isEqualTo(400);
     }

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** How a process says "not now", and how an operator ends a wait. */
 @Timeout(180)
 class RefusalsTest {
-  private static final Tuning ONE_LIVE_CASE =
+  private static final Tuning SHORT_HISTORY_AND_LAG =
       new Tuning(
           100,
           100,
@@ -49,7 +49,7 @@ class RefusalsTest {
 
   @BeforeEach
   void plan(@TempDir Path folder) throws IOException {
-    cluster = new LocalServers(folder, Settings.DEFAULT.withTuning(ONE_LIVE_CASE));
+    cluster = new LocalServers(folder, Settings.DEFAULT.withTuning(SHORT_HISTORY_AND_LAG));
   }
 
   @AfterEach

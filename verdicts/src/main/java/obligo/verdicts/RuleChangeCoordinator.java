@@ -76,7 +76,7 @@ final class RuleChangeCoordinator {
     }
   }
 
-  void hear(int partition, ChangeStatus status, long nowMs) {
+  void receive(int partition, ChangeStatus status, long nowMs) {
     ChangeStatus before = statuses[partition];
     statuses[partition] = status;
     if (partition == 0) {

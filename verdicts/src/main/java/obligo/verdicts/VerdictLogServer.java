@@ -103,8 +103,8 @@ public final class VerdictLogServer {
     switch (Message.parse(message)) {
       case Message.ChangeRequest change when fromOtherHub && sender == 0 -> move(partition, change);
       case Message.ChangeStatus theirs when fromOtherHub && partition == 0 ->
-          coordinator.hear(sender, theirs, nowMs);
-      case Message.VersionAck knows -> distributor.hear(owner, seat, knows, nowMs);
+          coordinator.receive(sender, theirs, nowMs);
+      case Message.VersionAck knows -> distributor.receive(owner, seat, knows, nowMs);
       case Message.Request request -> {
         if (hasRoom() && needsTheLog(owner, seat, request)) {
           gather(new Envelope(owner, seat, request));
@@ -182,7 +182,7 @@ public final class VerdictLogServer {
     }
     status = taken;
     if (partition == 0) {
-      coordinator.hear(0, taken, lastMs);
+      coordinator.receive(0, taken, lastMs);
     } else if (taken.attempt() > 0) {
       listener.sendToHub(layout.hub(0), taken.toBytes());
     }

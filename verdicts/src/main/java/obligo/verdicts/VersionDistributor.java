@@ -35,7 +35,7 @@ final class VersionDistributor {
     dueMs = 0;
   }
 
-  void hear(int owner, int seat, Message.VersionAck knows, long nowMs) {
+  void receive(int owner, int seat, Message.VersionAck knows, long nowMs) {
     holders.computeIfPresent(
         owner,
         (_, holder) ->

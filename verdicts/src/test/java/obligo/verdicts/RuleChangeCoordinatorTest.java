@@ -17,12 +17,12 @@ class RuleChangeCoordinatorTest {
   @Test
   void aSlowPartitionGetsLongerNextTimeAndMarginsGrowToMatch() {
     failFirstAttempt();
-    coordinator.hear(1, new ChangeStatus(1, 1, 50), 4_000);
+    coordinator.receive(1, new ChangeStatus(1, 1, 50), 4_000);
 
     open(2, 10_000);
     assertThat(changeRequests.getLast()).isEqualTo(new Message.Prepare(2, 1, 80));
     coordinator.step(14_000);
-    coordinator.hear(1, new ChangeStatus(2, 1, 80), 14_000);
+    coordinator.receive(1, new ChangeStatus(2, 1, 80), 14_000);
     coordinator.step(14_000);
 
     assertThat(changeRequests).anyMatch(Message.Commit.class::isInstance);
@@ -39,16 +39,16 @@ class RuleChangeCoordinatorTest {
   }
 
   private void failFirstAttempt() {
-    coordinator.hear(0, new ChangeStatus(0, 1, FOREVER), 0);
+    coordinator.receive(0, new ChangeStatus(0, 1, FOREVER), 0);
     open(1, 0);
     coordinator.step(3_000);
     assertThat(changeRequests).contains(new Message.Finish(1, 1));
-    coordinator.hear(0, new ChangeStatus(1, 1, FOREVER), 3_000);
+    coordinator.receive(0, new ChangeStatus(1, 1, FOREVER), 3_000);
   }
 
   private void open(int attempt, long nowMs) {
     coordinator.propose(new Proposal(1, new byte[0], 0, 0), nowMs, _ -> {});
-    coordinator.hear(0, new ChangeStatus(attempt, 1, 50), nowMs);
+    coordinator.receive(0, new ChangeStatus(attempt, 1, 50), nowMs);
     coordinator.step(nowMs);
   }
 }

@@ -17,7 +17,7 @@ import obligo.node.inquiry.Findings;
 
 /** What {@code explain} and {@code find} print. */
 final class InquiryText {
-  private static final int SIGHTINGS_SHOWN = 8;
+  private static final int MATCHES_SHOWN = 8;
 
   /** A question and its answers. Most nodes of a group have the same. */
   private record Exchange(String question, List<String> answers) {}
@@ -96,20 +96,20 @@ final class InquiryText {
   }
 
   private static Exchange exchange(InstanceHistory.Obligation asked) {
-    List<InstanceHistory.Match> all = asked.sightings();
+    List<InstanceHistory.Match> all = asked.matches();
     List<String> answers = new ArrayList<>();
-    if (all.size() > SIGHTINGS_SHOWN) {
+    if (all.size() > MATCHES_SHOWN) {
       answers.add("...");
     }
     all.stream()
-        .skip(Math.max(0, all.size() - SIGHTINGS_SHOWN))
-        .forEach(each -> answers.add(sighting(each)));
+        .skip(Math.max(0, all.size() - MATCHES_SHOWN))
+        .forEach(each -> answers.add(match(each)));
     asked.gaps().forEach(gap -> answers.add(epochs(gap.from(), gap.to()) + ": a gap, or closed"));
     Long through = asked.answeredThrough();
     if (through == null) {
       answers.add("no answer");
     } else if (through >= asked.from()) {
-      answers.add((answers.isEmpty() ? "no sighting" : "nothing else") + " through " + through);
+      answers.add((answers.isEmpty() ? "no match" : "nothing else") + " through " + through);
     } else if (answers.isEmpty()) {
       answers.add("nothing yet");
     }
@@ -120,7 +120,7 @@ final class InquiryText {
     return new Exchange(asked.atom() + " " + window, answers);
   }
 
-  private static String sighting(InstanceHistory.Match seen) {
+  private static String match(InstanceHistory.Match seen) {
     if (seen.count() == null) {
       return "from " + seen.epoch() + ": " + seen.state();
     }

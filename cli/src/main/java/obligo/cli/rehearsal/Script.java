@@ -37,9 +37,9 @@ public final class Script {
   private final int eventsAnEpoch;
   private final Props props;
   private final List<Story> stories;
-  private final List<Atom> surveyed;
+  private final List<Atom> globalAtoms;
 
-  /** The node at which each surveyed state is on. */
+  /** The node at which each state that a global rule reads is on. */
   private final Map<StateAtom, Integer> holders = new HashMap<>();
 
   /** By epoch, and then by node. */
@@ -63,7 +63,7 @@ public final class Script {
             .mapToObj(_ -> Story.tell(any(triggers), rules.rules(), props, random))
             .sorted(comparingInt(Story::instances))
             .toList();
-    this.surveyed =
+    this.globalAtoms =
         rules.rules().stream()
             .filter(rule -> !(rule.trigger() instanceof Trigger.OnEvent))
             .flatMap(rule -> rule.formula().atoms())
@@ -79,7 +79,8 @@ public final class Script {
       double rank = Math.pow(random.nextDouble(), 4);
       wanted -= retell(stories.get((int) (rank * stories.size())).scenes());
     }
-    (epoch == 0 || surveyed.isEmpty() ? surveyed : List.of(any(surveyed))).forEach(this::stir);
+    (epoch == 0 || globalAtoms.isEmpty() ? globalAtoms : List.of(any(globalAtoms)))
+        .forEach(this::stir);
     List<Batch> batches = eventsOf(epoch).stream().map(it -> Batch.sealed(epoch, it)).toList();
     coming.remove(epoch++);
     return batches;

@@ -16,11 +16,11 @@ class InquiryTextTest {
          "on": "epoch", "formula": "next up at all", "outcome": "met", "decided_at": 5,
          "logged": {"rule": "r", "verdict": "met"},
          "obligations": [
-           {"node": "a", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "sightings": []},
-           {"node": "b", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "sightings": []},
-           {"node": "c", "atom": "up", "from": 4, "to": 5, "gaps": [], "sightings": []},
+           {"node": "a", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "matches": []},
+           {"node": "b", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "matches": []},
+           {"node": "c", "atom": "up", "from": 4, "to": 5, "gaps": [], "matches": []},
            {"node": "d", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [{"from": 4, "to": 4}],
-            "sightings": [{"epoch": 5, "count": 2, "index": 0, "event": {"type": "up", "tag": "5%"}}]}],
+            "matches": [{"epoch": 5, "count": 2, "index": 0, "event": {"type": "up", "tag": "5%"}}]}],
          "steps": [{"from": 4, "epoch": 4, "news": [], "residual": "next up at all"},
                    {"from": 5, "epoch": 5, "news": ["d: up 2 times"], "residual": "true"}],
          "steps_left_out": 0, "notes": ["No answer came from c."]}
@@ -35,7 +35,7 @@ class InquiryTextTest {
               logged   met
 
             Asked a, b about up in 4..5
-              no sighting through 5
+              no match through 5
             Asked c about up in 4..5
               no answer
             Asked d about up in 4..5

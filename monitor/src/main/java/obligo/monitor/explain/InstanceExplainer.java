@@ -22,7 +22,7 @@ public final class InstanceExplainer {
   /** Holds a {@link JournalQuery} at each of some nodes. Those that do not answer are left out. */
   @FunctionalInterface
   public interface Nodes {
-    Map<Integer, JournalAnswer> hear(List<Integer> nodes, Span epochs);
+    Map<Integer, JournalAnswer> ask(List<Integer> nodes, Span epochs);
   }
 
   private static final int NAMES_SHOWN = 5;
@@ -31,7 +31,7 @@ public final class InstanceExplainer {
   private final ExplainedInstance subject;
   private final Nodes nodes;
   private final long lastChance;
-  private Map<Integer, JournalAnswer> testimonies = new HashMap<>();
+  private Map<Integer, JournalAnswer> answers = new HashMap<>();
   private long from;
 
   /**
@@ -50,9 +50,9 @@ public final class InstanceExplainer {
     for (long width = nearEpochs; ; width = Math.min(width, FOREVER / WIDENING) * WIDENING) {
       from = Math.max(subject.first(), subject.epoch() - width);
       long to = Math.min(Math.min(subject.last(), lastChance), subject.epoch() + width);
-      testimonies = nodes.hear(asked, new Span(from, to));
-      asked = asked.stream().filter(testimonies::containsKey).toList();
-      Replay replay = new Replay(subject, testimonies, from, lastChance);
+      answers = nodes.ask(asked, new Span(from, to));
+      asked = asked.stream().filter(answers::containsKey).toList();
+      Replay replay = new Replay(subject, answers, from, lastChance);
       if (narrower != null && !isProven(replay)) {
         return narrower;
       }
@@ -64,7 +64,7 @@ public final class InstanceExplainer {
   }
 
   private boolean isWorthWidening(Replay replay, long to) {
-    if (replay.gaveUp() || testimonies.values().stream().anyMatch(its(Rest.NOT_READ))) {
+    if (replay.gaveUp() || answers.values().stream().anyMatch(its(Rest.NOT_READ))) {
       return false;
     }
     if (from > subject.first()) {
@@ -73,7 +73,7 @@ public final class InstanceExplainer {
     }
     return !(replay.residual() instanceof Truth)
         && to < Math.min(subject.last(), lastChance)
-        && testimonies.values().stream().anyMatch(its(Rest.NOT_ASKED));
+        && answers.values().stream().anyMatch(its(Rest.NOT_ASKED));
   }
 
   private InstanceHistory conclude(Replay replay) {
@@ -104,7 +104,7 @@ public final class InstanceExplainer {
   private List<String> whatIsMissing(Replay replay) {
     List<String> notes = new ArrayList<>();
     List<Integer> silent =
-        subject.nodes().stream().filter(node -> !testimonies.containsKey(node)).toList();
+        subject.nodes().stream().filter(node -> !answers.containsKey(node)).toList();
     List<Integer> purged = answering(each -> each.firstKept() > subject.first());
     List<Integer> cut =
         answering(
@@ -119,7 +119,7 @@ public final class InstanceExplainer {
                   names(purged),
                   subject.shown(subject.first()),
                   subject.shown(
-                      Objects.requireNonNull(testimonies.get(purged.getFirst())).firstKept())));
+                      Objects.requireNonNull(answers.get(purged.getFirst())).firstKept())));
     }
     if (!cut.isEmpty()) {
       notes.add("There is more to read than one request may at " + names(cut) + ".");
@@ -134,7 +134,7 @@ public final class InstanceExplainer {
   }
 
   private List<Integer> answering(Predicate<JournalAnswer> so) {
-    return testimonies.entrySet().stream()
+    return answers.entrySet().stream()
         .filter(entry -> so.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .sorted()
@@ -146,7 +146,7 @@ public final class InstanceExplainer {
   }
 
   private static Predicate<JournalAnswer> its(Rest rest) {
-    return testimony -> testimony.rest() == rest;
+    return answer -> answer.rest() == rest;
   }
 
   private String names(List<Integer> numbers) {

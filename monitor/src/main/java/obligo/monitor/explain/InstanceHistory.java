@@ -30,7 +30,7 @@ public record InstanceHistory(
    *
    * @param to null if there is no deadline
    * @param answeredThrough null if the node did not answer
-   * @param sightings the last hundred at most
+   * @param matches the last hundred at most
    */
   public record Obligation(
       String node,
@@ -39,7 +39,7 @@ public record InstanceHistory(
       @Nullable Long to,
       @Nullable Long answeredThrough,
       List<JournalAnswer.Span> gaps,
-      List<Match> sightings) {}
+      List<Match> matches) {}
 
   /** Either {@code count} events, of which the first is at {@code index}, or a state's change. */
   public record Match(

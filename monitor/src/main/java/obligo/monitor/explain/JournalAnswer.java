@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
  * What one node's journal says to the obligations of one instance.
  *
  * @param firstKept the oldest epoch that the journal retains
- * @param through the progress mark of this answer
+ * @param through the watermark of this answer
  * @param rest why it goes no further
- * @param sightings in the order of their epochs, for each query
+ * @param matches in the order of their epochs, for each query
  */
 public record JournalAnswer(
-    long firstKept, long through, Rest rest, List<Span> gaps, List<Match> sightings) {
+    long firstKept, long through, Rest rest, List<Span> gaps, List<Match> matches) {
 
-  /** What lies after the progress mark. */
+  /** What lies after the watermark. */
   public enum Rest {
     /** Saved epochs that were not asked about. */
     NOT_ASKED,

@@ -28,7 +28,7 @@ import obligo.monitor.settler.States;
  * taken up from the journal's checkpoint.
  */
 public final class JournalQuery {
-  private static final int MOST_SIGHTINGS = 2048;
+  private static final int MOST_MATCHES = 2048;
   private static final int EVENTS_QUOTED = 16;
 
   private record Compiled(Lookup lookup, SingleRulePlan rule) {
@@ -42,7 +42,7 @@ public final class JournalQuery {
   private final List<Compiled> lookups;
   private final EventJson json;
   private final List<State> states;
-  private final List<Match> sightings = new ArrayList<>();
+  private final List<Match> matches = new ArrayList<>();
   private final List<Span> gaps = new ArrayList<>();
 
   /**
@@ -59,7 +59,7 @@ public final class JournalQuery {
   }
 
   /** Answers for these epochs, or for as many of them as it may read. */
-  public JournalAnswer hear(Span asked) {
+  public JournalAnswer ask(Span asked) {
     boolean closed = journal.closed();
     long saved = journal.next() - 1;
     long firstKept = journal.first();
@@ -69,12 +69,12 @@ public final class JournalQuery {
         through < wanted
             ? Rest.NOT_READ
             : through < saved ? Rest.NOT_ASKED : closed ? Rest.CLOSED : Rest.NOT_SAVED;
-    sightings.removeIf(each -> each.epoch() > through && rest != Rest.CLOSED);
-    return new JournalAnswer(firstKept, through, rest, gaps, sightings);
+    matches.removeIf(each -> each.epoch() > through && rest != Rest.CLOSED);
+    return new JournalAnswer(firstKept, through, rest, gaps, matches);
   }
 
   private boolean hasRoom() {
-    return sightings.size() < MOST_SIGHTINGS && mayGoOn.getAsBoolean();
+    return matches.size() < MOST_MATCHES && mayGoOn.getAsBoolean();
   }
 
   /** Returns how far it came. */
@@ -109,9 +109,8 @@ public final class JournalQuery {
       }
     }
     if (count > 0) {
-      var quoted =
-          sightings.size() < EVENTS_QUOTED ? json.members(epoch.events().get(first)) : null;
-      sightings.add(new Match(epoch.epoch(), query, count, first, quoted));
+      var quoted = matches.size() < EVENTS_QUOTED ? json.members(epoch.events().get(first)) : null;
+      matches.add(new Match(epoch.epoch(), query, count, first, quoted));
     }
   }
 
@@ -147,8 +146,7 @@ public final class JournalQuery {
     MatchSeries changes =
         values.changesOf(each.query().index().state(), key, each.lookup.from(), each.lookup.to());
     for (int i = 0; i < changes.size() && changes.epoch(i) <= each.lookup.to(); i++) {
-      sightings.add(
-          new Match(changes.epoch(i), each.lookup.query(), changes.amount(i), null, null));
+      matches.add(new Match(changes.epoch(i), each.lookup.query(), changes.amount(i), null, null));
     }
   }
 }

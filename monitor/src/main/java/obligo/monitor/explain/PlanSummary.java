@@ -58,7 +58,7 @@ public record PlanSummary(
               .map(
                   each ->
                       new Ask(
-                          what(each, alone.wording),
+                          what(each, alone.printer),
                           travels(each, alone),
                           sharers.getOrDefault(each.join(), 1)))
               .toList();
@@ -93,14 +93,14 @@ public record PlanSummary(
         + (rule.trigger() instanceof Trigger.OnEpoch ? ", for each epoch" : ", once");
   }
 
-  private static String what(RulePlan.Request request, FormulaPrinter wording) {
+  private static String what(RulePlan.Request request, FormulaPrinter printer) {
     Place place = request.join().place();
     String whom =
         switch (place) {
           case Place.Here() -> "its own node";
           case Place.Named named when named.members().size() > 1 ->
               "the " + named.members().size() + " nodes of " + named.name();
-          default -> wording.place(place);
+          default -> printer.place(place);
         };
     return whom
         + " about "
@@ -126,7 +126,7 @@ public record PlanSummary(
     if (!(rule.rule().trigger() instanceof Trigger.OnEvent)) {
       return "one obligation for hundreds of epochs; back come " + answers + ", and watermarks";
     }
-    String key = join.boundFields().stream().map(rule.wording::field).collect(joining(", "));
+    String key = join.boundFields().stream().map(rule.printer::field).collect(joining(", "));
     return (key.isEmpty() ? "one obligation for many triggers" : "a digest of the key " + key)
         + (request.template().filterable()
             ? ", to a rendezvous that the members feed if that is cheaper"

@@ -13,16 +13,16 @@ import obligo.monitor.logic.NodeAnswer;
 import obligo.monitor.plan.AtomQuery;
 import org.jspecify.annotations.Nullable;
 
-/** One node's testimony on one query, as an owner would have learnt it: epoch by epoch. */
+/** One node's answer on one query, as an owner would have learnt it: epoch by epoch. */
 final class RecordedAnswer implements NodeAnswer {
   private static final List<String> STATE_WORDS = List.of("off", "on", "unknown");
-  private static final int SIGHTINGS_SHOWN = 100;
+  private static final int MATCHES_SHOWN = 100;
 
   private final ExplainedInstance subject;
   private final AtomQuery query;
   private final String node;
   private final boolean silent;
-  private final long mark;
+  private final long watermark;
   private final long closedFrom;
   private final List<Match> all;
   private final EpochSet declaredGaps;
@@ -31,24 +31,22 @@ final class RecordedAnswer implements NodeAnswer {
   private int revealed;
   private long now = -1;
 
-  /** The epochs before {@code from} were not asked about. A null testimony never came. */
+  /** The epochs before {@code from} were not asked about. A null answer never came. */
   RecordedAnswer(
       ExplainedInstance subject,
       AtomQuery query,
       int node,
       long from,
-      @Nullable JournalAnswer testimony) {
+      @Nullable JournalAnswer answer) {
     this.subject = subject;
     this.query = query;
     this.node = subject.nameOf(node);
-    this.silent = testimony == null;
+    this.silent = answer == null;
     JournalAnswer told =
-        testimony == null
-            ? new JournalAnswer(0, -1, Rest.NOT_READ, List.of(), List.of())
-            : testimony;
-    mark = told.through();
-    closedFrom = told.rest() == Rest.CLOSED ? mark + 1 : FOREVER;
-    all = told.sightings().stream().filter(each -> each.query() == query.id()).toList();
+        answer == null ? new JournalAnswer(0, -1, Rest.NOT_READ, List.of(), List.of()) : answer;
+    watermark = told.through();
+    closedFrom = told.rest() == Rest.CLOSED ? watermark + 1 : FOREVER;
+    all = told.matches().stream().filter(each -> each.query() == query.id()).toList();
     EpochSet.Builder declared = new EpochSet.Builder();
     told.gaps().forEach(gap -> declared.add(gap.from(), gap.to() + 1));
     declaredGaps = declared.add(closedFrom, FOREVER).build();
@@ -58,7 +56,7 @@ final class RecordedAnswer implements NodeAnswer {
 
   @Override
   public long through() {
-    long through = Math.min(now, mark);
+    long through = Math.min(now, watermark);
     return now >= closedFrom || through >= subject.last(query) ? FOREVER : through;
   }
 
@@ -74,11 +72,11 @@ final class RecordedAnswer implements NodeAnswer {
 
   /** The last epoch of which it has anything to say. */
   long end() {
-    return closedFrom < FOREVER ? closedFrom : mark;
+    return closedFrom < FOREVER ? closedFrom : watermark;
   }
 
   /** The epochs at which it says more than that time has passed. */
-  LongStream turns() {
+  LongStream changes() {
     return LongStream.concat(
         LongStream.concat(
             all.stream().mapToLong(Match::epoch), LongStream.of(subject.last(query), closedFrom)),
@@ -117,7 +115,7 @@ final class RecordedAnswer implements NodeAnswer {
         declaredGaps.intersection(EpochSet.of(subject.first(query), Math.min(now, last) + 1));
     return new InstanceHistory.Obligation(
         node,
-        subject.rule().wording.asked(query, subject.trigger()),
+        subject.rule().printer.asked(query, subject.trigger()),
         subject.shown(subject.first(query)),
         last < FOREVER ? subject.shown(last) : null,
         silent ? null : subject.shown(Math.min(Math.min(now, last), end())),
@@ -128,7 +126,7 @@ final class RecordedAnswer implements NodeAnswer {
                         subject.shown(shown.start((int) run)),
                         subject.shown(shown.end((int) run) - 1)))
             .toList(),
-        all.subList(Math.max(0, revealed - SIGHTINGS_SHOWN), revealed).stream()
+        all.subList(Math.max(0, revealed - MATCHES_SHOWN), revealed).stream()
             .map(this::shown)
             .toList());
   }

@@ -12,21 +12,21 @@ import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Progression;
 
 /**
- * Progresses one instance through its testimonies, as if each epoch had been heard of the moment it
+ * Progresses one instance through its answers, as if each epoch had been heard of the moment it
  * ended. It leaps over the epochs in which progression says that nothing can be decided.
  */
 final class Replay {
   private static final int STEPS_AT_EACH_END = 100;
   private static final int NEWS_A_STEP = 20;
 
-  /** Progressions, times the accounts that each of them reads. */
+  /** Progressions, times the answers that each of them reads. */
   private static final long MOST_WORK = 500_000;
 
   private record Step(long from, long epoch, List<String> news, CoreFormula residual) {}
 
   private final ExplainedInstance subject;
   private final RecordedAnswer[][] byQuery;
-  private final List<RecordedAnswer> accounts;
+  private final List<RecordedAnswer> recorded;
   private final Progression progression = new Progression();
   private final List<Step> steps = new ArrayList<>();
   private long stepsLeftOut;
@@ -34,10 +34,8 @@ final class Replay {
   private long now;
   private boolean gaveUp;
 
-  /**
-   * The testimonies are by node, and begin at {@code from}. It goes no further than {@code last}.
-   */
-  Replay(ExplainedInstance subject, Map<Integer, JournalAnswer> testimonies, long from, long last) {
+  /** The answers are by node, and begin at {@code from}. It goes no further than {@code last}. */
+  Replay(ExplainedInstance subject, Map<Integer, JournalAnswer> answers, long from, long last) {
     this.subject = subject;
     byQuery =
         subject.rule().queries().stream()
@@ -46,14 +44,13 @@ final class Replay {
                     subject.nodesOf(query).stream()
                         .map(
                             node ->
-                                new RecordedAnswer(
-                                    subject, query, node, from, testimonies.get(node)))
+                                new RecordedAnswer(subject, query, node, from, answers.get(node)))
                         .toArray(RecordedAnswer[]::new))
             .toArray(RecordedAnswer[][]::new);
-    accounts = Arrays.stream(byQuery).flatMap(Arrays::stream).toList();
+    recorded = Arrays.stream(byQuery).flatMap(Arrays::stream).toList();
     residual = subject.rule().compiled.formula();
     now = subject.epoch() - 1;
-    run(Math.min(last, accounts.stream().mapToLong(RecordedAnswer::end).max().orElse(-1)));
+    run(Math.min(last, recorded.stream().mapToLong(RecordedAnswer::end).max().orElse(-1)));
   }
 
   CoreFormula residual() {
@@ -65,17 +62,17 @@ final class Replay {
     return now;
   }
 
-  /** Whether it stopped before the testimonies did, because they are too long. */
+  /** Whether it stopped before the answers did, because they are too long. */
   boolean gaveUp() {
     return gaveUp;
   }
 
   InstanceHistory story(String outcome, boolean decided, List<String> notes) {
-    FormulaPrinter wording = subject.rule().wording;
+    FormulaPrinter printer = subject.rule().printer;
     return new InstanceHistory(
         outcome,
         decided ? subject.shown(now) : null,
-        accounts.stream().map(RecordedAnswer::obligation).toList(),
+        recorded.stream().map(RecordedAnswer::obligation).toList(),
         steps.stream()
             .map(
                 step ->
@@ -83,24 +80,24 @@ final class Replay {
                         subject.shown(step.from),
                         subject.shown(step.epoch),
                         step.news,
-                        wording.of(step.residual)))
+                        printer.of(step.residual)))
             .toList(),
         stepsLeftOut,
         notes);
   }
 
   private void run(long last) {
-    TreeSet<Long> turns = new TreeSet<>();
-    accounts.forEach(account -> account.turns().forEach(turns::add));
+    TreeSet<Long> changes = new TreeSet<>();
+    recorded.forEach(each -> each.changes().forEach(changes::add));
     advanceTo(subject.epoch());
     for (long work = 0;
         !(residual instanceof CoreFormula.Truth) && now < last;
-        work += accounts.size()) {
+        work += recorded.size()) {
       if (work > MOST_WORK) {
         gaveUp = true;
         return;
       }
-      long next = Math.min(last, Objects.requireNonNullElse(turns.higher(now), last));
+      long next = Math.min(last, Objects.requireNonNullElse(changes.higher(now), last));
       for (int i = 0; i < progression.awaited().size(); i++) {
         next = Math.min(next, progression.awaited().epoch(i));
       }
@@ -111,7 +108,7 @@ final class Replay {
 
   private void advanceTo(long epoch) {
     Set<String> heard = new LinkedHashSet<>();
-    accounts.forEach(account -> account.reveal(epoch, heard::add));
+    recorded.forEach(each -> each.reveal(epoch, heard::add));
     progression.begin(query -> byQuery[query], subject.epoch());
     residual = progression.progress(residual);
     List<String> news = new ArrayList<>(heard.stream().limit(NEWS_A_STEP).toList());

@@ -18,14 +18,14 @@ public final class SingleRulePlan {
 
   final Plan plan;
   final RulePlan compiled;
-  final FormulaPrinter wording;
+  final FormulaPrinter printer;
 
   public SingleRulePlan(RuleSet among, Rule rule) {
     RuleSet alone =
         new RuleSet(among.topology(), among.schema(), among.states(), List.of(rule), List.of());
     plan = new Plans(Rulebook.of(alone)).version(1);
     compiled = plan.rules().getFirst();
-    wording = new FormulaPrinter(plan, rule.trigger());
+    printer = new FormulaPrinter(plan, rule.trigger());
   }
 
   public Rule rule() {
@@ -33,12 +33,12 @@ public final class SingleRulePlan {
   }
 
   public String triggerText() {
-    return wording.trigger();
+    return printer.trigger();
   }
 
   /** The formula as it is monitored, which may be simpler than it was written. */
   public String formulaText() {
-    return wording.of(compiled.formula());
+    return printer.of(compiled.formula());
   }
 
   List<AtomQuery> queries() {

@@ -214,9 +214,9 @@ public final class Progression {
     long through = FOREVER;
     long furthest = -1;
     for (int query : operands.queries) {
-      long mark = through(knowledge.nodeAnswers(query));
-      through = Math.min(through, mark);
-      furthest = Math.max(furthest, mark);
+      long watermark = through(knowledge.nodeAnswers(query));
+      through = Math.min(through, watermark);
+      furthest = Math.max(furthest, watermark);
     }
     CachedVerdict cachedVerdict = verdictCache.of(literal, operands, knowledge, anchor);
     if (cachedVerdict != null) {

@@ -35,14 +35,14 @@ import org.jspecify.annotations.Nullable;
  * evaluator, or in its spill store, or still to be read from the journal after a restart.
  */
 public final class EventOwner {
-  /** The instances of one epoch that are in memory, each at the place of its entry in the page. */
-  final class Sheet {
+  /** The instances of one epoch that are in memory, each at the place of its entry. */
+  final class LoadedEpoch {
     final EpochInstances epochInstances;
     final Plan plan;
     private final @Nullable TriggerInstances[] entries;
     private int size;
 
-    private Sheet(EpochInstances epochInstances) {
+    private LoadedEpoch(EpochInstances epochInstances) {
       this.epochInstances = epochInstances;
       this.plan = plans.inForceAt(epochInstances.epoch());
       this.entries = new TriggerInstances[epochInstances.size()];
@@ -56,7 +56,7 @@ public final class EventOwner {
       entries[gone.entry] = null;
       inMemory--;
       if (--size == 0) {
-        sheets.remove(epochInstances.epoch());
+        loadedEpochs.remove(epochInstances.epoch());
       }
     }
 
@@ -65,7 +65,7 @@ public final class EventOwner {
     }
   }
 
-  /** Entries of one page that have left memory. They are read from the journal again. */
+  /** Entries of one epoch that have left memory. They are read from the journal again. */
   private final class SpilledEntries implements SpillStore.Item {
     final EpochInstances epochInstances;
     final IntArrayList entries = new IntArrayList();
@@ -101,7 +101,7 @@ public final class EventOwner {
   private final PendingInstances pending;
   private final InstanceEvaluator evaluator;
   private final FlushPolicy policy;
-  private final NavigableMap<Long, Sheet> sheets = new TreeMap<>();
+  private final NavigableMap<Long, LoadedEpoch> loadedEpochs = new TreeMap<>();
   private final NavigableMap<Long, EpochInstances> unrecovered = new TreeMap<>();
   private final NavigableMap<Long, Integer> spilledEpochs = new TreeMap<>();
   private final BatchBytes events;
@@ -158,10 +158,10 @@ public final class EventOwner {
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
     evaluator.advanceTo(epoch.epoch());
     if (epochInstances != null) {
-      Sheet sheet = sheetOf(epochInstances);
+      LoadedEpoch loadedEpoch = loadedEpochOf(epochInstances);
       List<TriggerInstances> bunch = new ArrayList<>(BUNCH);
       for (int entry = 0; entry < epochInstances.size(); entry++) {
-        bunch.add(start(sheet, entry, epoch.events().get(epochInstances.index(entry))));
+        bunch.add(start(loadedEpoch, entry, epoch.events().get(epochInstances.index(entry))));
         if (bunch.size() == BUNCH || entry == epochInstances.size() - 1) {
           evaluator.openNew(bunch);
           bunch.clear();
@@ -173,7 +173,7 @@ public final class EventOwner {
   }
 
   /**
-   * Reads one page's open entries back from the journal after a restart. The newest come first,
+   * Reads one epoch's open entries back from the journal after a restart. The newest come first,
    * since old ones are likely to wait for long in any case.
    *
    * @param settled the last epoch that this node's settler has taken
@@ -193,9 +193,9 @@ public final class EventOwner {
   public void followVersions() {
     if (versionSeen != plans.latestVersion()) {
       versionSeen = plans.latestVersion();
-      sheets.values().stream()
-          .filter(sheet -> plans.mayRetire(sheet.plan))
-          .forEach(sheet -> sheet.all().forEach(evaluator::wake));
+      loadedEpochs.values().stream()
+          .filter(loadedEpoch -> plans.mayRetire(loadedEpoch.plan))
+          .forEach(loadedEpoch -> loadedEpoch.all().forEach(evaluator::wake));
     }
   }
 
@@ -214,7 +214,7 @@ public final class EventOwner {
     if (saving == null) {
       saving = new SavedInstances(events, oldBefore, pending.next(), most);
     }
-    List<TriggerInstances> slice = saving.nextSlice(sheets);
+    List<TriggerInstances> slice = saving.nextSlice(loadedEpochs);
     // Progress moves their windows on, so that they read as little of the past as they can.
     slice.forEach(evaluator::wake);
     evaluator.progress(Long.MAX_VALUE);
@@ -236,9 +236,9 @@ public final class EventOwner {
     SavedInstances saved = requireNonNull(saving);
     floor = Math.min(floor, saved.finish(out));
     saving = null;
-    for (Sheet sheet : sheets.values()) {
-      if (sheet.all().stream().anyMatch(each -> !each.isCheckpointed)) {
-        floor = Math.min(floor, plans.firstReadFrom(sheet.epochInstances.epoch()));
+    for (LoadedEpoch loadedEpoch : loadedEpochs.values()) {
+      if (loadedEpoch.all().stream().anyMatch(each -> !each.isCheckpointed)) {
+        floor = Math.min(floor, plans.firstReadFrom(loadedEpoch.epochInstances.epoch()));
         break;
       }
     }
@@ -256,7 +256,7 @@ public final class EventOwner {
         plans,
         events,
         (epochInstances, entry, trigger, residuals) -> {
-          TriggerInstances loaded = start(sheetOf(epochInstances), entry, trigger);
+          TriggerInstances loaded = start(loadedEpochOf(epochInstances), entry, trigger);
           loaded.isCheckpointed = true;
           for (int slot = 0; slot < residuals.length; slot++) {
             if (loaded.rules[slot] != null) {
@@ -283,7 +283,7 @@ public final class EventOwner {
 
   /** Adds a group that has been closed to one of these items, or to a new one. */
   void spill(TriggerInstances group, List<SpillStore.Item> items) {
-    EpochInstances epochInstances = group.sheet.epochInstances;
+    EpochInstances epochInstances = group.loadedEpoch.epochInstances;
     SpilledEntries spilled = null;
     for (SpillStore.Item item : items) {
       spilled =
@@ -299,29 +299,30 @@ public final class EventOwner {
     group.countWaits(0, 0, spilled.byRule);
   }
 
-  private Sheet sheetOf(EpochInstances epochInstances) {
-    return sheets.computeIfAbsent(epochInstances.epoch(), _ -> new Sheet(epochInstances));
+  private LoadedEpoch loadedEpochOf(EpochInstances epochInstances) {
+    return loadedEpochs.computeIfAbsent(
+        epochInstances.epoch(), _ -> new LoadedEpoch(epochInstances));
   }
 
-  private TriggerInstances start(Sheet sheet, int entry, Event trigger) {
-    EpochInstances epochInstances = sheet.epochInstances;
+  private TriggerInstances start(LoadedEpoch loadedEpoch, int entry, Event trigger) {
+    EpochInstances epochInstances = loadedEpoch.epochInstances;
     @Nullable RulePlan[] rules = new RulePlan[epochInstances.slots(entry)];
     for (int slot = 0; slot < rules.length; slot++) {
       rules[slot] =
           epochInstances.isOpen(entry, slot)
-              ? sheet.plan.rules().get(epochInstances.rule(entry, slot))
+              ? loadedEpoch.plan.rules().get(epochInstances.rule(entry, slot))
               : null;
     }
-    var started = new TriggerInstances(sheet, entry, trigger, rules);
+    var started = new TriggerInstances(loadedEpoch, entry, trigger, rules);
 
-    sheet.entries[entry] = started;
-    sheet.size++;
+    loadedEpoch.entries[entry] = started;
+    loadedEpoch.size++;
     inMemory++;
     return started;
   }
 
   private long reopen(EpochInstances epochInstances, IntStream entries) {
-    Sheet known = sheets.get(epochInstances.epoch());
+    LoadedEpoch known = loadedEpochs.get(epochInstances.epoch());
     int[] missing =
         !epochInstances.isOpen()
             ? new int[0]
@@ -340,7 +341,7 @@ public final class EventOwner {
     for (int entry : missing) {
       int index = epochInstances.index(entry);
       if (index < epoch.size() && pending.triggers(epochInstances, entry, epoch.get(index))) {
-        evaluator.openNew(List.of(start(sheetOf(epochInstances), entry, epoch.get(index))));
+        evaluator.openNew(List.of(start(loadedEpochOf(epochInstances), entry, epoch.get(index))));
       } else {
         giveUp(epochInstances, entry);
       }

@@ -58,19 +58,19 @@ final class SavedInstances {
   }
 
   /** The groups to write next: those that it had before, and those that are worth taking on. */
-  List<TriggerInstances> nextSlice(NavigableMap<Long, EventOwner.Sheet> sheets) {
+  List<TriggerInstances> nextSlice(NavigableMap<Long, EventOwner.LoadedEpoch> loadedEpochs) {
     List<TriggerInstances> slice = new ArrayList<>();
     int visited = 0;
     long from = nextEpoch;
     nextEpoch = FOREVER;
-    for (EventOwner.Sheet sheet :
-        sheets.subMap(Math.min(from, endEpoch), true, endEpoch, false).values()) {
+    for (EventOwner.LoadedEpoch loadedEpoch :
+        loadedEpochs.subMap(Math.min(from, endEpoch), true, endEpoch, false).values()) {
       // A slice ends between two epochs, so that no group is written twice.
       if (visited >= GROUPS_A_SLICE) {
-        nextEpoch = sheet.epochInstances.epoch();
+        nextEpoch = loadedEpoch.epochInstances.epoch();
         break;
       }
-      for (TriggerInstances each : sheet.all()) {
+      for (TriggerInstances each : loadedEpoch.all()) {
         visited++;
         each.isCheckpointed |= each.anchor < oldBefore && room > 0 && isWorthSaving(each);
         if (each.isCheckpointed) {
@@ -86,7 +86,7 @@ final class SavedInstances {
     floor = Math.min(floor, old.firstRead());
     out.writeBool(true);
     out.writeVarint(old.anchor);
-    out.writeVarint(old.sheet.epochInstances.index(old.entry));
+    out.writeVarint(old.loadedEpoch.epochInstances.index(old.entry));
     events.writeEvent(old.trigger, out);
     out.writeVarint(old.rules.length);
     for (int slot = 0; slot < old.rules.length; slot++) {

@@ -14,16 +14,21 @@ import org.jspecify.annotations.Nullable;
  * set.
  */
 final class TriggerInstances extends InstanceGroup {
-  final EventOwner.Sheet sheet;
+  final EventOwner.LoadedEpoch loadedEpoch;
   final int entry;
   final Event trigger;
 
   /** Whether a checkpoint holds it, so that the journal may no longer have its event. */
   boolean isCheckpointed;
 
-  TriggerInstances(EventOwner.Sheet sheet, int entry, Event trigger, @Nullable RulePlan[] rules) {
-    super(sheet.plan, sheet.epochInstances.epoch(), sheet.plan.bindingsOf(trigger), rules);
-    this.sheet = sheet;
+  TriggerInstances(
+      EventOwner.LoadedEpoch loadedEpoch, int entry, Event trigger, @Nullable RulePlan[] rules) {
+    super(
+        loadedEpoch.plan,
+        loadedEpoch.epochInstances.epoch(),
+        loadedEpoch.plan.bindingsOf(trigger),
+        rules);
+    this.loadedEpoch = loadedEpoch;
     this.entry = entry;
     this.trigger = trigger;
   }
@@ -32,15 +37,15 @@ final class TriggerInstances extends InstanceGroup {
   int nodeOf(Place place) {
     return place instanceof Place.Addressed(var field)
         ? (int) trigger.words()[field.slot()]
-        : sheet.owner().node();
+        : loadedEpoch.owner().node();
   }
 
   @Override
   void decide(int slot, CoreFormula.Truth truth, @Nullable String reason) {
-    sheet
+    loadedEpoch
         .owner()
         .decide(
-            sheet.epochInstances,
+            loadedEpoch.epochInstances,
             entry,
             slot,
             Reasons.verdictOf(truth),
@@ -49,19 +54,19 @@ final class TriggerInstances extends InstanceGroup {
 
   @Override
   long prefetch() {
-    return super.prefetch() + sheet.epochInstances.prefetch(entry);
+    return super.prefetch() + loadedEpoch.epochInstances.prefetch(entry);
   }
 
   @Override
   List<Integer> ruleNumbers(int slot) {
-    return List.of(sheet.epochInstances.rule(entry, slot));
+    return List.of(loadedEpoch.epochInstances.rule(entry, slot));
   }
 
-  /** One that a checkpoint holds stays on its sheet while it is spilled, to be saved again. */
+  /** One that a checkpoint holds stays in its epoch while it is spilled, to be saved again. */
   @Override
   void onClosed() {
     if (open == 0 || !isCheckpointed) {
-      sheet.remove(this);
+      loadedEpoch.remove(this);
     }
   }
 
@@ -70,7 +75,7 @@ final class TriggerInstances extends InstanceGroup {
     if (isCheckpointed) {
       super.spill(spillStore, nodes, from);
     } else {
-      sheet.owner().spill(this, spillStore.itemsAt(nodes, from));
+      loadedEpoch.owner().spill(this, spillStore.itemsAt(nodes, from));
     }
   }
 
@@ -78,7 +83,7 @@ final class TriggerInstances extends InstanceGroup {
   boolean hasTravellingParts() {
     for (int slot = 0; slot < rules.length; slot++) {
       if (rules[slot] != null
-          && !rules[slot].equals(plan.rules().get(sheet.epochInstances.rule(entry, slot)))) {
+          && !rules[slot].equals(plan.rules().get(loadedEpoch.epochInstances.rule(entry, slot)))) {
         return true;
       }
     }

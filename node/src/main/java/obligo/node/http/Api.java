@@ -70,7 +70,7 @@ public final class Api {
             get("/v1/instances", READER, (request, _) -> finder.find(request)),
             post(Inquiry.Event.PATH, READER, (request, _) -> records.event(request)),
             post(Inquiry.Key.PATH, READER, (request, _) -> records.key(request)),
-            post(Inquiry.Sightings.PATH, READER, (request, _) -> records.sightings(request)),
+            post(Inquiry.Matches.PATH, READER, (request, _) -> records.matches(request)),
             post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),
             get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),
             get("/openapi\\.yaml", ANYONE, (request, _) -> Pages.send(request, "openapi.yaml")),

@@ -141,16 +141,16 @@ final class Investigation {
         new ExplainedInstance(
             rule, wanted.node, cluster.offset().internal(epoch), trigger, cluster.offset());
     InstanceExplainer.Nodes nodes =
-        (asked, epochs) -> leaders.askEach(asked, node -> hear(subject, node, epochs));
+        (asked, epochs) -> leaders.askEach(asked, node -> ask(subject, node, epochs));
     return new InstanceExplainer(subject, nodes, changedAt()).tell(NEAR_EPOCHS);
   }
 
-  private Optional<JournalAnswer> hear(
+  private Optional<JournalAnswer> ask(
       ExplainedInstance subject, int node, JournalAnswer.Span epochs) {
     var inquiry =
-        new Inquiry.Sightings(
+        new Inquiry.Matches(
             cluster.nameOf(node), subject.lookupsAt(node), epochs.from(), epochs.to());
-    return leaders.ask(node, Inquiry.Sightings.PATH, inquiry, token, JournalAnswer.class);
+    return leaders.ask(node, Inquiry.Matches.PATH, inquiry, token, JournalAnswer.class);
   }
 
   private LogSearch.@Nullable Entry logged(long decidedFrom) {

@@ -74,7 +74,7 @@ final class Metrics {
     WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
     COSTLY("obligo_costly_instances", "Instances that are late because of what their rule costs."),
     COSTLY_RULES("obligo_costly_rules", "Rules that are late because of what they cost."),
-    SPOILED("obligo_spoiled_streams", "Peers that are read no more, after a malformed letter."),
+    SPOILED("obligo_spoiled_streams", "Peers that are read no more, after a malformed message."),
     LEDGER_ORIGIN(
         "obligo_ledger_origin_seconds", "When the last epoch ended, less all epochs' length."),
     VERDICT_ORIGIN(

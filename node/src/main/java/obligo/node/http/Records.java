@@ -87,8 +87,8 @@ final class Records {
     fromJournal(request, asked, (journal, mayGoOn) -> search.in(journal, epochs, limit, mayGoOn));
   }
 
-  void sightings(Request request) throws IOException {
-    Inquiry.Sightings asked = parse(request, Inquiry.Sightings.class);
+  void matches(Request request) throws IOException {
+    Inquiry.Matches asked = parse(request, Inquiry.Matches.class);
     if (asked.lookups().size() > MOST_LOOKUPS) {
       throw Problem.tooLarge("an inquiry holds at most " + MOST_LOOKUPS + " lookups");
     }
@@ -99,7 +99,7 @@ final class Records {
         asked,
         (journal, mayGoOn) ->
             new JournalQuery(declared, asked.lookups(), cluster.offset().internal(journal), mayGoOn)
-                .hear(epochs));
+                .ask(epochs));
   }
 
   void instances(Request request) throws IOException {

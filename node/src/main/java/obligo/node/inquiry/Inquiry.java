@@ -22,8 +22,8 @@ public sealed interface Inquiry {
    * For the answers to obligations, as a {@link obligo.monitor.explain.JournalAnswer}. Both count
    * epochs from the first, as monitors do.
    */
-  record Sightings(String node, List<Lookup> lookups, long from, long to) implements Inquiry {
-    public static final String PATH = "/v1/inquiries/sightings";
+  record Matches(String node, List<Lookup> lookups, long from, long to) implements Inquiry {
+    public static final String PATH = "/v1/inquiries/matches";
   }
 
   /**

@@ -30,10 +30,10 @@ function ruler([first, last]) {
   };
 }
 
-function sightings(obligation, span) {
-  return obligation.sightings.slice(0, MOST_MARKS).map((seen, place, all) => {
+function matches(obligation, span) {
+  return obligation.matches.slice(0, MOST_MARKS).map((seen, place, all) => {
     const title = `epoch ${seen.epoch}: ${seen.state ?? JSON.stringify(seen.event)}`;
-    if (!seen.state) return span("div.sighting", seen.epoch, seen.epoch, { title });
+    if (!seen.state) return span("div.match", seen.epoch, seen.epoch, { title });
     const through = all[place + 1] ? all[place + 1].epoch - 1 : obligation.answered_through;
     const kind = { on: "div.on", unknown: "div.gap" }[seen.state];
     return kind && span(kind, seen.epoch, Math.min(through, obligation.to ?? Infinity), { title });
@@ -51,7 +51,7 @@ function lane(obligation, span, decided) {
       answered !== null && span("div.answered", from, Math.min(answered, to ?? answered)),
       gaps.map((gap) => span("div.gap", gap.from, gap.to)),
       decided(),
-      sightings(obligation, span),
+      matches(obligation, span),
     ),
   );
 }
@@ -71,7 +71,7 @@ const KEYS = {
   answered: "answered",
   asked: "asked",
   gap: "gap",
-  sighting: "matching event",
+  match: "matching event",
   on: "state on",
 };
 
@@ -98,6 +98,6 @@ export function timeline(story) {
 }
 
 /** A rule over a group has hundreds of lanes, of which few have anything in them. */
-function interest({ sightings, gaps, answered_through: answered }) {
-  return Number(answered === null || gaps.length > 0 || sightings.some((s) => s.state !== "off"));
+function interest({ matches, gaps, answered_through: answered }) {
+  return Number(answered === null || gaps.length > 0 || matches.some((s) => s.state !== "off"));
 }

@@ -167,7 +167,7 @@ class InstanceExplainerTest {
                           node ->
                               new JournalQuery(
                                       rules, subject.lookupsAt(node), journals.get(node), mayGoOn)
-                                  .hear(epochs)));
+                                  .ask(epochs)));
       return new InstanceExplainer(subject, nodes, FOREVER).tell(1 + random.nextInt(8));
     }
 
