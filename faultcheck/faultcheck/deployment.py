@@ -8,7 +8,7 @@ from .attacks import Target
 from .rules import Business
 
 
-def prepare(obligo, folder, business, journal, machines, retention, pooling):
+def prepare(obligo, folder, business, journal, machines, retention, rendezvous):
     workload, cluster = folder / "workload", folder / "cluster"
     workload.mkdir(parents=True)
     (workload / "topology.json").write_text(json.dumps(business.topology(1)))
@@ -25,8 +25,8 @@ def prepare(obligo, folder, business, journal, machines, retention, pooling):
         *(f"--busy={node}" for node in business.busy), *(f"--limit={name}={n}" for name, n in business.limits().items()),
         f"--first-epoch={business.first_epoch}")
     plan = json.loads((cluster / "deployment.json").read_text())
-    if pooling:
-        plan["settings"]["tuning"]["rendezvous"] = pooling
+    if rendezvous:
+        plan["settings"]["tuning"]["rendezvous"] = rendezvous
     if retention:
         plan["settings"]["journal_retention_epochs"] = retention
         plan["settings"]["tuning"]["checkpoint_epochs"] = max(1, retention // 2)
