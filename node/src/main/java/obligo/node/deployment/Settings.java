@@ -1,6 +1,7 @@
 package obligo.node.deployment;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.function.Consumer;
 import obligo.monitor.Address;
 import obligo.monitor.Tuning;
 
@@ -53,114 +54,66 @@ public record Settings(
   }
 
   public Settings withJournal(JournalMode mode) {
-    return new Settings(
-        mode,
-        journalRetentionEpochs,
-        verdictRetentionMib,
-        undeclaredTypes,
-        clientTls,
-        insecure,
-        datagrams,
-        timetable,
-        limits,
-        tuning);
+    return changed(copy -> copy.journal = mode);
   }
 
   public Settings withUndeclaredTypes(boolean allowed) {
-    return new Settings(
-        journal,
-        journalRetentionEpochs,
-        verdictRetentionMib,
-        allowed,
-        clientTls,
-        insecure,
-        datagrams,
-        timetable,
-        limits,
-        tuning);
+    return changed(copy -> copy.undeclaredTypes = allowed);
   }
 
   public Settings withClientTls(boolean on) {
-    return new Settings(
-        journal,
-        journalRetentionEpochs,
-        verdictRetentionMib,
-        undeclaredTypes,
-        on,
-        insecure,
-        datagrams,
-        timetable,
-        limits,
-        tuning);
+    return changed(copy -> copy.clientTls = on);
   }
 
   public Settings withInsecure(boolean allowed) {
-    return new Settings(
-        journal,
-        journalRetentionEpochs,
-        verdictRetentionMib,
-        undeclaredTypes,
-        clientTls,
-        allowed,
-        datagrams,
-        timetable,
-        limits,
-        tuning);
+    return changed(copy -> copy.insecure = allowed);
   }
 
   public Settings withDatagrams(boolean on) {
-    return new Settings(
-        journal,
-        journalRetentionEpochs,
-        verdictRetentionMib,
-        undeclaredTypes,
-        clientTls,
-        insecure,
-        on,
-        timetable,
-        limits,
-        tuning);
+    return changed(copy -> copy.datagrams = on);
   }
 
   public Settings withTimetable(Timetable other) {
-    return new Settings(
-        journal,
-        journalRetentionEpochs,
-        verdictRetentionMib,
-        undeclaredTypes,
-        clientTls,
-        insecure,
-        datagrams,
-        other,
-        limits,
-        tuning);
+    return changed(copy -> copy.timetable = other);
   }
 
   public Settings withLimits(IngestLimits other) {
-    return new Settings(
-        journal,
-        journalRetentionEpochs,
-        verdictRetentionMib,
-        undeclaredTypes,
-        clientTls,
-        insecure,
-        datagrams,
-        timetable,
-        other,
-        tuning);
+    return changed(copy -> copy.limits = other);
   }
 
   public Settings withTuning(Tuning other) {
-    return new Settings(
-        journal,
-        journalRetentionEpochs,
-        verdictRetentionMib,
-        undeclaredTypes,
-        clientTls,
-        insecure,
-        datagrams,
-        timetable,
-        limits,
-        other);
+    return changed(copy -> copy.tuning = other);
+  }
+
+  private Settings changed(Consumer<Builder> change) {
+    var copy = new Builder();
+    change.accept(copy);
+    return copy.build();
+  }
+
+  /** A copy of these settings that can be changed. */
+  private final class Builder {
+    JournalMode journal = journal();
+    boolean undeclaredTypes = undeclaredTypes();
+    boolean clientTls = clientTls();
+    boolean insecure = insecure();
+    boolean datagrams = datagrams();
+    Timetable timetable = timetable();
+    IngestLimits limits = limits();
+    Tuning tuning = tuning();
+
+    Settings build() {
+      return new Settings(
+          journal,
+          journalRetentionEpochs,
+          verdictRetentionMib,
+          undeclaredTypes,
+          clientTls,
+          insecure,
+          datagrams,
+          timetable,
+          limits,
+          tuning);
+    }
   }
 }
