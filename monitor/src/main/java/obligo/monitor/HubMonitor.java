@@ -96,7 +96,16 @@ public final class HubMonitor implements Monitor {
             routes,
             gaps,
             context.traffic());
-    router = new Router(layout, plans, tuning, policy, gaps, sessions::with, evaluator::admit);
+    router =
+        new Router(
+            layout,
+            layout.partitionOf(self),
+            plans,
+            tuning,
+            policy,
+            gaps,
+            sessions::with,
+            evaluator::admit);
     membership = new Membership(layout, self, sessions::with, this::ownsNothing);
     checkpoints = new Checkpoints(tuning, policy, producer);
   }
@@ -177,15 +186,15 @@ public final class HubMonitor implements Monitor {
       sessions.tidy();
       membership.keepInTouch(nowMs);
     }
-    router.step(transport.dueMs());
+    router.step();
     sessions.loopBack();
     boolean isLeft = true;
-    if (nowMs >= progressedMs + PROGRESS_EVERY_MS) {
+    if (nowMs >= progressedMs + (policy.isSlot() ? 1 : PROGRESS_EVERY_MS)) {
       progressedMs = nowMs;
       isLeft = progress(owner);
       sessions.loopBack();
     }
-    long routerAtMs = router.step(Long.MAX_VALUE);
+    long routerAtMs = router.step();
     isLeft |= sessions.loopBack();
     return Math.min(
         Math.min(routerAtMs, reviewAtMs),
@@ -194,7 +203,7 @@ public final class HubMonitor implements Monitor {
 
   /** Returns whether work is left. */
   private boolean progress(GlobalOwner owner) {
-    policy.setUrgent();
+    policy.setDueNextRound();
     boolean isLeft = producer.congested();
     if (!isLeft) {
       long end = context.throttle().allow(producer.pending().next(), membership.ended() + 1);

@@ -4,10 +4,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import obligo.monitor.plan.Index;
 
 /**
- * The fingerprints of a node's keys in one index, on their way to a rendezvous. A feed proves
- * nothing. It only tells the rendezvous which nodes it need not ask.
+ * The fingerprints of a node's keys in one index, on their way to a rendezvous. A feed proves no
+ * match. It tells the rendezvous which events to {@link Fetch}, and that the others do not matter.
  */
 public interface Feed {
+  int LONGEST_FINGERPRINT = 40;
+
   /**
    * What a rendezvous wants to be fed.
    *
@@ -19,6 +21,10 @@ public interface Feed {
     public static int partitionOf(int keyLow, int partitions) {
       return Integer.remainderUnsigned(keyLow, partitions);
     }
+
+    public Terms startingAt(long epoch) {
+      return new Terms(version, index, partition, partitions, epoch);
+    }
   }
 
   /**
@@ -26,12 +32,11 @@ public interface Feed {
    *
    * @param restartsAt if it is not negative, the feed is complete only from this epoch on. For a
    *     state, the keys then replace all earlier ones
-   * @param epochs that of each key, or up to {@link #EPOCH_SLACK} later, which saves sending it. A
-   *     state has none, since its keys last
+   * @param digests in ascending order
+   * @param epochs that of each key. A state has none, since its keys last
    */
   record Keys(long restartsAt, LongArrayList digests, LongArrayList epochs) {
     public static final long CONTINUES = -1;
-    public static final int EPOCH_SLACK = 2;
   }
 
   /** False while the node is still reading the epochs that it must feed. */
@@ -39,4 +44,7 @@ public interface Feed {
 
   /** What is new since the last call. */
   Keys take();
+
+  /** Writes the reply into a fetch. */
+  void complete(Fetch fetch);
 }

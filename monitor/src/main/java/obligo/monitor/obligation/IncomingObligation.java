@@ -62,7 +62,7 @@ public final class IncomingObligation extends Obligation {
 
   /** Reads what a match will: see {@link obligo.model.Prefetch}. */
   public long prefetch() {
-    return anchor() + keyBits + (unsent == null ? template().selectors() : 0);
+    return anchor() + keyBits + (unsent == null ? template().selectors() : unsent.prefetch());
   }
 
   /** How many bits of its key's digest are known. */
@@ -125,6 +125,7 @@ public final class IncomingObligation extends Obligation {
       return;
     }
     // A deferral that is over before the asker has heard of it need not be mentioned.
+    unsent = next == Status.REPEAT ? null : unsent;
     deferred = next == Status.DEFERRED;
     status = !next.isFinal() && deferred == toldDeferred ? Status.UNCHANGED : next;
     enqueue();

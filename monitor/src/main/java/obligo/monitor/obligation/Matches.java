@@ -42,6 +42,10 @@ public final class Matches {
     return size;
   }
 
+  long prefetch() {
+    return words.length;
+  }
+
   public long epoch(int i) {
     return words[i * stride];
   }

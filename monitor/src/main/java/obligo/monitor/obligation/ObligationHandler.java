@@ -17,6 +17,11 @@ public interface ObligationHandler {
   /** How crowded its keys are, so that the asker can choose the length of its fingerprints. */
   KeyDensity density();
 
+  /** Only a router serves any. The object is replaced whenever they change. */
+  default ServedIndexes served() {
+    return ServedIndexes.NONE;
+  }
+
   /** Begins a feed. Only a node has any. */
   Feed open(Feed.Terms terms);
 

@@ -10,8 +10,8 @@ public abstract class ObligationSource {
   /** See {@link OutgoingObligation#cancel}. */
   protected abstract void cancel(OutgoingObligation obligation);
 
-  /** Whether it is a router, which must be sent whole keys. */
-  public boolean needsWholeKeys() {
+  /** Whether it is a router, to which a whole key is worth sending if it is short. */
+  public boolean isRouter() {
     return false;
   }
 

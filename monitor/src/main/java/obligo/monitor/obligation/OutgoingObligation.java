@@ -116,6 +116,15 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     from = Math.min(last(), through()) + 1;
   }
 
+  /** Its source has ended it with {@link Status#REPEAT}. */
+  public final void repeatWhole() {
+    if (!isOver() && !finishIfAnswered()) {
+      needsWholeKey = true;
+      detach();
+      onLost();
+    }
+  }
+
   /** Leaves a source that has forgotten it. */
   public final void detach() {
     from = Math.max(from, resumePoint());

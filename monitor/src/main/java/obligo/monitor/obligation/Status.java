@@ -9,6 +9,10 @@ public enum Status {
   /** Its past must first be read from disk. Until it is {@link #READY}, no watermark counts. */
   DEFERRED,
   READY,
+  /**
+   * A router cannot go on with it. Its asker must ask again, with the whole key, about the rest.
+   */
+  REPEAT,
   /** The truth of a subformula. Each of these finishes its obligation. */
   TRUE,
   FALSE,
@@ -17,7 +21,7 @@ public enum Status {
   ABANDONED;
 
   public boolean isFinal() {
-    return this == FINISHED || isTruth();
+    return this == FINISHED || this == REPEAT || isTruth();
   }
 
   public boolean isTruth() {

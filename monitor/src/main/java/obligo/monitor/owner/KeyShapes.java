@@ -17,6 +17,7 @@ final class KeyShapes {
   private static final int RETRY_EVERY = 64;
 
   private final @Nullable String[] recent = new String[REMEMBERED];
+  private final int[] recentNumbers = new int[REMEMBERED];
   private int[] missesByJoin = new int[0];
 
   @Nullable StructuredKey of(Event trigger, Join join) {
@@ -34,8 +35,14 @@ final class KeyShapes {
       return null;
     }
     int place = HashCommon.mix(key.shape().hashCode()) & (REMEMBERED - 1);
-    if (!key.shape().equals(recent[place])) {
-      recent[place] = key.shape();
+    int numbers = Arrays.hashCode(key.numbers());
+    // A random token that is asked about twice has a shape that has come before, but only with
+    // itself.
+    boolean isFamiliar =
+        key.shape().equals(recent[place]) && (numbers != recentNumbers[place] || misses == 0);
+    recent[place] = key.shape();
+    recentNumbers[place] = numbers;
+    if (!isFamiliar) {
       return null;
     }
     missesByJoin[join.id()] = 0;

@@ -42,7 +42,7 @@ final class LaggingNodes {
     public void onLost() {
       long originMs = policy.originMs();
       policy.setUrgent();
-      routes.sourceFor(nodes(), false, 0).ask(this);
+      routes.sourceFor(this, false).ask(this);
       policy.setOrigin(originMs);
     }
   }

@@ -149,7 +149,7 @@ final class Obligations {
   }
 
   void send(OwnedObligation asked) {
-    ObligationSource source = routes.sourceFor(asked.nodes(), asked.toRendezvous, asked.keyLow());
+    ObligationSource source = routes.sourceFor(asked, asked.toRendezvous);
     asked.waiters = waitersOf(source);
     source.ask(asked);
     if (!routes.isLocal(asked.nodes())) {
@@ -302,7 +302,7 @@ final class Obligations {
     }
     send(asked);
     if (!asked.isFormula()
-        && requireNonNull(asked.source()).needsWholeKeys()
+        && requireNonNull(asked.source()).isRouter()
         && group instanceof TriggerInstances triggered) {
       asked.setStructuredKey(shapes.of(triggered.trigger, join));
     }

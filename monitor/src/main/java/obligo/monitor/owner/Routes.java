@@ -8,8 +8,11 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import obligo.model.Layout;
 import obligo.monitor.obligation.Feed;
+import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.ObligationSource;
+import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.plan.NodeSet;
+import obligo.monitor.protocol.Asker;
 import obligo.monitor.protocol.Sessions;
 import obligo.monitor.transport.Transport;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +64,12 @@ public final class Routes {
   }
 
   /** {@code toRendezvous} sends one about a group to the hub of its key, and not of its nodes. */
-  ObligationSource sourceFor(NodeSet nodes, boolean toRendezvous, int keyLow) {
+  ObligationSource sourceFor(Obligation obligation, boolean toRendezvous) {
+    NodeSet nodes = obligation.nodes();
     int node = nodes.get(0);
+    int ofKey = Feed.Terms.partitionOf(obligation.keyLow(), layout.partitions());
     if (nodes.size() > 1 && toRendezvous) {
-      return viaHub(Feed.Terms.partitionOf(keyLow, layout.partitions()));
+      return viaHub(ofKey);
     }
     if (local == null) {
       return viaHub(layout.partitionOf(node));
@@ -73,9 +78,14 @@ public final class Routes {
       return local;
     }
     asked[node]++;
-    return nodes.size() == 1 && (direct[node] || !relay)
-        ? sessions.with(node).asker()
-        : viaHub(layout.partitionOf(self));
+    if (nodes.size() == 1 && (direct[node] || !relay)) {
+      return sessions.with(node).asker();
+    }
+    // Hubs see the same rates, so what this node's own hub serves, the key's hub likely does too.
+    Asker ownHub = viaHub(layout.partitionOf(self));
+    boolean isServed =
+        ownHub.served().eventBitsOf(obligation.template()) != ServedIndexes.NOT_SERVED;
+    return isServed ? viaHub(ofKey) : ownHub;
   }
 
   /**
@@ -126,7 +136,7 @@ public final class Routes {
     }
   }
 
-  private ObligationSource viaHub(int partition) {
+  private Asker viaHub(int partition) {
     return sessions.with(layout.hub(reachableFrom(partition))).asker();
   }
 

@@ -26,6 +26,7 @@ public final class Index {
   private final int id;
   private final Definition definition;
   private final boolean ofState;
+  private final int signature;
   private final int keyWidth;
   private final int rowWidth;
   private final int[] offsets;
@@ -34,6 +35,7 @@ public final class Index {
     this.id = id;
     this.definition = definition;
     ofState = definition.state != null;
+    signature = toString().hashCode() + (ofState() ? 1 : 0);
     keyWidth = Digests.width(definition.key);
     rowWidth = Digests.width(definition.values);
     offsets = new int[definition.values.size() + 1];
@@ -45,6 +47,11 @@ public final class Index {
   /** A small number that means something only in this process. Messages use the plan's. */
   public int id() {
     return id;
+  }
+
+  /** A hash of its name and key, which is the same in every process and version of the rules. */
+  public int signature() {
+    return signature;
   }
 
   public EventType type() {

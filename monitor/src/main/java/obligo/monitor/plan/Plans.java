@@ -20,6 +20,9 @@ import obligo.verdicts.Proposal;
 
 /** The plans of a rulebook's versions. Each is compiled when it is first needed. */
 public final class Plans {
+  private static final int MOST_GROUPS = 1 << 14;
+
+  private final Map<NodeSet, NodeSet> groups = new HashMap<>();
   private final Consumer<Runnable> spare;
   private final PlanCache planCache;
   private final Int2ObjectMap<Plan> byVersion = new Int2ObjectOpenHashMap<>();
@@ -94,6 +97,14 @@ public final class Plans {
   /** See {@link NodeSet#singletons}. */
   public NodeSet[] singletons(int nodes) {
     return planCache.singletons(nodes);
+  }
+
+  /** An equal set, which is nearly always the same object for all of this monitor's sessions. */
+  public NodeSet intern(NodeSet group) {
+    if (groups.size() == MOST_GROUPS) {
+      groups.clear();
+    }
+    return groups.computeIfAbsent(group, same -> same);
   }
 
   public Digests digests() {

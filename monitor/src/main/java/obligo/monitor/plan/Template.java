@@ -39,6 +39,7 @@ public final class Template {
   private final long last;
   private final int rowWidth;
   private final boolean byNode;
+  private final boolean readsState;
   private final int hash;
 
   /**
@@ -77,6 +78,7 @@ public final class Template {
     last = to;
     rowWidth = width;
     byNode = named;
+    readsState = selectors.stream().anyMatch(each -> each.index().ofState());
     hash = 31 * (31 * Arrays.hashCode(words) + Long.hashCode(due)) + version;
   }
 
@@ -92,6 +94,7 @@ public final class Template {
     last = FOREVER;
     rowWidth = 0;
     byNode = false;
+    readsState = false;
     hash = 31 * formula.id() + version;
   }
 
@@ -152,7 +155,7 @@ public final class Template {
   }
 
   public boolean readsState() {
-    return Arrays.stream(selectors).anyMatch(each -> each.index().ofState());
+    return readsState;
   }
 
   public boolean byNode() {

@@ -73,8 +73,8 @@ final class AnswerCodec {
   /**
    * A check of the whole keys that a message's fingerprints were bound to, taken in their order.
    */
-  static long check(long soFar, Obligation bound) {
-    return HashCommon.murmurHash3(HashCommon.murmurHash3(soFar + bound.keyLow()) + bound.keyHigh());
+  static long check(long soFar, long high, int low) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(soFar + low) + high);
   }
 
   private boolean codeMore(int soFar, int context, boolean more) {
@@ -116,21 +116,13 @@ final class AnswerCodec {
           model.atMost(Field.AMOUNT, 0, Integer.MAX_VALUE - 1, reading ? 0 : matches.amount(i) - 1);
     } else if (reading) {
       row = row.length < index.rowWidth() ? new long[index.rowWidth()] : row;
-      codeRow(template.version(), selector, row, 0);
+      values.codeRow(template.version(), index, selector.fields(), row, 0);
     } else {
-      codeRow(template.version(), selector, matches.rows(), matches.rowAt(i));
+      values.codeRow(
+          template.version(), index, selector.fields(), matches.rows(), matches.rowAt(i));
     }
     if (reading) {
       matches.add(epoch, node, slot, amount, row, 0);
-    }
-  }
-
-  private void codeRow(int version, Selector selector, long[] rows, int at) {
-    Index index = selector.index();
-    for (int position = 0; position < index.values().size(); position++) {
-      if ((selector.fields() & Index.bit(position)) != 0) {
-        values.code(version, index.values().get(position), rows, at + index.offset(position));
-      }
     }
   }
 

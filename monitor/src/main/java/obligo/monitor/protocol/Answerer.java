@@ -3,17 +3,14 @@ package obligo.monitor.protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import obligo.model.BadInput;
+import obligo.model.Prefetch;
 import obligo.monitor.metrics.TrafficListener.Content;
-import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.obligation.Watermarks;
-import obligo.monitor.plan.Index;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Template;
 import obligo.monitor.protocol.MessageModel.Field;
@@ -21,23 +18,12 @@ import obligo.monitor.time.FlushPolicy;
 
 /** The half of a session that takes obligations and sends their answers and watermarks. */
 public final class Answerer implements IncomingObligation.Outbox {
-  private static final class OpenFeed {
-    final Feed feed;
-    final Index index;
-    int bits;
-
-    OpenFeed(Feed feed, Index index) {
-      this.feed = feed;
-      this.index = index;
-    }
-  }
-
   private final Session session;
   private final FlushPolicy policy;
   private final ObligationHandler handler;
   private final ObligationTable<IncomingObligation> open = new ObligationTable<>();
   private final List<IncomingObligation> answered = new ArrayList<>();
-  private final SortedMap<Integer, OpenFeed> feeds = new TreeMap<>();
+  private final Publisher publisher;
   private Watermarks told = Watermarks.NONE;
   private long nextId;
   private long consumed;
@@ -52,6 +38,7 @@ public final class Answerer implements IncomingObligation.Outbox {
     this.session = session;
     this.policy = policy;
     this.handler = handler;
+    publisher = new Publisher(handler);
   }
 
   @Override
@@ -64,9 +51,9 @@ public final class Answerer implements IncomingObligation.Outbox {
 
   /** Says that an epoch has been taken, which any feeds must pass on. */
   public void reviewFeeds() {
-    if (!feeds.isEmpty()) {
+    if (publisher.feeds() > 0) {
       feedOriginMs = Math.min(feedOriginMs, policy.originMs());
-      session.sendBy(policy.deadlineMs(FlushPolicy.Leg.ASK, feedOriginMs));
+      session.sendBy(policy.askOfHubDeadlineMs(policy.originMs()));
     }
   }
 
@@ -88,7 +75,7 @@ public final class Answerer implements IncomingObligation.Outbox {
     }
     long highest = now.highest();
     if (earliestDue <= highest && policy.originMs() < originMs) {
-      long found = open.earliestDue(highest, this::endIfTold);
+      long found = open.earliestDue(highest, _ -> true, this::endIfTold);
       if (found <= highest) {
         schedule();
       } else {
@@ -105,6 +92,10 @@ public final class Answerer implements IncomingObligation.Outbox {
   /** How many messages it has read. */
   public long consumed() {
     return consumed;
+  }
+
+  ServedIndexes served() {
+    return handler.served();
   }
 
   long feedOriginMs() {
@@ -126,7 +117,15 @@ public final class Answerer implements IncomingObligation.Outbox {
       }
       session.sendLazily(); // The asker remembers it until it hears that this message was read.
     }
-    in.feeds.readChanges(this::change);
+    int feedsBefore = publisher.feeds();
+    if (publisher.read(in)) {
+      if (publisher.feeds() > feedsBefore) {
+        reviewFeeds();
+      }
+      schedule();
+      // Replies go with the next epoch's keys, which leaves a round to spare for a wrong guess.
+      session.sendBy(policy.nowMs() + policy.epochMs());
+    }
     handler.admit(asked, consumed);
     if (open.hasGrown()) {
       sweep();
@@ -136,22 +135,25 @@ public final class Answerer implements IncomingObligation.Outbox {
 
   /** A watermark vouches for the feeds too, so nothing is said while one of them is not ready. */
   boolean mayWrite() {
-    for (OpenFeed each : feeds.values()) {
-      if (!each.feed.isReady()) {
-        return false;
-      }
-    }
-    return true;
+    return publisher.isReady();
   }
 
   /** Whether its half of a message would say anything that the asker can use. */
   boolean hasAnythingOpen() {
-    return open.size() > 0 || !answered.isEmpty() || !feeds.isEmpty() || originMs != Long.MAX_VALUE;
+    return open.size() > 0
+        || !answered.isEmpty()
+        || publisher.feeds() > 0
+        || originMs != Long.MAX_VALUE;
   }
 
   /** Returns its work. */
   int write(MessageCodec out) {
     // The asker may already have forgotten an obligation that the last watermarks finished.
+    long read = 0;
+    for (int i = 0; i < answered.size(); i++) {
+      read += answered.get(i).prefetch();
+    }
+    Prefetch.keep(read);
     answered.forEach(this::endIfTold);
     out.codeOrigin(Field.ANSWER_AGE, originMs, policy);
     told = handler.watermarks(consumed);
@@ -162,14 +164,7 @@ public final class Answerer implements IncomingObligation.Outbox {
     }
     out.watermarks.writeGaps(handler.gaps());
     long now = out.codeNow(told, policy.epoch());
-    int work = 0;
-    for (var entry : feeds.entrySet()) {
-      OpenFeed each = entry.getValue();
-      Feed.Keys keys = each.feed.take();
-      out.model.charge(Content.FEED, each.index);
-      out.feeds.write(entry.getKey(), each.index.ofState(), keys, each.bits, now);
-      work += keys.digests().size() * Work.SMALL_ITEM;
-    }
+    int work = publisher.writeKeys(out, now) + publisher.writeReplies(out);
     originMs = Long.MAX_VALUE;
     feedOriginMs = Long.MAX_VALUE;
     return work + writeAnswers(out, now);
@@ -178,7 +173,7 @@ public final class Answerer implements IncomingObligation.Outbox {
   /** The asker has forgotten all that it asked. */
   void close() {
     open.forEach(IncomingObligation::cancel);
-    feeds.values().forEach(each -> handler.close(each.feed));
+    publisher.close();
   }
 
   void sweep() {
@@ -186,7 +181,7 @@ public final class Answerer implements IncomingObligation.Outbox {
   }
 
   int size() {
-    return open.size() + feeds.size();
+    return open.size() + publisher.feeds();
   }
 
   private IncomingObligation create(
@@ -196,24 +191,6 @@ public final class Answerer implements IncomingObligation.Outbox {
     open.add(nextId++, obligation);
     earliestDue = Math.min(earliestDue, obligation.due());
     return obligation;
-  }
-
-  private void change(FeedCodec.Change change) {
-    Feed.Terms terms = change.terms();
-    if (terms != null) {
-      feeds.put(change.id(), new OpenFeed(handler.open(terms), terms.index()));
-    }
-    OpenFeed known = feeds.get(change.id());
-    if (known == null) {
-      throw new BadInput("In a message, a feed is unknown");
-    }
-    known.bits = change.bits();
-    if (change.bits() == 0) {
-      feeds.remove(change.id());
-      handler.close(known.feed);
-    } else if (terms != null) {
-      reviewFeeds();
-    }
   }
 
   private void schedule() {
@@ -256,7 +233,7 @@ public final class Answerer implements IncomingObligation.Outbox {
         open.put(id, null);
       }
       if (matches != null && each.takeUnchecked()) {
-        check = AnswerCodec.check(check, each);
+        check = AnswerCodec.check(check, each.keyHigh(), each.keyLow());
         anyChecked = true;
       }
     }

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * head = template anchor [span from] [nodes]         nodes only on the way to a router
  * </pre>
  *
- * The digests ascend. A settler is mostly sent only their first bits, as fingerprints.
+ * The digests ascend. Mostly only their first bits are sent, as fingerprints, and not even those if
+ * the same message feeds the key.
  */
 final class AskCodec {
   /** Makes the obligations that are read. */
@@ -45,6 +46,7 @@ final class AskCodec {
   private final MessageModel model;
   private final ValueCodec values;
   private final TemplateCodec spelling;
+  private final FeedCodec feeds;
   private final DictionaryCoder<Template> templates;
   private final DictionaryCoder<NodeSet> groups;
   private final StructuredKeyCoder structuredKeys;
@@ -67,12 +69,14 @@ final class AskCodec {
       MessageModel model,
       ValueCodec values,
       TemplateCodec spelling,
+      FeedCodec feeds,
       Digests digests,
       NodeSet[] singletons,
       @Nullable NodeSet receiver) {
     this.model = model;
     this.values = values;
     this.spelling = spelling;
+    this.feeds = feeds;
     this.singletons = singletons;
     this.digests = digests;
     structuredKeys = new StructuredKeyCoder(model);
@@ -104,11 +108,7 @@ final class AskCodec {
     var keys = new SortedKeyCoder(model, 0, atoms.size());
     for (OutgoingObligation each : atoms) {
       codeHead(each);
-      int bits = codeLength(bitsOf.applyAsInt(each), spare, keys);
-      keys.code(each.keyHigh(), Math.min(bits, Long.SIZE));
-      if (bits == Digests.KEY_BITS) {
-        codeLow(each.keyHigh(), each.keyLow());
-      }
+      int bits = codeDigest(each, codeLength(bitsOf.applyAsInt(each), spare, keys), keys);
       each.setUnchecked(bits < Digests.KEY_BITS);
     }
     for (OutgoingObligation each : structured) {
@@ -139,13 +139,7 @@ final class AskCodec {
       } else if (i >= counts[0]) {
         codeStructuredKey(each);
       } else {
-        int bits = codeLength(0, spare, keys);
-        long high = keys.code(0, Math.min(bits, Long.SIZE));
-        if (bits == Digests.KEY_BITS) {
-          each.setKey(high, codeLow(high, 0));
-        } else {
-          each.setFingerprint(high, bits);
-        }
+        codeDigest(each, codeLength(0, spare, keys), keys);
       }
       asked.add(each);
     }
@@ -167,7 +161,7 @@ final class AskCodec {
   }
 
   private int codeSpareBits(int bits) {
-    return receiver == null ? 0 : model.atMost(Field.KEY_BITS, 0, Long.SIZE, bits);
+    return model.atMost(Field.KEY_BITS, 0, Long.SIZE, bits);
   }
 
   private Template codeHead(@Nullable Obligation given) {
@@ -199,17 +193,37 @@ final class AskCodec {
     return template.value;
   }
 
-  /** A router must know whole keys. Otherwise a template's keys are as long as its last was. */
+  /** A template's keys are mostly as long as its last was. */
   private int codeLength(int bits, int spare, SortedKeyCoder keys) {
-    if (receiver == null || model.flag(Flag.WHOLE_KEY, 0, bits + spare > LONGEST_FINGERPRINT)) {
+    DictionaryCoder.Entry<Template> entry = requireNonNull(template);
+    int context =
+        receiver != null ? 0 : (entry.note == 0 ? 1 : 2) + (entry.value.filterable() ? 2 : 0);
+    if (model.flag(Flag.WHOLE_KEY, context, bits + spare > LONGEST_FINGERPRINT)) {
       return Digests.KEY_BITS;
     }
-    DictionaryCoder.Entry<Template> entry = requireNonNull(template);
     if (!model.flag(Flag.SAME_BITS, 0, bits == entry.note)) {
       entry.note = model.atMost(Field.KEY_BITS, 1, LONGEST_FINGERPRINT - spare, bits);
     }
     model.require(entry.note + spare <= LONGEST_FINGERPRINT, "a fingerprint is too long");
     return Math.max(entry.note + spare, keys.leastBits());
+  }
+
+  /** Codes at least so many bits of an obligation's digest, and returns how many. */
+  private int codeDigest(Obligation each, int wanted, SortedKeyCoder keys) {
+    FeedCodec.FedKeys fed = feeds.codeReference(requireNonNull(template), each.keyHigh());
+    int bits = fed == null ? wanted : Math.max(wanted, fed.bits);
+    int spare = Long.SIZE - Math.min(bits, Long.SIZE);
+    long high =
+        fed == null
+            ? keys.code(each.keyHigh(), Long.SIZE - spare)
+            : fed.fingerprint()
+                | model.raw(Long.SIZE - spare - fed.bits, each.keyHigh() >>> spare) << spare;
+    if (bits == Digests.KEY_BITS) {
+      each.setKey(high, codeLow(high, each.keyLow()));
+    } else if (each instanceof IncomingObligation read) {
+      read.setFingerprint(high, bits);
+    }
+    return bits;
   }
 
   /** One event often asks about its key at several places. */

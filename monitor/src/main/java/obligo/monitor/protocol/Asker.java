@@ -8,23 +8,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import obligo.model.BadInput;
 import obligo.monitor.Tuning;
-import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.KeyDensity;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.ObligationSource;
 import obligo.monitor.obligation.OutgoingObligation;
+import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.obligation.Status;
-import obligo.monitor.obligation.Subscription;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Template;
@@ -40,8 +35,8 @@ public final class Asker extends ObligationSource {
   /** A fingerprint for a longer window would save too little. */
   private static final long LONGEST_FINGERPRINTED = 1 << 16;
 
-  /** With this many bits to spare, about one message in 300 has a false match. */
-  private static final int SPARE_BITS = 7;
+  /** One node is taken to have at most an eighth of what a rendezvous is fed. */
+  private static final int ONE_NODE_BITS = 3;
 
   private static final Comparator<OutgoingObligation> BY_KEY =
       (one, other) -> Long.compareUnsigned(one.keyHigh(), other.keyHigh());
@@ -69,30 +64,27 @@ public final class Asker extends ObligationSource {
   /** Something that was sent in a message, and takes effect once the peer has read that. */
   private record Sent<T>(long message, T what) {}
 
-  /** A feed as the peer knows it. */
-  private record Subscribed(Subscription subscription, int bits) {}
-
   private final Session session;
   private final FlushPolicy policy;
   private final GapTable gaps;
   private final int fingerprintBits;
+  private final SpareBits spare;
   private ObligationTable<OutgoingObligation> open = new ObligationTable<>();
   private final List<OutgoingObligation> unsent = new ArrayList<>();
   private final LongArrayList unsentCancellations = new LongArrayList();
   private final Queue<Sent<long[]>> cancellations = new ArrayDeque<>();
-  private final Map<Subscription, Integer> subscriptionIds = new LinkedHashMap<>();
-  private final List<FeedCodec.Change> unsentChanges = new ArrayList<>();
-  private final Queue<Sent<Runnable>> feedChanges = new ArrayDeque<>();
-  private final SortedMap<Integer, Subscribed> feeds = new TreeMap<>();
+  private final Subscriber subscriber = new Subscriber(this);
+  private ServedIndexes served = ServedIndexes.NONE;
   private KeyDensity density = KeyDensity.UNKNOWN;
   private long nextId;
-  private int nextSubscription;
+
   private int version = 1;
   private long originMs = Long.MAX_VALUE;
   private long epochEndMs;
   private long falseMatches;
 
-  Asker(Session session, FlushPolicy policy, GapTable gaps, int fingerprintBits) {
+  Asker(Session session, FlushPolicy policy, GapTable gaps, int fingerprintBits, SpareBits spare) {
+    this.spare = spare;
     this.gaps = gaps;
     this.session = session;
     this.policy = policy;
@@ -103,7 +95,7 @@ public final class Asker extends ObligationSource {
   public void ask(OutgoingObligation obligation) {
     obligation.sentTo(this, nextMessage());
     unsent.add(obligation);
-    version = Math.max(version, obligation.template().version());
+    needVersion(obligation.template().version());
     schedule();
   }
 
@@ -117,27 +109,22 @@ public final class Asker extends ObligationSource {
   }
 
   @Override
-  public boolean needsWholeKeys() {
+  public boolean isRouter() {
     return !session.peerIsNode();
   }
 
-  /** Begins a feed, or passes on a new length of its fingerprints. */
-  public void subscribe(Subscription subscription) {
-    boolean isNew = !subscriptionIds.containsKey(subscription);
-    int id = subscriptionIds.computeIfAbsent(subscription, _ -> nextSubscription++);
-    var subscribed = new Subscribed(subscription, subscription.bits());
-    version = Math.max(version, subscription.terms().version());
-    change(
-        new FeedCodec.Change(id, isNew ? subscription.terms() : null, subscribed.bits),
-        () -> feeds.put(id, subscribed));
+  public Subscriber subscriber() {
+    return subscriber;
   }
 
-  /** Keys that are on their way will still be given to it. */
-  public void unsubscribe(Subscription subscription) {
-    Integer id = subscriptionIds.remove(subscription);
-    if (id != null) {
-      change(new FeedCodec.Change(id, null, 0), () -> feeds.remove(id));
-    }
+  /** What a peer that is a hub has last said of its rendezvous. */
+  public ServedIndexes served() {
+    return served;
+  }
+
+  /** What a peer that is a node has last said of its keys. */
+  public KeyDensity density() {
+    return density;
   }
 
   /** The number of the message that will carry whatever is asked now. */
@@ -150,18 +137,15 @@ public final class Asker extends ObligationSource {
     return epochEndMs;
   }
 
-  /** The first epoch at which a covered obligation that is still open is due. */
-  public long earliestDue() {
-    long[] earliest = {Long.MAX_VALUE};
-    open.forEach(
-        each -> {
-          if (each.message() <= watermarks().messages()
-              && !each.isOver()
-              && !each.finishIfAnswered()) {
-            earliest[0] = Math.min(earliest[0], each.due());
-          }
-        });
-    return earliest[0];
+  /**
+   * The first epoch at which a covered obligation that is still open is due, or any such epoch that
+   * is not after {@code enough}.
+   */
+  public long earliestDue(long enough) {
+    return open.earliestDue(
+        enough,
+        each -> each.message() <= watermarks().messages() && !each.isOver(),
+        this::isForgotten);
   }
 
   /** How many messages have had a false match. */
@@ -172,6 +156,14 @@ public final class Asker extends ObligationSource {
   /** The newest version of the rules that the peer must know to read what is asked. */
   int version() {
     return version;
+  }
+
+  void needVersion(int needed) {
+    version = Math.max(version, needed);
+  }
+
+  void setServed(ServedIndexes told) {
+    served = told;
   }
 
   long originMs() {
@@ -190,7 +182,7 @@ public final class Asker extends ObligationSource {
     }
     atoms.sort(BY_KEY);
     int spareBits =
-        fingerprintBits != Tuning.ADAPTIVE ? 0 : SPARE_BITS + MessageModel.bitsFor(atoms.size());
+        fingerprintBits != Tuning.ADAPTIVE ? 0 : spare.get() + MessageModel.bitsFor(atoms.size());
     out.asks.write(atoms, structured, formulas, spareBits, this::bitsFor);
     int work = unsent.size() * Work.ASK;
     atoms.forEach(this::number);
@@ -198,8 +190,7 @@ public final class Asker extends ObligationSource {
     formulas.forEach(this::number);
     unsent.clear();
     writeCancellations(out.model);
-    out.feeds.writeChanges(unsentChanges);
-    unsentChanges.clear();
+    work += subscriber.write(out);
     originMs = Long.MAX_VALUE;
     if (open.hasGrown()) {
       sweep();
@@ -214,9 +205,6 @@ public final class Asker extends ObligationSource {
         open.put(id, null);
       }
     }
-    while (!feedChanges.isEmpty() && feedChanges.element().message <= messages) {
-      feedChanges.remove().what.run();
-    }
   }
 
   /** Reads what {@link Answerer#write} wrote, and acts on it. Returns its work. */
@@ -230,18 +218,12 @@ public final class Asker extends ObligationSource {
     }
     in.watermarks.readGaps(gaps::add);
     long now = in.codeNow(next, 0);
-    int work = 0;
     policy.setOrigin(askOriginMs);
-    for (var feed : feeds.entrySet()) {
-      Subscribed subscribed = feed.getValue();
-      boolean ofState = subscribed.subscription.terms().index().ofState();
-      Feed.Keys keys = in.feeds.read(feed.getKey(), ofState, subscribed.bits, now);
-      subscribed.subscription.accept(keys, subscribed.bits, next.epoch());
-      work += keys.digests().size() * Work.SMALL_ITEM;
-    }
+    int work = subscriber.readKeys(in, consumed, now, next.epoch());
+    policy.setOrigin(answerOriginMs);
+    work += subscriber.readReplies(in, consumed);
     List<Answer> answers = readAnswers(in, now);
     boolean keysAgree = keysAgree(answers, model);
-    policy.setOrigin(answerOriginMs);
     for (Answer answer : answers) {
       apply(answer, keysAgree);
       work += Work.ANSWER + (answer.matches == null ? 0 : answer.matches.size() * Work.SMALL_ITEM);
@@ -258,10 +240,9 @@ public final class Asker extends ObligationSource {
     lost.removeIf(each -> each.isOver() || each.finishIfAnswered());
     lost.forEach(OutgoingObligation::detach);
     open = new ObligationTable<>();
-    List.of(unsent, unsentCancellations, cancellations, unsentChanges, feedChanges)
-        .forEach(Collection::clear);
-    subscriptionIds.clear();
-    feeds.clear();
+    List.of(unsent, unsentCancellations, cancellations).forEach(Collection::clear);
+    subscriber.restart();
+    served = ServedIndexes.NONE;
     density = KeyDensity.UNKNOWN;
     nextId = 0;
     forgetWatermarks();
@@ -269,25 +250,30 @@ public final class Asker extends ObligationSource {
   }
 
   void sweep() {
-    open.sweep(
-        watermarks().epoch(),
-        each ->
-            each.finishIfAnswered()
-                || (each.isOver() && !each.isFormula() && each.through() == FOREVER));
+    open.sweep(watermarks().epoch(), this::isForgotten);
+  }
+
+  /** Whether its peer will say no more about it. */
+  private boolean isForgotten(OutgoingObligation asked) {
+    return asked.finishIfAnswered()
+        || (asked.isOver() && !asked.isFormula() && asked.through() == FOREVER);
   }
 
   int size() {
     return open.size() + unsent.size();
   }
 
-  private void schedule() {
+  /** Has the next message leave in time for the news that is being handled. */
+  void schedule() {
     originMs = Math.min(originMs, policy.originMs());
-    session.sendBy(policy.deadlineMs(FlushPolicy.Leg.ASK, originMs));
+    session.sendBy(
+        session.peerIsNode()
+            ? policy.deadlineMs(FlushPolicy.Leg.ASK, originMs)
+            : policy.askOfHubDeadlineMs(policy.originMs()));
   }
 
-  private void change(FeedCodec.Change change, Runnable whenRead) {
-    unsentChanges.add(change);
-    feedChanges.add(new Sent<>(nextMessage(), whenRead));
+  void hurry() {
+    originMs = policy.originAt(FlushPolicy.OLDEST_AGE);
     schedule();
   }
 
@@ -300,12 +286,17 @@ public final class Asker extends ObligationSource {
   private int bitsFor(OutgoingObligation obligation) {
     long window = obligation.last() - obligation.from() + 1;
     if (obligation.needsWholeKey()
+        || (isRouter() && servedBits(obligation) == ServedIndexes.NOT_SERVED)
         || fingerprintBits == Tuning.WHOLE_KEYS
         || window > LONGEST_FINGERPRINTED) {
       return Digests.KEY_BITS;
     }
     if (fingerprintBits != Tuning.ADAPTIVE) {
       return fingerprintBits;
+    }
+    if (!session.peerIsNode()) {
+      int share = obligation.nodes().size() == 1 ? ONE_NODE_BITS : 0;
+      return Math.max(0, servedBits(obligation) - share) + MessageModel.bitsFor(window);
     }
     Template template = obligation.template();
     int bits = 0;
@@ -317,6 +308,14 @@ public final class Asker extends ObligationSource {
               bits, ofState ? Math.max(density.stateBits(), window > 1 ? ofEvents : 0) : ofEvents);
     }
     return bits;
+  }
+
+  /** A hub takes a fingerprint to be of its own partition of the keys, so no other may be sent. */
+  private int servedBits(Obligation obligation) {
+    boolean meets = obligation.template().filterable() || obligation.nodes().size() == 1;
+    return meets && served.hasKey(obligation.keyLow())
+        ? served.eventBitsOf(obligation.template())
+        : ServedIndexes.NOT_SERVED;
   }
 
   private void writeCancellations(MessageModel model) {
@@ -345,6 +344,8 @@ public final class Asker extends ObligationSource {
       }
       Matches matches = in.answers.readMatches(asked, now);
       Status status = in.answers.readStatus(asked, matches != null);
+      in.model.require(
+          status != Status.REPEAT || !session.peerIsNode(), "an answer is of the wrong kind");
       if (status.isFinal()) {
         open.put(id, null);
       }
@@ -361,23 +362,30 @@ public final class Asker extends ObligationSource {
     boolean any = false;
     for (Answer answer : answers) {
       if (answer.isChecked) {
-        check = AnswerCodec.check(check, answer.asked);
+        check = AnswerCodec.check(check, answer.asked.keyHigh(), answer.asked.keyLow());
         any = true;
       }
     }
     boolean agree = !any || model.raw(Long.SIZE, 0) == check;
+    if (any) {
+      spare.checked(agree);
+    }
     falseMatches += agree ? 0 : 1;
     return agree;
   }
 
   private void apply(Answer answer, boolean keysAgree) {
     OutgoingObligation asked = answer.asked;
-    if (keysAgree || !answer.isChecked) {
+    if (answer.status != Status.REPEAT && (keysAgree || !answer.isChecked)) {
       asked.accept(answer.matches, answer.status);
+      return;
+    }
+    long answerOriginMs = policy.originMs();
+    policy.setUrgent();
+    if (answer.status == Status.REPEAT) {
+      asked.repeatWhole();
     } else if (!asked.isOver()) {
       // The check does not say which match was false, so each goes again with its whole key.
-      long originBefore = policy.originMs();
-      policy.setUrgent();
       if (!answer.status.isFinal()) {
         open.put(asked.id(), new Superseded(asked));
         unsentCancellations.add(asked.id());
@@ -385,7 +393,7 @@ public final class Asker extends ObligationSource {
       asked.requireWholeKey();
       ask(asked);
       asked.onRepeated();
-      policy.setOrigin(originBefore);
     }
+    policy.setOrigin(answerOriginMs);
   }
 }

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * the low ranks. When the dictionary is full, a new value replaces the rarest.
  */
 final class DictionaryCoder<T> {
-  /** One value, with a note that the caller may keep beside it at both ends. */
+  /** One value, with two numbers that the caller may keep beside it at both ends. */
   static final class Entry<T> {
     final T value;
     int note;
+    int hint = -1;
     private int rank;
     private int uses;
 

@@ -1,11 +1,15 @@
 package obligo.monitor.protocol;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import static obligo.model.Epochs.FOREVER;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import obligo.model.BadInput;
+import obligo.model.Epochs;
 import obligo.monitor.obligation.Feed;
+import obligo.monitor.plan.Template;
 import obligo.monitor.protocol.MessageModel.Field;
 import obligo.monitor.protocol.MessageModel.Flag;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,32 @@ final class FeedCodec {
    */
   record Change(int id, Feed.@Nullable Terms terms, int bits) {}
 
+  /** The keys of one feed in the message at hand. */
+  static final class FedKeys {
+    private final int id;
+    private final LongArrayList digests;
+    final int bits;
+    private int cursor;
+
+    private FedKeys(int id, LongArrayList digests, int bits) {
+      this.id = id;
+      this.digests = digests;
+      this.bits = bits;
+    }
+
+    /** The fingerprint that was last referred to. */
+    long fingerprint() {
+      return digests.getLong(cursor) & -1L << (Long.SIZE - bits);
+    }
+
+    /** Where a digest is, from the cursor on, or a negative number. */
+    private int placeOf(long high) {
+      return LongArrays.binarySearch(
+          digests.elements(), cursor, digests.size(), high, Long::compareUnsigned);
+    }
+  }
+
+  private final List<FedKeys> inMessage = new ArrayList<>();
   private final MessageModel model;
   private final TemplateCodec spelling;
 
@@ -40,45 +70,114 @@ final class FeedCodec {
     model.flag(Flag.HAS_SUBSCRIPTIONS, 0, false);
   }
 
-  void readChanges(Consumer<Change> receiver) {
+  List<Change> readChanges() {
+    List<Change> changes = new ArrayList<>(0);
     while (model.flag(Flag.HAS_SUBSCRIPTIONS, 0, false)) {
-      receiver.accept(code(new Change(0, null, 0)));
+      changes.add(code(new Change(0, null, 0)));
     }
+    return changes;
   }
 
-  /** {@code watermark} is the last epoch that the keys can be of. */
-  void write(int id, boolean ofState, Feed.Keys keys, int bits, long watermark) {
-    codeRestart(keys.restartsAt());
-    long[] digests = keys.digests().elements();
-    int[] order = IntStream.range(0, keys.digests().size()).toArray();
-    IntArrays.unstableSort(
-        order, (one, other) -> Long.compareUnsigned(digests[one], digests[other]));
-    boolean hasOld =
-        keys.epochs()
-            .longStream()
-            .anyMatch(epoch -> epoch < watermark - Feed.Keys.EPOCH_SLACK || epoch > watermark);
-    boolean isExact = !ofState && model.flag(Flag.FEED_IS_EXACT, 0, hasOld);
-    var coder = new SortedKeyCoder(model, 1, codeCount(id, order.length));
-    for (int i : order) {
-      coder.code(digests[i], Math.max(bits, coder.leastBits()));
-      if (isExact) {
-        model.signed(Field.FED_EPOCH, 0, keys.epochs().getLong(i) - watermark);
+  /** Forgets the keys of the last message. */
+  void beginMessage() {
+    inMessage.clear();
+  }
+
+  /** {@code now} is an epoch that both ends know, and that most keys are near. */
+  void write(int id, boolean ofState, Feed.Keys keys, int bits, long now) {
+    code(id, ofState, keys, bits, now);
+  }
+
+  Feed.Keys read(int id, boolean ofState, int bits, long now) {
+    return code(id, ofState, new Feed.Keys(0, new LongArrayList(), new LongArrayList()), bits, now);
+  }
+
+  /**
+   * An event that triggers rules is often fed too, and then its obligations need not repeat its
+   * key. Codes whether a key is among this message's, and which. Keys must come in ascending order.
+   *
+   * @param template its hint is the feed that its last such key was in
+   * @return the keys that have it, with their cursor on it, or null
+   */
+  @Nullable FedKeys codeReference(DictionaryCoder.Entry<Template> template, long high) {
+    if (inMessage.isEmpty()) {
+      return null;
+    }
+    FedKeys fed = model.reading() ? null : feedWith(high);
+    if (!model.flag(Flag.IS_FED, template.hint < 0 ? 0 : 1, fed != null)) {
+      template.hint = -1;
+      return null;
+    }
+    if (template.hint < 0
+        || !model.flag(Flag.SAME_FEED, 0, fed != null && fed.id == template.hint)) {
+      template.hint =
+          model.atMost(Field.FETCHED_FEED, 1, Integer.MAX_VALUE, fed == null ? 0 : fed.id);
+    }
+    for (FedKeys each : inMessage) {
+      if (each.id == template.hint) {
+        int step = model.reading() ? 0 : each.placeOf(high) - each.cursor;
+        each.cursor +=
+            model.atMost(
+                Field.FED_POSITION,
+                each.id % MessageModel.CONTEXTS,
+                each.digests.size() - 1 - each.cursor,
+                step);
+        return each;
       }
     }
+    throw new BadInput("In a message, a key refers to none");
   }
 
-  Feed.Keys read(int id, boolean ofState, int bits, long watermark) {
-    var keys = new Feed.Keys(codeRestart(0), new LongArrayList(), new LongArrayList());
-    boolean isExact = !ofState && model.flag(Flag.FEED_IS_EXACT, 0, false);
-    int count = codeCount(id, 0);
+  /** The one with the longest fingerprints. */
+  private @Nullable FedKeys feedWith(long high) {
+    FedKeys best = null;
+    for (FedKeys each : inMessage) {
+      best = (best == null || each.bits > best.bits) && each.placeOf(high) >= 0 ? each : best;
+    }
+    return best;
+  }
+
+  private Feed.Keys code(int id, boolean ofState, Feed.Keys given, int bits, long now) {
+    long restartsAt = codeRestart(given.restartsAt());
+    LongArrayList digests = given.digests();
+    int count = codeCount(id, digests.size());
+    if (count == 0) {
+      return new Feed.Keys(restartsAt, digests, given.epochs());
+    }
     var coder = new SortedKeyCoder(model, 1, count);
     for (int i = 0; i < count; i++) {
-      keys.digests().add(coder.code(0, Math.max(bits, coder.leastBits())));
-      if (!ofState) {
-        keys.epochs().add(isExact ? model.epoch(Field.FED_EPOCH, watermark, 0) : watermark);
+      long digest =
+          coder.code(model.reading() ? 0 : digests.getLong(i), Math.max(bits, coder.leastBits()));
+      if (model.reading()) {
+        digests.add(digest & -1L << (Long.SIZE - bits));
       }
     }
-    return keys;
+    if (!ofState) {
+      codeEpochs(given.epochs(), count, now);
+    }
+    inMessage.add(new FedKeys(id, digests, bits));
+    return new Feed.Keys(restartsAt, digests, given.epochs());
+  }
+
+  private void codeEpochs(LongArrayList epochs, int count, long now) {
+    long newest = -1;
+    long oldest = FOREVER;
+    for (int i = 0; i < epochs.size(); i++) {
+      newest = Math.max(newest, epochs.getLong(i));
+      oldest = Math.min(oldest, epochs.getLong(i));
+    }
+    newest = model.epoch(Field.FED_EPOCH, now, newest);
+    boolean differ = count > 1 && model.flag(Flag.EPOCHS_DIFFER, 0, oldest < newest);
+    for (int i = 0; i < count; i++) {
+      long age =
+          differ
+              ? model.number(Field.FED_EPOCH, 1, model.reading() ? 0 : newest - epochs.getLong(i))
+              : 0;
+      model.require(age <= newest && newest <= Epochs.MAX, "an epoch is out of range");
+      if (model.reading()) {
+        epochs.add(newest - age);
+      }
+    }
   }
 
   private int codeCount(int id, int count) {
@@ -93,7 +192,7 @@ final class FeedCodec {
 
   private Change code(Change given) {
     int id = small(given.id);
-    int bits = model.atMost(Field.KEY_BITS, 2, Integer.SIZE, given.bits);
+    int bits = model.atMost(Field.KEY_BITS, 2, Feed.LONGEST_FINGERPRINT, given.bits);
     Feed.Terms terms = given.terms;
     if (small(terms == null ? 0 : 1) == 0) {
       return new Change(id, null, bits);

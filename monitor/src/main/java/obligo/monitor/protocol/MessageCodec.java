@@ -14,6 +14,7 @@ final class MessageCodec {
   final AskCodec asks;
   final AnswerCodec answers;
   final FeedCodec feeds;
+  final FetchCodec fetches;
   final WatermarkCodec watermarks;
 
   /** {@code receiver} is the node at which the messages arrive, or null if that is a hub. */
@@ -21,9 +22,10 @@ final class MessageCodec {
     model = new MessageModel(singletons.length);
     var values = new ValueCodec(model, plans);
     var spelling = new TemplateCodec(model, plans);
-    asks = new AskCodec(model, values, spelling, plans.digests(), singletons, receiver);
-    answers = new AnswerCodec(model, values);
     feeds = new FeedCodec(model, spelling);
+    asks = new AskCodec(model, values, spelling, feeds, plans.digests(), singletons, receiver);
+    answers = new AnswerCodec(model, values);
+    fetches = new FetchCodec(model, values);
     watermarks = new WatermarkCodec(model);
   }
 

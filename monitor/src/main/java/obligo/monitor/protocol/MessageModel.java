@@ -55,6 +55,13 @@ final class MessageModel {
     WIDE_VALUE,
     FED_KEYS,
     FED_EPOCH,
+    FED_POSITION,
+    FETCHED_FEED,
+    FETCHES,
+    FIRST_FETCHED,
+    FETCH_STEP,
+    FETCHED_KEY,
+    FETCHED_FIELDS,
     WATERMARK,
     COVERED,
     EXCEPTIONS,
@@ -80,7 +87,12 @@ final class MessageModel {
     ANOTHER_MATCH,
     IS_CONSTANT,
     FEED_RESTARTS,
-    FEED_IS_EXACT
+    EPOCHS_DIFFER,
+    IS_FED,
+    SAME_FEED,
+    HAS_FETCHES,
+    IS_GONE,
+    HAS_SERVED
   }
 
   private final int nodes;

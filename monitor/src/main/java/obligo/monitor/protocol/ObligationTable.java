@@ -81,15 +81,15 @@ final class ObligationTable<T extends Obligation> {
   }
 
   /**
-   * The first epoch at which any obligation is due, or any such epoch that is not after {@code
-   * enough}. Those that are gone are removed on the way.
+   * The first epoch at which any obligation that counts is due, or any such epoch that is not after
+   * {@code enough}. Those that are gone are removed on the way.
    */
-  long earliestDue(long enough, Predicate<T> isGone) {
+  long earliestDue(long enough, Predicate<T> counts, Predicate<T> isGone) {
     long earliest = Long.MAX_VALUE;
     for (int at = head; at < size && earliest > enough; at++) {
       T each = items[at];
       if (each != null && !isGone.test(each)) {
-        earliest = Math.min(earliest, each.due());
+        earliest = counts.test(each) ? Math.min(earliest, each.due()) : earliest;
       } else {
         items[at] = null;
         head += at == head ? 1 : 0;

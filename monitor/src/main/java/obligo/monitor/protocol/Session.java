@@ -37,7 +37,7 @@ public final class Session {
     this.all = all;
     this.peer = peer;
     policy = all.policy();
-    asker = new Asker(this, policy, all.gaps(), all.fingerprintBits());
+    asker = new Asker(this, policy, all.gaps(), all.fingerprintBits(), all.spareBitsFor(peer));
     answerer = all.newAnswerer(this);
     out = all.newCodec(peer);
     in = all.newCodec(all.self());
@@ -124,13 +124,16 @@ public final class Session {
     out.codeOrigin(Field.ASK_AGE, Math.min(asker.originMs(), answerer.feedOriginMs()), policy);
     leases.clear();
     floor = Notices.NO_FLOOR;
-    int work = asker.write(out);
+    out.watermarks.code(answerer.served());
+    out.feeds.beginMessage();
+    int work = 0;
     boolean answers = answerer.hasAnythingOpen();
     if (out.model.flag(Flag.HAS_ANSWERS, 0, answers && answerer.mayWrite())) {
       work += answerer.write(out);
     } else if (answers) {
       sendBy(policy.nowMs() + policy.epochMs() / 4);
     }
+    work += asker.write(out);
     written++;
     all.countWork(work);
     return coder.finish();
@@ -141,6 +144,9 @@ public final class Session {
     Coder coder = Coder.reader(message);
     if (coder.raw(1, 0) == 1 && coder.raw(Integer.SIZE - 1, 0) > all.latestVersion()) {
       return false;
+    }
+    if (peerIsNode()) {
+      policy.heardFromNode();
     }
     in.model.begin(coder);
     heardConsumed += in.model.number(Field.CONSUMED, 0);
@@ -153,12 +159,15 @@ public final class Session {
     }
     all.noticed(peer, heardNotices);
     long askOriginMs = in.codeOrigin(Field.ASK_AGE, 0, policy);
-    policy.setOrigin(askOriginMs);
-    int work = answerer.read(in);
-    all.admitted(answerer);
+    asker.setServed(in.watermarks.code(asker.served()));
+    in.feeds.beginMessage();
+    int work = 0;
     if (in.model.flag(Flag.HAS_ANSWERS, 0, false)) {
       work += asker.read(in, heardConsumed, askOriginMs);
     }
+    policy.setOrigin(askOriginMs);
+    work += answerer.read(in);
+    all.admitted(answerer);
     coder.expectEnd();
     all.countWork(work);
     return true;

@@ -58,6 +58,9 @@ public final class Sessions {
   private final Transport transport;
   private final NodeSet[] singletons;
   private final @Nullable Session[] byPeer;
+  private final SpareBits spareAtNodes = new SpareBits();
+  private final SpareBits spareAtHubs = new SpareBits();
+
   private final List<Session> begun = new ArrayList<>();
   private long tidyAtMs = Long.MIN_VALUE;
   private long work;
@@ -159,6 +162,10 @@ public final class Sessions {
 
   int fingerprintBits() {
     return fingerprintBits;
+  }
+
+  SpareBits spareBitsFor(int peer) {
+    return isNode(peer) ? spareAtNodes : spareAtHubs;
   }
 
   int latestVersion() {

@@ -74,7 +74,7 @@ final class TemplateCodec {
       nodes[i] = nodes[i - 1] + 1 + model.atMost(Field.MEMBER_STEP, 0, model.nodes(), step);
       model.require(nodes[i] < model.nodes(), "a node is unknown");
     }
-    return given != null ? given : NodeSet.of(nodes);
+    return given != null ? given : plans.intern(NodeSet.of(nodes));
   }
 
   int version(int version) {

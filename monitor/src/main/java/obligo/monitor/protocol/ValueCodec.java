@@ -2,6 +2,7 @@ package obligo.monitor.protocol;
 
 import obligo.model.Field;
 import obligo.monitor.plan.Digests;
+import obligo.monitor.plan.Index;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,15 @@ final class ValueCodec {
     this.model = model;
     this.plans = plans;
     this.recent = new DictionaryCoder<>(model, MessageModel.Field.WIDE_VALUE, REMEMBERED);
+  }
+
+  /** Writes some {@linkplain Index#bit values} of the row at {@code at}, or reads into them. */
+  void codeRow(int version, Index index, long fields, long[] rows, int at) {
+    for (int position = 0; position < index.values().size(); position++) {
+      if ((fields & Index.bit(position)) != 0) {
+        code(version, index.values().get(position), rows, at + index.offset(position));
+      }
+    }
   }
 
   /** Writes the words at {@code at}, or reads into them. */

@@ -1,13 +1,17 @@
 package obligo.monitor.protocol;
 
 import static obligo.model.Epochs.FOREVER;
+import static obligo.monitor.obligation.ServedIndexes.NOT_SERVED;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.KeyDensity;
+import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.protocol.MessageModel.Field;
 import obligo.monitor.protocol.MessageModel.Flag;
@@ -21,6 +25,7 @@ final class WatermarkCodec {
   private final Map<Integer, Gaps> toldGaps = new HashMap<>();
   private Map<Integer, Gaps> lastGaps = Map.of();
   private long epoch = -1;
+  private ServedIndexes served = ServedIndexes.NONE;
   private KeyDensity density = KeyDensity.UNKNOWN;
 
   WatermarkCodec(MessageModel model) {
@@ -64,6 +69,41 @@ final class WatermarkCodec {
               model.atMost(Field.RARE, DENSITY, Long.SIZE, given.stateBits()));
     }
     return density;
+  }
+
+  /** Codes only the indexes that have changed. */
+  @SuppressWarnings("ReferenceEquality") // The object is replaced whenever it changes.
+  ServedIndexes code(ServedIndexes given) {
+    if (!model.flag(Flag.HAS_SERVED, 0, given != served)) {
+      return served;
+    }
+    int partitions = 1 + model.atMost(Field.RARE, DENSITY, Short.MAX_VALUE, given.partitions() - 1);
+    int partition = model.atMost(Field.RARE, DENSITY, partitions - 1, given.partition());
+    var bits = new Int2IntOpenHashMap(served.eventBits());
+    int[] changed =
+        model.reading()
+            ? new int[0]
+            : IntStream.concat(bits.keySet().intStream(), given.eventBits().keySet().intStream())
+                .filter(
+                    each ->
+                        bits.getOrDefault(each, NOT_SERVED)
+                            != given.eventBits().getOrDefault(each, NOT_SERVED))
+                .distinct()
+                .sorted()
+                .toArray();
+    for (int i = 0; model.flag(Flag.HAS_SERVED, 1, i < changed.length); i++) {
+      int signature = (int) model.raw(Integer.SIZE, model.reading() ? 0 : changed[i]);
+      int now =
+          model.atMost(
+                  Field.RARE,
+                  DENSITY,
+                  Long.SIZE,
+                  given.eventBits().getOrDefault(signature, NOT_SERVED) + 1)
+              - 1;
+      var _ = now == NOT_SERVED ? bits.remove(signature) : bits.put(signature, now);
+    }
+    served = model.reading() ? new ServedIndexes(partition, partitions, bits) : given;
+    return served;
   }
 
   /** Writes what the reader has not been told. */

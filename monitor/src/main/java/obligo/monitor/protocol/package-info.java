@@ -4,8 +4,9 @@
  * settler.
  *
  * <pre>
- * message = version consumed notices asks cancellations subscriptions
- *           [feeds answers check gaps density watermarks]
+ * message = version consumed notices served-indexes
+ *           [watermarks density gaps fed-keys fetched-events answers check]
+ *           asks cancellations subscriptions fetches
  * </pre>
  *
  * A whole message goes through one arithmetic coder, whose odds both ends learn as the session goes

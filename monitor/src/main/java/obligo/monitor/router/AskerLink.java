@@ -12,6 +12,7 @@ import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.KeyDensity;
 import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.protocol.Answerer;
 import obligo.monitor.protocol.Session;
@@ -79,6 +80,11 @@ final class AskerLink implements ObligationHandler {
   @Override
   public KeyDensity density() {
     return KeyDensity.UNKNOWN;
+  }
+
+  @Override
+  public ServedIndexes served() {
+    return router.served();
   }
 
   @Override

@@ -1,68 +1,118 @@
 package obligo.monitor.router;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
 /**
- * Fingerprints of up to 32 bits, each with a payload. Two match if the shorter begins the longer.
- * Entries are only added: an owner that wants some gone builds a new table.
+ * A multimap from the first bits of digests to a few words. Two keys match if the shorter begins
+ * the longer. Entries are numbered from 0, and only added: an owner that wants some gone builds a
+ * new table.
+ *
+ * <pre>
+ * entry = digest  bits:8 tag:24 next:32  word...
+ * </pre>
  */
 final class FingerprintTable {
   private static final int NONE = -1;
-  private static final int PAYLOAD_SHIFT = 6;
+  private static final int HEAD = 2;
+  private static final int BITS_SHIFT = 56;
+  private static final int TAG_MASK = 0xFF_FFFF;
 
-  /** For each entry: fingerprint:32 next:32, then payload:58 length:6. */
-  private long[] entries = new long[8];
-
-  private int[] buckets = {NONE, NONE};
-  private int bucketBits = 1;
-  private int shortest = Integer.SIZE;
+  private final int stride;
+  private long[] entries;
+  private int[] buckets;
+  private int bucketBits;
+  private int shortest = Integer.SIZE - 2;
   private int size;
+
+  /** Each entry will have so many words, and it has room for so many entries at first. */
+  FingerprintTable(int words, int capacity) {
+    stride = HEAD + words;
+    entries = new long[Math.max(2, capacity) * stride];
+    bucketBits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, capacity));
+    buckets = new int[1 << bucketBits];
+    Arrays.fill(buckets, NONE);
+  }
 
   int size() {
     return size;
   }
 
-  /** The fingerprint is the first {@code bits} of the digest. */
-  void add(long digest, int bits, long payload) {
-    if (2 * size == entries.length) {
+  /** Adds an entry whose key is the first {@code bits} of a digest, and returns its number. */
+  int add(long digest, int bits, int tag) {
+    if (stride * size == entries.length) {
       entries = Arrays.copyOf(entries, 2 * entries.length);
     }
-    entries[2 * size] = digest & -1L << Integer.SIZE;
-    entries[2 * size + 1] = payload << PAYLOAD_SHIFT | bits;
+    int entry = size++;
+    entries[stride * entry] = digest;
+    entries[stride * entry + 1] = (long) bits << BITS_SHIFT | (long) tag << Integer.SIZE;
     shortest = Math.min(shortest, bits);
-    size++;
     if (bucketBits > shortest || (size > buckets.length && bucketBits < shortest)) {
       bucketBits = Math.min(shortest, bucketBits + 2);
       buckets = new int[1 << bucketBits];
       Arrays.fill(buckets, NONE);
-      for (int entry = 0; entry < size; entry++) {
-        link(entry);
+      for (int each = 0; each < entry; each++) {
+        link(each);
       }
-    } else {
-      link(size - 1);
     }
+    link(entry);
+    return entry;
   }
 
-  /** Gives the payload of each entry that matches. */
-  void forEachMatch(long digest, int bits, LongConsumer visitor) {
+  /** Makes an entry's key longer. It must begin as it did. */
+  void lengthen(int entry, long digest, int bits) {
+    entries[stride * entry] = digest;
+    entries[stride * entry + 1] += (long) (bits - bits(entry)) << BITS_SHIFT;
+  }
+
+  long digest(int entry) {
+    return entries[stride * entry];
+  }
+
+  int bits(int entry) {
+    return (int) (entries[stride * entry + 1] >>> BITS_SHIFT);
+  }
+
+  int tag(int entry) {
+    return (int) (entries[stride * entry + 1] >>> Integer.SIZE) & TAG_MASK;
+  }
+
+  long word(int entry, int position) {
+    return entries[stride * entry + HEAD + position];
+  }
+
+  void setWord(int entry, int position, long value) {
+    entries[stride * entry + HEAD + position] = value;
+  }
+
+  /** Replaces the contents of a list with the entries that match, as far as 64 bits can tell. */
+  void find(long digest, int bits, IntArrayList found) {
+    found.clear();
     int spread = Math.max(0, bucketBits - bits);
-    int first = (int) (digest >>> (Long.SIZE - bucketBits)) >>> spread << spread;
+    int first = bucketOf(digest) >>> spread << spread;
     for (int bucket = first; bucket < first + (1 << spread); bucket++) {
-      for (int entry = buckets[bucket]; entry != NONE; entry = (int) entries[2 * entry]) {
-        long second = entries[2 * entry + 1];
-        int shared = Math.min(bits, (int) second & (1 << PAYLOAD_SHIFT) - 1);
-        if ((entries[2 * entry] ^ digest) >>> (Long.SIZE - shared) == 0) {
-          visitor.accept(second >>> PAYLOAD_SHIFT);
+      for (int entry = buckets[bucket]; entry != NONE; entry = (int) entries[stride * entry + 1]) {
+        int shared = Math.min(Long.SIZE, Math.min(bits, bits(entry)));
+        if ((digest(entry) ^ digest) >>> (Long.SIZE - shared) == 0) {
+          found.add(entry);
         }
       }
     }
   }
 
+  /** Reads the start of what a search will: see {@link obligo.model.Prefetch}. */
+  long prefetch(long digest) {
+    return entries[stride * Math.max(0, buckets[bucketOf(digest)])];
+  }
+
+  private int bucketOf(long digest) {
+    return (int) (digest >>> (Long.SIZE - bucketBits));
+  }
+
   private void link(int entry) {
-    int bucket = (int) (entries[2 * entry] >>> (Long.SIZE - bucketBits));
-    entries[2 * entry] =
-        (entries[2 * entry] & (-1L << Integer.SIZE)) | Integer.toUnsignedLong(buckets[bucket]);
+    int bucket = bucketOf(digest(entry));
+    int at = stride * entry + 1;
+    entries[at] = (entries[at] & (-1L << Integer.SIZE)) | Integer.toUnsignedLong(buckets[bucket]);
     buckets[bucket] = entry;
   }
 }

@@ -37,12 +37,14 @@ final class ForwardedObligation extends OutgoingObligation {
   /** Holds back any watermark that would cover the original for the first time. */
   void holdCoverage() {
     link.hold(
-        original.tick > link.publishedTick() ? original.tick : NodeLink.NO_TICK, due(), FOREVER);
+        original.tick > link.publishedTick() ? original.tick : WatermarkHold.NO_TICK,
+        due(),
+        FOREVER);
   }
 
   /** Holds the node's watermark where it is: up to there, the original has had all its matches. */
   void holdEpoch() {
-    link.hold(NodeLink.NO_TICK, due(), Math.max(link.watermark(), due() - 1));
+    link.hold(WatermarkHold.NO_TICK, due(), Math.max(link.watermark(), due() - 1));
   }
 
   /**
@@ -60,7 +62,11 @@ final class ForwardedObligation extends OutgoingObligation {
   @Override
   protected void onMatches(Matches matches) {
     hasMatched = true;
+    // The message's age is that of its most urgent answer, which need not be this one.
+    long originMs = link.policy().originMs();
+    link.policy().setOrigin(Math.max(originMs, original.originMs));
     original.asked.addMatches(matches);
+    link.policy().setOrigin(originMs);
   }
 
   @Override
@@ -83,7 +89,7 @@ final class ForwardedObligation extends OutgoingObligation {
   @Override
   public void onRepeated() {
     holdCoverage();
-    link.hold(NodeLink.NO_TICK, due(), Math.max(link.publishedEpoch(), due() - 1));
+    link.hold(WatermarkHold.NO_TICK, due(), Math.max(link.publishedEpoch(), due() - 1));
     if (countedAsDeferred) {
       link.awaitRepeated(this);
     }

@@ -15,6 +15,7 @@ import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Template;
 import obligo.monitor.protocol.Asker;
+import obligo.monitor.time.FlushPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,30 +23,6 @@ import org.jspecify.annotations.Nullable;
  * <b>ticks</b>, the messages that the router has had from all its askers together.
  */
 final class NodeLink {
-  /** In place of a tick, for a hold that lets any be covered. */
-  static final long NO_TICK = Long.MAX_VALUE;
-
-  /**
-   * Limits what is claimed of the node until it has answered for one message. What was queued for
-   * that message on account of one tick shares a hold.
-   */
-  private static final class Hold {
-    long message;
-
-    /** A watermark of {@link #due} or later must not cover this tick or a later one. */
-    final long tick;
-
-    long due = FOREVER;
-
-    /** No watermark may go beyond this epoch. */
-    long cap = FOREVER;
-
-    Hold(long message, long tick) {
-      this.message = message;
-      this.tick = tick;
-    }
-  }
-
   /**
    * Is answered once the node has read it, and has reached the highest watermark that it has sent.
    */
@@ -69,7 +46,8 @@ final class NodeLink {
   private final int node;
   private final NodeSet alone;
   private final Asker asker;
-  private final List<Hold> holds = new ArrayList<>();
+  private final FlushPolicy policy;
+  private final List<WatermarkHold> holds = new ArrayList<>();
 
   /** Forwards that were deferred, and have been asked again. */
   private final List<ForwardedObligation> repeated = new ArrayList<>();
@@ -81,8 +59,10 @@ final class NodeLink {
   private @Nullable WatermarkRequest catchingUp;
 
   private @Nullable WatermarkRequest reminder;
-  private @Nullable Hold oldestAtReview;
+  private @Nullable WatermarkHold oldestAtReview;
   private final Set<Subscription> feeds = new LinkedHashSet<>();
+  private final Fetches fetches;
+  private int feedsBegun;
   private long watermark = -1;
   private long watermarkOriginMs;
 
@@ -95,7 +75,15 @@ final class NodeLink {
   /** The highest watermark that has been published and that the node had really reached. */
   private long publishedEpoch = -1;
 
-  NodeLink(int node, NodeSet alone, Asker asker) {
+  NodeLink(
+      int node,
+      NodeSet alone,
+      Asker asker,
+      FlushPolicy policy,
+      KnownDigests known,
+      boolean alwaysGuesses) {
+    this.policy = policy;
+    fetches = new Fetches(this, known, alwaysGuesses);
     this.node = node;
     this.alone = alone;
     this.asker = asker;
@@ -111,6 +99,19 @@ final class NodeLink {
 
   Asker asker() {
     return asker;
+  }
+
+  FlushPolicy policy() {
+    return policy;
+  }
+
+  Fetches fetches() {
+    return fetches;
+  }
+
+  /** A number for a new feed. */
+  int nextFeed() {
+    return feedsBegun++;
   }
 
   /** The highest that the node has sent, before the message that is being read. */
@@ -135,16 +136,15 @@ final class NodeLink {
 
   /**
    * Holds back watermarks until the node has answered for all that is queued for it. See {@link
-   * Hold}.
+   * WatermarkHold}.
    */
   void hold(long tick, long due, long cap) {
-    Hold last = holds.isEmpty() ? null : holds.getLast();
+    WatermarkHold last = holds.isEmpty() ? null : holds.getLast();
     if (last == null || last.message != asker.nextMessage() || last.tick != tick) {
-      last = new Hold(asker.nextMessage(), tick);
+      last = new WatermarkHold(asker.nextMessage(), tick);
       holds.add(last);
     }
-    last.due = Math.min(last.due, due);
-    last.cap = Math.min(last.cap, cap);
+    last.add(tick, due, cap);
   }
 
   /** Whether the node has restarted, and may be behind what was published of it. */
@@ -160,19 +160,19 @@ final class NodeLink {
     if (feeds.add(feed)) {
       hold(tick, -FOREVER, FOREVER);
     }
-    asker.subscribe(feed);
+    asker.subscriber().subscribe(feed);
   }
 
   void unsubscribe(Subscription feed) {
     feeds.remove(feed);
-    asker.unsubscribe(feed);
+    asker.subscriber().unsubscribe(feed);
   }
 
   /** The node's message has been read. */
   void advance() {
     Watermarks told = asker.watermarks();
     catchingUp = catchingUp == null || catchingUp.finishIfAnswered() ? null : catchingUp;
-    for (Hold each : holds) {
+    for (WatermarkHold each : holds) {
       earliestDue = each.message <= told.messages() ? Math.min(earliestDue, each.due) : earliestDue;
     }
     holds.removeIf(each -> each.message <= told.messages());
@@ -189,7 +189,8 @@ final class NodeLink {
   /** The session has started afresh, and the open forwards have been asked again. */
   void restarted() {
     holds.forEach(each -> each.message = asker.nextMessage());
-    feeds.forEach(asker::subscribe);
+    fetches.restarted();
+    feeds.forEach(asker.subscriber()::subscribe);
     if (watermark >= 0 && catchingUp == null) {
       catchingUp = new WatermarkRequest();
       asker.ask(catchingUp);
@@ -201,8 +202,9 @@ final class NodeLink {
    * has no reason to answer a message from which they were left out, though a hold waits for that.
    */
   void review() {
+    fetches.review(RendezvousPlanner.WINDOW_EPOCHS);
     earliestDueMayRise = true;
-    Hold oldest = holds.isEmpty() ? null : holds.getFirst();
+    WatermarkHold oldest = holds.isEmpty() ? null : holds.getFirst();
     if (oldest != null
         && oldest.equals(oldestAtReview)
         && (reminder == null || reminder.finishIfAnswered())) {
@@ -222,12 +224,12 @@ final class NodeLink {
     long highest = watermark;
     if (feeds.isEmpty() && catchingUp == null && watermark < FOREVER) {
       if (earliestDueMayRise && earliestDue <= enough && watermark < enough) {
-        earliestDue = asker.earliestDue();
+        earliestDue = asker.earliestDue(watermark + 1);
         earliestDueMayRise = false;
       }
       highest = Math.clamp(earliestDue - 1, watermark, FOREVER);
     }
-    for (Hold each : holds) {
+    for (WatermarkHold each : allHolds()) {
       highest = Math.min(highest, each.cap);
       if (each.tick <= publishedTick) {
         highest = Math.min(highest, Math.max(publishedEpoch, each.due - 1));
@@ -252,7 +254,7 @@ final class NodeLink {
   /** The last tick that a watermark of this epoch may cover. */
   long highestTick(long epoch, long now) {
     long highest = catchingUp == null ? now : publishedTick;
-    for (Hold each : holds) {
+    for (WatermarkHold each : allHolds()) {
       highest = each.due <= epoch ? Math.min(highest, each.tick - 1) : highest;
     }
     return Math.max(highest, publishedTick);
@@ -261,5 +263,11 @@ final class NodeLink {
   void published(long epoch, long tick) {
     publishedEpoch = Math.max(publishedEpoch, Math.min(epoch, watermark));
     publishedTick = tick;
+  }
+
+  private List<WatermarkHold> allHolds() {
+    List<WatermarkHold> all = new ArrayList<>(holds);
+    fetches.forEachHold(all::add);
+    return all;
   }
 }

@@ -1,142 +1,63 @@
 package obligo.monitor.router;
 
-import static obligo.model.Epochs.plus;
-
-import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import obligo.model.Epochs;
+import obligo.model.Prefetch;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.IncomingObligation;
-import obligo.monitor.obligation.Subscription;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Selector;
+import obligo.monitor.plan.Template;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where one partition of the keys of one index meet. The members feed it short fingerprints of
- * their keys, and it passes an obligation on only to those whose fingerprints fit, now or later. A
- * false fit costs a needless ask and nothing else, since the member's own answer is what counts.
+ * Where one partition of the keys of one index meet. The members feed it short fingerprints, and it
+ * joins them with the obligations that it is asked, whichever comes first.
+ *
+ * <p>A fingerprint that does not fit proves that there is no match. One that fits proves nothing,
+ * so the rendezvous fetches the event's whole key, and then answers by itself. An obligation that
+ * reads a state is instead forwarded to each member that fits.
  */
 final class Rendezvous {
-  /** The feed of one member. */
-  private final class Member implements Subscription {
-    private final NodeLink link;
+  /** What a new obligation finds here. */
+  static final class Findings {
+    /** The members that must answer for themselves, perhaps more than once. */
+    final IntArrayList toAsk = new IntArrayList();
 
-    /** Its keys are all here from this epoch on. */
-    private long first;
-
-    /** The epoch after the last one that it has fed. */
-    private long next;
-
-    /** Whether it has fed anything since its session began. */
-    private boolean isEstablished;
-
-    Member(NodeLink link, long first) {
-      this.link = link;
-      this.first = first;
-      this.next = first;
-    }
-
-    @Override
-    public Feed.Terms terms() {
-      return new Feed.Terms(
-          terms.version(), terms.index(), terms.partition(), terms.partitions(), next);
-    }
-
-    @Override
-    public int bits() {
-      return bits;
-    }
-
-    @Override
-    public void accept(Feed.Keys keys, int length, long watermark) {
-      if (isClosed) {
-        return;
-      }
-      if (keys.restartsAt() != Feed.Keys.CONTINUES) {
-        restartAt(keys.restartsAt());
-      }
-      boolean ofState = terms.index().ofState();
-      for (int i = 0; i < keys.digests().size(); i++) {
-        long digest = keys.digests().getLong(i) & -1L << (Long.SIZE - length);
-        long epoch = ofState ? -1 : keys.epochs().getLong(i);
-        fed.add(link.node(), digest, length, epoch);
-        waitingByKey.forEachMatch(
-            digest,
-            length,
-            place -> {
-              RoutedObligation routed = waiting.get((int) place);
-              IncomingObligation asked = routed.asked;
-              if (ofState
-                  ? asked.last() >= next
-                  : epoch >= asked.from()
-                      && Math.max(next, epoch - Feed.Keys.EPOCH_SLACK) <= asked.last()) {
-                forward(routed);
-              }
-            });
-      }
-      long through = Math.min(watermark, Epochs.MAX);
-      // A state's first keys are all that it has, and say nothing of how fast more will come.
-      if (isEstablished || !ofState) {
-        keysFed += keys.digests().size();
-        epochsFed += Math.clamp(through + 1 - Math.max(next, first), 0, LONG_WAIT_EPOCHS);
-      }
-      next = Math.max(next, through + 1);
-      isEstablished = true;
-    }
-
-    private void restartAt(long epoch) {
-      fed.restart(link.node());
-      if (epoch > next) {
-        waiting.stream().filter(each -> each.asked.from() < epoch).forEach(this::forward);
-      }
-      first = Math.max(first, epoch);
-      latestFirst = Math.max(latestFirst, first);
-    }
-
-    /** The obligation has waited here, so the router may already have said that it has no match. */
-    private void forward(RoutedObligation routed) {
-      if (routed.mayGoTo(link.node())) {
-        ForwardedObligation forward = link.forward(routed, resumePoint(routed));
-        forward.holdEpoch();
-        // A feed that began while its node was catching up is behind the node's old watermark.
-        if (!isEstablished || isClosed || next <= link.watermark()) {
-          forward.holdCoverage();
-        }
-      }
-    }
-
-    /** An obligation that has waited for long asks only about what the feed has not ruled out. */
-    private long resumePoint(RoutedObligation routed) {
-      boolean isOld = routed.asked.from() < next - LONG_WAIT_EPOCHS;
-      return isOld && routed.tick <= link.publishedTick()
-          ? Math.min(next, link.watermark() + 1)
-          : 0;
-    }
+    final List<Candidate> candidates = new ArrayList<>();
   }
 
-  private static final long LONG_WAIT_EPOCHS = 256;
+  /** What it was fed in some epochs, and how many of those keys it fetched. */
+  record Usage(double keysAnEpoch, double fetchedShare) {}
 
   private final Feed.Terms terms;
   private final IntFunction<NodeLink> links;
-  private final FedKeys fed;
-  private final Int2ObjectSortedMap<Member> members = new Int2ObjectRBTreeMap<>();
+  private final FedEvents events;
+  private final FedStateKeys stateKeys = new FedStateKeys();
+  private final WaitingObligations waiting = new WaitingObligations();
+  private final Int2ObjectMap<Member> members = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<NodeSet> groups = new HashSet<>();
-  private List<RoutedObligation> waiting = new ArrayList<>();
-  private FingerprintTable waitingByKey = new FingerprintTable();
-  private int sweepAt;
+  private final IntArrayList found = new IntArrayList();
+  private final IntArrayList fittingPlaces = new IntArrayList();
+  private final List<FedEvent> fittingEvents = new ArrayList<>();
+
+  /** The length of the fingerprints of a new member. */
   private int bits;
+
   private long firstHeld;
 
   /** No member's feed begins after this. */
   private long latestFirst;
 
   private long keysFed;
+  private long keysFetched;
 
   /** Summed over the members. */
   private long epochsFed;
@@ -148,93 +69,205 @@ final class Rendezvous {
     this.terms = terms;
     this.bits = bits;
     this.links = links;
-    this.fed = FedKeys.of(terms.index());
+    this.events = new FedEvents(terms.index().lookBack());
     this.firstHeld = terms.from();
     this.latestFirst = terms.from();
   }
 
-  /** How many keys an epoch it has been fed since the last call, or -1 if that is not yet known. */
-  double takeFeedRate() {
-    if (epochsFed < members.size()) {
-      return -1;
-    }
-    double rate = (double) keysFed * members.size() / epochsFed;
-    keysFed = 0;
-    epochsFed = 0;
-    return rate;
+  Feed.Terms terms() {
+    return terms;
   }
 
-  /** Passes a new obligation on to the members that may have its key, and keeps it for the rest. */
-  void admit(RoutedObligation routed, Selector selector, IntConsumer forward) {
+  /** Gives the feeds at least so many bits, or {@code forGuessing} as many as a guess needs. */
+  void reviseBits(double least, boolean forGuessing) {
+    bits = (int) Math.round(least);
+    for (Member member : members.values()) {
+      member.wantBits(Math.max(least, forGuessing ? member.link().fetches().guessingBits() : 0));
+    }
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Since the last call, or null if too little has been fed to tell. */
+  @Nullable Usage takeUsage() {
+    if (epochsFed < Math.max(1, members.size())) {
+      return null;
+    }
+    var usage =
+        new Usage((double) keysFed * members.size() / epochsFed, keysFetched / (1.0 + keysFed));
+    keysFed = 0;
+    keysFetched = 0;
+    epochsFed = 0;
+    return usage;
+  }
+
+  /**
+   * Searches what has been fed for one selector of a new obligation, and keeps that for the rest.
+   */
+  void admit(RoutedObligation routed, int slot, Findings findings) {
     IncomingObligation asked = routed.asked;
-    if (groups.add(asked.nodes())) {
-      asked.nodes().stream()
+    Selector selector = asked.template().selector(slot);
+    NodeSet nodes = asked.nodes();
+    if (groups.add(nodes)) {
+      nodes.stream()
           .filter(node -> !members.containsKey(node))
           .forEach(node -> join(node, routed.tick));
     }
     long from = asked.first(selector);
     if (from < Math.max(firstHeld, latestFirst)) {
-      asked.nodes().stream()
-          .filter(node -> from < Math.max(firstHeld, members.get(node).first))
-          .forEach(forward);
+      nodes.stream()
+          .filter(node -> from < Math.max(firstHeld, members.get(node).first()))
+          .forEach(findings.toAsk::add);
     }
-    fed.forEachNode(
-        asked.keyHigh(), from, plus(asked.last(selector), Feed.Keys.EPOCH_SLACK), forward);
-    if (waiting.size() >= sweepAt) {
-      sweep();
+    if (terms.index().ofState()) {
+      stateKeys.forEachNode(asked.keyHigh(), findings.toAsk::add);
+    } else {
+      events.forEachFit(
+          asked.keyHigh(),
+          asked.keyBits(),
+          from,
+          asked.last(selector),
+          event -> {
+            if (nodes.contains(event.node())) {
+              note(
+                  new Candidate(
+                      routed, slot, members.get(event.node()), event, false, routed.originMs),
+                  findings);
+            }
+          });
     }
-    waitingByKey.add(asked.keyHigh(), Integer.SIZE, waiting.size());
-    waiting.add(routed);
+    if (waiting.hasGrown()) {
+      var next = members.values().stream().mapToLong(Member::next).summaryStatistics();
+      waiting.sweep(next.getMin(), next.getMax());
+    }
+    waiting.add(routed, slot);
   }
 
-  void setBits(int length) {
-    bits = length;
-    members.values().forEach(member -> member.link.asker().subscribe(member));
+  /** Reads the start of what admitting an obligation will: see {@link Prefetch}. */
+  long prefetch(long digest, boolean looksBack) {
+    return waiting.prefetch(digest) + events.prefetch(digest, looksBack ? 3 : 1);
   }
 
-  int bits() {
-    return bits;
+  /** Takes the fingerprints of some events, whose numbers begin with {@code first}. */
+  void addEvents(Member member, Feed.Keys keys, int length, long first) {
+    LongArrayList digests = keys.digests();
+    for (int start = 0; start < digests.size(); start += Prefetch.BUNCH) {
+      int end = Math.min(digests.size(), start + Prefetch.BUNCH);
+      long read = 0;
+      for (int i = start; i < end; i++) {
+        read += prefetch(digests.getLong(i), false);
+      }
+      for (int i = start; i < end; i++) {
+        long epoch = keys.epochs().getLong(i);
+        FedEvent event = events.add(member.node(), digests.getLong(i), length, epoch, first + i);
+        waiting.find(digests.getLong(i), length, found);
+        for (int fit = 0; fit < found.size(); fit++) {
+          if (epoch <= waiting.last(found.getInt(fit))) {
+            fittingPlaces.add(found.getInt(fit));
+            fittingEvents.add(event);
+          }
+        }
+      }
+      for (int i = 0; i < fittingPlaces.size(); i++) {
+        read += waiting.get(fittingPlaces.getInt(i)).asked.prefetch();
+      }
+      Prefetch.keep(read);
+      for (int i = 0; i < fittingPlaces.size(); i++) {
+        offer(member, fittingEvents.get(i), fittingPlaces.getInt(i));
+      }
+      fittingPlaces.clear();
+      fittingEvents.clear();
+    }
+  }
+
+  void addStateKey(Member member, long digest, int length) {
+    stateKeys.add(member.node(), digest, length);
+    waiting.find(digest, length, found);
+    for (int i = 0; i < found.size(); i++) {
+      RoutedObligation routed = waiting.get(found.getInt(i));
+      if (waiting.last(found.getInt(i)) >= member.next() && routed.mayGoTo(member.node())) {
+        member.forwardWaiting(routed);
+      }
+    }
+  }
+
+  /** A member's feed goes on from this epoch, and leaves out any that it has yet to send before. */
+  void restartFeed(Member member, long epoch) {
+    stateKeys.restart(member.node());
+    latestFirst = Math.max(latestFirst, epoch);
+    for (int place = 0; epoch > member.next() && place < waiting.size(); place++) {
+      RoutedObligation routed = waiting.get(place);
+      if (waiting.last(place) >= member.next()
+          && routed.asked.from() < epoch
+          && routed.mayGoTo(member.node())) {
+        routed.askAgain();
+      }
+    }
+  }
+
+  void countFed(int keys, long epochs) {
+    keysFed += keys;
+    epochsFed += epochs;
+  }
+
+  void countFetchedKey() {
+    keysFetched++;
   }
 
   void restarted(int node) {
     Member member = members.get(node);
     if (member != null) {
-      member.isEstablished = false;
+      member.restarted();
     }
   }
 
   void forgetBefore(long epoch) {
-    firstHeld = Math.max(firstHeld, fed.forgetBefore(epoch));
+    firstHeld = Math.max(firstHeld, events.forgetBefore(epoch));
   }
 
-  /** Ends the feeds. What waited for them is asked of every member. */
+  /** Ends the feeds. What waited for them must be asked again. */
   void close() {
     isClosed = true;
-    for (RoutedObligation routed : waiting) {
-      routed.asked.nodes().stream()
-          .mapToObj(members::get)
-          .filter(member -> routed.asked.last() >= member.next)
-          .forEach(member -> member.forward(routed));
+    long slowest = members.values().stream().mapToLong(Member::next).min().orElse(0);
+    for (int place = 0; place < waiting.size(); place++) {
+      if (waiting.last(place) >= slowest) {
+        waiting.get(place).askAgain();
+      }
     }
-    members.values().forEach(member -> member.link.unsubscribe(member));
+    members.values().forEach(member -> member.link().unsubscribe(member));
+  }
+
+  private void offer(Member member, FedEvent event, int place) {
+    RoutedObligation routed = waiting.get(place);
+    Template template = routed.asked.template();
+    int slot = waiting.slot(place);
+    if (!routed.mayGoTo(member.node())
+        || event.epoch() < routed.asked.first(template.selector(slot))) {
+      return;
+    }
+    if (template.readsState()) {
+      member.forwardWaiting(routed);
+    } else {
+      long originMs = member.link().policy().originMs();
+      member.link().fetches().decide(new Candidate(routed, slot, member, event, true, originMs));
+    }
+  }
+
+  private static void note(Candidate candidate, Findings findings) {
+    boolean canDecide = candidate.isComplete() || candidate.member().canFetch(candidate.number());
+    if (canDecide && !candidate.routed().asked.template().readsState()) {
+      findings.candidates.add(candidate);
+    } else {
+      findings.toAsk.add(candidate.member().node());
+    }
   }
 
   private void join(int node, long tick) {
-    var member = new Member(links.apply(node), firstHeld);
+    NodeLink link = links.apply(node);
+    var member = new Member(this, link, link.nextFeed(), firstHeld, bits);
     members.put(node, member);
-    member.link.subscribe(member, tick);
-  }
-
-  private void sweep() {
-    List<RoutedObligation> open = new ArrayList<>();
-    waitingByKey = new FingerprintTable();
-    for (RoutedObligation each : waiting) {
-      if (!each.asked.isOver()) {
-        waitingByKey.add(each.asked.keyHigh(), Integer.SIZE, open.size());
-        open.add(each);
-      }
-    }
-    waiting = open;
-    sweepAt = 2 * open.size() + 64;
+    link.subscribe(member, tick);
   }
 }

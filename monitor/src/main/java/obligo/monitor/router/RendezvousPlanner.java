@@ -1,6 +1,7 @@
 package obligo.monitor.router;
 
 import static obligo.model.Epochs.FOREVER;
+import static obligo.monitor.router.KnownDigests.log2;
 
 import java.util.BitSet;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.function.IntFunction;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.NodeSet;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,13 @@ final class RendezvousPlanner {
   static final int WINDOW_EPOCHS = 10;
 
   // About what each costs, in bytes.
-  private static final double ASK = 3.3;
+  private static final double ASKING_A_MEMBER = 3.3;
   private static final double FED_KEY = 2.2;
 
-  /** Until a feed has been tried, each member is taken to have this many keys in an epoch. */
+  /** What an obligation about one node saves if it meets a feed, instead of being relayed. */
+  private static final double RELAYING = 6;
+
+  /** Until a feed has been tried, each member of a group is taken to have so many keys an epoch. */
   private static final double GUESSED_KEYS = 1;
 
   /** A plan is given up only if it costs this many times the other, in several windows running. */
@@ -33,88 +38,132 @@ final class RendezvousPlanner {
 
   private static final int WINDOWS_TO_CLOSE = 12;
 
-  /** With this many bits to spare, a fed key causes as many bytes of needless asks as it saves. */
-  private static final int SPARE_BITS = 5;
+  /**
+   * With this many bits to spare, a fed key causes as many bytes of needless fetches as it saves.
+   */
+  private static final int SPARE_BITS = 6;
 
-  private static final int FIRST_BITS = 22;
+  /** If more of its keys are fetched, a feed sends enough bits for the router to guess the rest. */
+  private static final double GUESSING_PAYS_FROM = 0.2;
+
+  private static final int FIRST_BITS = 24;
   private static final int STATE_BITS = 26;
+  private static final int FIRST_EVENT_BITS = 13;
 
   /** Obligations of other owners may be about epochs this much earlier than any seen so far. */
   private static final int MARGIN_EPOCHS = 8;
 
   private static final long LONGEST_COUNTED_WINDOW = 256;
 
+  private Feed.Terms terms;
   private final Index index;
-  private final int partition;
-  private final int partitions;
   private final Tuning tuning;
   private final IntFunction<NodeLink> links;
   private final Set<NodeSet> groups = new HashSet<>();
   private final BitSet members = new BitSet();
   private @Nullable Rendezvous rendezvous;
   private double measuredKeys = -1;
-  private long asksBefore;
+  private int eventBits = FIRST_EVENT_BITS;
+  private double savedBefore;
+  private boolean wantsWholeKeys;
   private int windowsOpen;
   private int windowsWasted;
 
-  // In this window.
-  private long asks;
+  // In this window: the bytes that a rendezvous saves or would save, and what is asked.
+  private double savedAtGroups;
+  private double savedAtNodes;
+  private long obligations;
+  private long newKeys;
   private long epochsAsked;
   private long firstAsked = FOREVER;
 
-  RendezvousPlanner(
-      Index index, int partition, int partitions, Tuning tuning, IntFunction<NodeLink> links) {
-    this.index = index;
-    this.partition = partition;
-    this.partitions = partitions;
+  /** {@code terms} name the index and the partition. */
+  RendezvousPlanner(Feed.Terms terms, Tuning tuning, IntFunction<NodeLink> links) {
+    this.terms = terms;
+    this.index = terms.index();
     this.tuning = tuning;
     this.links = links;
   }
 
-  /** Counts an obligation, and returns the rendezvous that it should use, if any. */
+  Index index() {
+    return index;
+  }
+
+  /** The events an epoch of an open rendezvous, as {@link ServedIndexes} gives them. */
+  int servedBits() {
+    return rendezvous == null || index.ofState() || wantsWholeKeys
+        ? ServedIndexes.NOT_SERVED
+        : eventBits;
+  }
+
+  long prefetch(long digest, boolean looksBack) {
+    return rendezvous == null ? 0 : rendezvous.prefetch(digest, looksBack);
+  }
+
+  /** Counts obligations whose keys the router had not seen. */
+  void countNewKeys(int count) {
+    newKeys += count;
+  }
+
+  /** Counts an obligation, and returns the rendezvous that it could use, if any. */
   @Nullable Rendezvous planFor(IncomingObligation asked) {
-    asks += asked.nodes().size();
-    epochsAsked +=
-        Math.min(LONGEST_COUNTED_WINDOW, asked.last() - asked.from() + 1 + Feed.Keys.EPOCH_SLACK);
+    int nodes = asked.nodes().size();
+    obligations++;
+    savedAtGroups += nodes > 1 ? nodes * ASKING_A_MEMBER : 0;
+    savedAtNodes += nodes > 1 ? 0 : RELAYING;
+    epochsAsked += Math.min(LONGEST_COUNTED_WINDOW, asked.last() - asked.from() + 1);
     if (rendezvous == null) {
-      if (groups.add(asked.nodes())) {
+      if (asked.template().version() > terms.version()) {
+        terms =
+            new Feed.Terms(
+                asked.template().version(), index, terms.partition(), terms.partitions(), 0);
+      }
+      if (nodes == 1) {
+        members.set(asked.nodes().get(0));
+      } else if (groups.add(asked.nodes())) {
         asked.nodes().stream().forEach(members::set);
       }
       firstAsked = Math.min(firstAsked, Math.min(asked.from(), asked.anchor() - index.lookBack()));
-      if (paysToOpen()) {
-        long from = Math.max(0, firstAsked - MARGIN_EPOCHS);
-        var terms = new Feed.Terms(asked.template().version(), index, partition, partitions, from);
-        rendezvous = new Rendezvous(terms, firstBits(), links);
-        windowsOpen = 0;
-        windowsWasted = 0;
+      if (tuning.rendezvous() == Tuning.Choice.ALWAYS
+          || savedAtGroups > feedBytes(GUESSED_KEYS * WINDOW_EPOCHS * members.cardinality())) {
+        open();
       }
     }
     return rendezvous;
   }
 
-  /** Ends a window. {@code epoch} is the one that most nodes have reached. */
-  void review(long epoch) {
+  /**
+   * Ends a window.
+   *
+   * @param epoch the one that most nodes have reached
+   * @param servesNodes whether obligations about single nodes may come to it
+   */
+  void review(long epoch, boolean servesNodes) {
+    savedAtNodes = servesNodes ? savedAtNodes : 0;
     Rendezvous open = rendezvous;
-    if (open != null) {
-      double rate = open.takeFeedRate();
-      if (rate >= 0) {
-        measuredKeys = rate * WINDOW_EPOCHS;
-        double waste = feedBytes() / Math.max(1, Math.max(asks, asksBefore) * ASK);
-        // The first guess may have been far out, but later a lull must last before it counts.
-        windowsWasted =
-            waste <= MARGIN ? 0 : windowsWasted + (windowsOpen < 2 ? WINDOWS_TO_CLOSE : 1);
-        windowsOpen++;
+    double saved = savedAtGroups + savedAtNodes;
+    if (open == null) {
+      if (savedAtNodes > 0 && saved > MARGIN * feedBytes(mostKeys())) {
+        firstAsked = epoch < FOREVER ? Math.max(firstAsked, epoch - index.lookBack()) : firstAsked;
+        open();
       }
+    } else {
+      Rendezvous.Usage usage = open.takeUsage();
+      if (usage != null) {
+        measure(usage, Math.max(saved, savedBefore));
+        adjustBits(open, usage.fetchedShare() >= GUESSING_PAYS_FROM);
+      }
+      open.forgetBefore(epoch < FOREVER ? epoch - index.lookBack() - tuning.historyEpochs() : 0);
       if (windowsWasted >= WINDOWS_TO_CLOSE && tuning.rendezvous() != Tuning.Choice.ALWAYS) {
         open.close();
         rendezvous = null;
-      } else {
-        open.forgetBefore(epoch < FOREVER ? epoch - index.lookBack() - tuning.historyEpochs() : 0);
-        adjustBits(open);
       }
     }
-    asksBefore = asks;
-    asks = 0;
+    savedBefore = saved;
+    savedAtGroups = 0;
+    savedAtNodes = 0;
+    obligations = 0;
+    newKeys = 0;
     epochsAsked = 0;
     firstAsked = FOREVER;
   }
@@ -125,34 +174,51 @@ final class RendezvousPlanner {
     }
   }
 
-  private boolean paysToOpen() {
-    return switch (tuning.rendezvous()) {
-      case NEVER -> false;
-      case WHEN_CHEAPER -> asks * ASK > feedBytes();
-      case ALWAYS -> true;
-    };
+  private void open() {
+    if (tuning.rendezvous() != Tuning.Choice.NEVER) {
+      int bits =
+          tuning.fingerprintBits() > 0
+              ? Math.min(tuning.fingerprintBits(), Feed.LONGEST_FINGERPRINT)
+              : index.ofState() ? STATE_BITS : FIRST_BITS;
+      rendezvous =
+          new Rendezvous(terms.startingAt(Math.max(0, firstAsked - MARGIN_EPOCHS)), bits, links);
+      windowsOpen = 0;
+      windowsWasted = 0;
+    }
+  }
+
+  private void measure(Rendezvous.Usage usage, double saved) {
+    measuredKeys = usage.keysAnEpoch() * WINDOW_EPOCHS;
+    double exactBits = log2(Math.max(1, usage.keysAnEpoch()));
+    eventBits = Math.abs(exactBits - eventBits) < 0.8 ? eventBits : (int) Math.round(exactBits);
+    // Every event that a new key meets at once must spell that key out, unless the obligation has.
+    double spelled = measuredKeys * usage.fetchedShare() * newKeys / Math.max(1, obligations);
+    wantsWholeKeys = spelled > obligations * (wantsWholeKeys ? 1 : MARGIN);
+    // The first guess may have been far out, but later a lull must last before it counts.
+    int weight = windowsOpen++ < 2 ? WINDOWS_TO_CLOSE : 1;
+    windowsWasted = feedBytes(0) <= MARGIN * Math.max(1, saved) ? 0 : windowsWasted + weight;
   }
 
   /** What the feeds cost in a window. Even a member with no keys must keep sending watermarks. */
-  private double feedBytes() {
-    double guessed = GUESSED_KEYS * WINDOW_EPOCHS * members.cardinality();
-    return FED_KEY * (measuredKeys < 0 ? guessed : guessed / 4 + measuredKeys);
+  private double feedBytes(double guessedKeys) {
+    double watermarks = WINDOW_EPOCHS * members.cardinality() / 4.0;
+    return FED_KEY * (measuredKeys < 0 ? guessedKeys : watermarks + measuredKeys);
   }
 
-  private int firstBits() {
-    return tuning.fingerprintBits() > 0
-        ? Math.min(tuning.fingerprintBits(), Integer.SIZE)
-        : index.ofState() ? STATE_BITS : FIRST_BITS;
+  /** The keys of a window, if this were the busiest index of every member. */
+  private double mostKeys() {
+    double anEpoch =
+        members.stream()
+            .mapToDouble(node -> Math.scalb(1.0, links.apply(node).asker().density().eventBits()))
+            .sum();
+    return WINDOW_EPOCHS * anEpoch / terms.partitions();
   }
 
   /** A fed key must be told apart from all the obligations whose windows hold its epoch. */
-  private void adjustBits(Rendezvous open) {
-    if (!index.ofState() && tuning.fingerprintBits() <= 0 && epochsAsked > 0 && windowsOpen > 1) {
+  private void adjustBits(Rendezvous open, boolean forGuessing) {
+    if (!index.ofState() && tuning.fingerprintBits() <= 0 && epochsAsked > 0) {
       double rivals = Math.max(1, epochsAsked / (double) WINDOW_EPOCHS);
-      double wanted = Math.min(Integer.SIZE, Math.log(rivals) / Math.log(2) + SPARE_BITS);
-      if (Math.abs(wanted - open.bits()) >= 1) {
-        open.setBits((int) Math.round(wanted));
-      }
+      open.reviseBits(log2(rivals) + SPARE_BITS, forGuessing);
     }
   }
 }

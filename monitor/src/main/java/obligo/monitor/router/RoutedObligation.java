@@ -15,14 +15,17 @@ final class RoutedObligation implements Runnable {
   /** The router's count of messages when it arrived. */
   final long tick;
 
+  final long originMs;
+
   private @Nullable ForwardedObligation forwards;
   private @Nullable BitSet reached;
   private int count;
   private int finished;
   private int deferred;
 
-  RoutedObligation(IncomingObligation asked, long tick) {
+  RoutedObligation(IncomingObligation asked, long tick, long originMs) {
     this.asked = asked;
+    this.originMs = originMs;
     this.tick = tick;
     asked.onEnd(this);
   }
@@ -63,6 +66,11 @@ final class RoutedObligation implements Runnable {
         reached.set(each.link.node());
       }
     }
+  }
+
+  /** Gives it back to its asker, which knows its whole key and which of its matches it has had. */
+  void askAgain() {
+    asked.setStatus(Status.REPEAT);
   }
 
   void oneFinished() {

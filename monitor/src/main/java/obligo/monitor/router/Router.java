@@ -1,26 +1,32 @@
 package obligo.monitor.router;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import obligo.model.Layout;
+import obligo.model.Prefetch;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.obligation.Watermarks;
+import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Selector;
 import obligo.monitor.plan.Template;
 import obligo.monitor.protocol.Session;
 import obligo.monitor.time.FlushPolicy;
@@ -28,13 +34,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A hub's router. See the package for what it is for. */
 public final class Router {
-  /** Watermarks are merged at most this often. */
-  private static final int MERGE_EVERY_MS = 10;
 
   /** However late an obligation comes, its nodes get this long before they count as late. */
   private static final int ROUND_TRIP_MS = 90;
 
-  private record Partition(Index index, int number) {}
+  /** One obligation in so many is looked up, to tell how many bring a key that is new. */
+  private static final int SAMPLE_EVERY = 7;
+
+  /** A longer span is that of a rule of "on epoch", which is better served by its node alone. */
+  private static final int LONGEST_MEETING_SPAN = 64;
+
+  /**
+   * With so many obligations about groups from each node in an epoch, the router trades packets
+   * with all nodes anyway. Only then does it invite those about single nodes, which would cost
+   * packets.
+   */
+  private static final double DENSE_FROM = 3;
 
   private record Deadline(long tick, long originMs) {}
 
@@ -48,17 +63,26 @@ public final class Router {
   private final @Nullable NodeLink[] byNode;
   private final List<NodeLink> links = new ArrayList<>();
   private final SortedMap<Integer, AskerLink> askers = new TreeMap<>();
-  private final Map<Partition, RendezvousPlanner> planners = new LinkedHashMap<>();
+
+  /** By {@link #plannerKey}. */
+  private final Long2ObjectMap<RendezvousPlanner> planners = new Long2ObjectLinkedOpenHashMap<>();
+
+  private final KnownDigests known = new KnownDigests();
+  private final Rendezvous.Findings findings = new Rendezvous.Findings();
   private final List<Deadline> deadlines = new ArrayList<>();
   private final List<Rendezvous> chosen = new ArrayList<>();
 
+  private ServedIndexes served;
   private WatermarkMerger.Merged merged;
   private long tick;
   private long requiredTick;
-  private long mergedMs = Long.MIN_VALUE / 2;
+
   private long mergeAtMs = Long.MAX_VALUE;
   private long reviewAtMs = Long.MIN_VALUE;
   private long work;
+  private long groupAsks;
+  private boolean isDense;
+  private long obligationsPlanned;
 
   /**
    * Makes one that has been asked nothing.
@@ -67,6 +91,7 @@ public final class Router {
    */
   public Router(
       Layout layout,
+      int partition,
       Plans plans,
       Tuning tuning,
       FlushPolicy policy,
@@ -79,6 +104,8 @@ public final class Router {
     this.gaps = gaps;
     this.sessions = sessions;
     this.subformulas = subformulas;
+
+    served = new ServedIndexes(partition, layout.partitions(), Int2IntMaps.EMPTY_MAP);
     singletons = plans.singletons(layout.nodes());
     byNode = new NodeLink[layout.nodes()];
     merged = new WatermarkMerger.Merged(Watermarks.NONE, -1, new long[layout.nodes()]);
@@ -107,28 +134,36 @@ public final class Router {
     return work / 2;
   }
 
-  /**
-   * Does what is due, and returns when to call again.
-   *
-   * @param flushAtMs when the next packet will leave, which should take fresh watermarks along
-   */
-  public long step(long flushAtMs) {
+  /** Does what is due, and returns when to call again. */
+  public long step() {
     long nowMs = policy.nowMs();
     if (nowMs >= reviewAtMs) {
       reviewAtMs = nowMs + (long) RendezvousPlanner.WINDOW_EPOCHS * policy.epochMs();
-      planners.values().forEach(planner -> planner.review(merged.watermarks().epoch()));
+      policy.setOrigin(nowMs);
+      double asksANode = (double) groupAsks / RendezvousPlanner.WINDOW_EPOCHS / layout.nodes();
+      isDense =
+          asksANode >= (isDense ? DENSE_FROM / 2 : DENSE_FROM)
+              || tuning.rendezvous() == Tuning.Choice.ALWAYS;
+      groupAsks = 0;
+      known.review();
       links.forEach(NodeLink::review);
-      mergeBy(nowMs);
+      planners.values().forEach(planner -> planner.review(merged.watermarks().epoch(), isDense));
+      reviseServed();
+
+      mergeSoon();
     }
-    if (nowMs >= mergeAtMs
-        || (flushAtMs <= nowMs && mergeAtMs != Long.MAX_VALUE && nowMs > mergedMs + 2)) {
-      merge(nowMs);
+    if (nowMs >= mergeAtMs) {
+      merge();
     }
     return links.isEmpty() ? mergeAtMs : Math.min(mergeAtMs, reviewAtMs);
   }
 
   WatermarkMerger.Merged merged() {
     return merged;
+  }
+
+  ServedIndexes served() {
+    return served;
   }
 
   Map<Integer, Gaps> gaps() {
@@ -142,70 +177,153 @@ public final class Router {
     }
     tick++;
     work += obligations.size();
-    long latestOriginMs = policy.nowMs() + ROUND_TRIP_MS - allowanceMs();
+    long latestOriginMs =
+        policy.nowMs() + ROUND_TRIP_MS - policy.allowanceMs(FlushPolicy.Leg.ANSWER);
     deadlines.add(new Deadline(tick, Math.max(policy.originMs(), latestOriginMs)));
-    for (IncomingObligation each : obligations) {
+    for (int i = 0; i < obligations.size(); i++) {
+      if (isDense && i % Prefetch.BUNCH == 0) {
+        prefetch(obligations.subList(i, Math.min(obligations.size(), i + Prefetch.BUNCH)));
+      }
+      IncomingObligation each = obligations.get(i);
       if (each.isOver()) {
         continue;
       }
       if (each.isFormula() && each.nodes().size() > 1) {
         subformulas.accept(each);
       } else {
-        route(new RoutedObligation(each, tick));
+        route(new RoutedObligation(each, tick, policy.originMs()));
       }
     }
-    mergeBy(policy.nowMs());
+    mergeSoon();
     return tick;
+  }
+
+  private void prefetch(List<IncomingObligation> obligations) {
+    long read = 0;
+    for (IncomingObligation each : obligations) {
+      read += each.keyBits() == Digests.KEY_BITS ? known.prefetch(each.keyHigh()) : 0;
+      for (int slot = 0; slot < each.template().selectors(); slot++) {
+        Selector selector = each.template().selector(slot);
+        RendezvousPlanner planner = planners.get(plannerKey(selector.index(), served.partition()));
+        read += planner == null ? 0 : planner.prefetch(each.keyHigh(), selector.first() < 0);
+      }
+    }
+    Prefetch.keep(read);
   }
 
   private void route(RoutedObligation routed) {
     IncomingObligation asked = routed.asked;
-    if (!chooseRendezvous(asked)) {
-      for (int i = 0; i < asked.nodes().size(); i++) {
-        linkTo(asked.nodes().get(i)).forward(routed, 0).holdCoverage();
+    boolean isWhole = asked.keyBits() == Digests.KEY_BITS;
+    findings.toAsk.clear();
+    findings.candidates.clear();
+    if (chooseRendezvous(asked, isWhole)) {
+      for (int slot = 0; slot < chosen.size(); slot++) {
+        chosen.get(slot).admit(routed, slot, findings);
       }
+      if (isWhole) {
+        known.add(asked.keyHigh(), asked.keyLow());
+      }
+    } else {
+      for (int i = 0; i < asked.nodes().size(); i++) {
+        findings.toAsk.add(asked.nodes().get(i));
+      }
+    }
+    if (!isWhole && !findings.toAsk.isEmpty()) {
+      routed.askAgain();
       return;
     }
-    IntConsumer forward =
-        node -> {
-          if (routed.mayGoTo(node)) {
-            linkTo(node).forward(routed, 0).holdCoverage();
-          }
-        };
-    for (int slot = 0; slot < chosen.size(); slot++) {
-      chosen.get(slot).admit(routed, asked.template().selector(slot), forward);
+    for (int i = 0; i < findings.toAsk.size(); i++) {
+      int node = findings.toAsk.getInt(i);
+      if (routed.mayGoTo(node)) {
+        linkTo(node).forward(routed, 0).holdCoverage();
+      }
+    }
+    for (Candidate each : findings.candidates) {
+      if (routed.mayGoTo(each.member().node())) {
+        each.member().link().fetches().decide(each);
+      }
     }
   }
 
-  /** Whether each of an obligation's indexes has a rendezvous. If so, they are {@link #chosen}. */
-  private boolean chooseRendezvous(IncomingObligation asked) {
+  /**
+   * Whether an obligation should use a rendezvous for each of its indexes. If so, they are {@link
+   * #chosen}.
+   */
+  private boolean chooseRendezvous(IncomingObligation asked, boolean isWhole) {
     Template template = asked.template();
-    if (!template.filterable() || asked.nodes().size() == 1) {
+    boolean atGroup = asked.nodes().size() > 1;
+    if (atGroup
+        ? !template.filterable()
+        : template.readsState()
+            || template.selectors() == 0
+            || asked.span() > LONGEST_MEETING_SPAN) {
       return false;
     }
     chosen.clear();
-    int number = Feed.Terms.partitionOf(asked.keyLow(), layout.partitions());
+    groupAsks += atGroup ? 1 : 0;
+    int ofKey =
+        isWhole ? Feed.Terms.partitionOf(asked.keyLow(), layout.partitions()) : served.partition();
+    // One for another partition is only counted, as a sample of those that would come here.
+    int partition = atGroup ? ofKey : served.partition();
+    boolean isNewKey =
+        ++obligationsPlanned % SAMPLE_EVERY == 0 && !known.has(asked.keyHigh(), asked.keyBits());
     for (int slot = 0; slot < template.selectors(); slot++) {
-      var partition = new Partition(template.selector(slot).index(), number);
-      Rendezvous rendezvous = planners.computeIfAbsent(partition, this::newPlanner).planFor(asked);
+      RendezvousPlanner planner = plannerFor(template, slot, partition);
+      planner.countNewKeys(isNewKey ? SAMPLE_EVERY : 0);
+      Rendezvous rendezvous = planner.planFor(asked);
       if (rendezvous != null) {
         chosen.add(rendezvous);
       }
     }
-    return chosen.size() == template.selectors();
+    return chosen.size() == template.selectors()
+        && partition == ofKey
+        && (atGroup || isDense || !isWhole)
+        && (isWhole || !template.readsState());
   }
 
-  private RendezvousPlanner newPlanner(Partition partition) {
-    return new RendezvousPlanner(
-        partition.index, partition.number, layout.partitions(), tuning, this::linkTo);
+  private RendezvousPlanner plannerFor(Template template, int slot, int partition) {
+    Index index = template.selector(slot).index();
+    RendezvousPlanner planner = planners.get(plannerKey(index, partition));
+    if (planner == null) {
+      var terms = new Feed.Terms(template.version(), index, partition, layout.partitions(), 0);
+      planner = new RendezvousPlanner(terms, tuning, this::linkTo);
+      planners.put(plannerKey(index, partition), planner);
+    }
+    return planner;
+  }
+
+  private static long plannerKey(Index index, int partition) {
+    return (long) partition << Integer.SIZE | index.id();
+  }
+
+  private void reviseServed() {
+    var eventBits = new Int2IntOpenHashMap();
+    for (var entry : planners.long2ObjectEntrySet()) {
+      RendezvousPlanner planner = entry.getValue();
+      if (isDense
+          && planner.servedBits() != ServedIndexes.NOT_SERVED
+          && entry.getLongKey() == plannerKey(planner.index(), served.partition())) {
+        eventBits.mergeInt(planner.index().signature(), planner.servedBits(), Math::max);
+      }
+    }
+    if (!eventBits.equals(served.eventBits())) {
+      served = new ServedIndexes(served.partition(), served.partitions(), eventBits);
+    }
   }
 
   private NodeLink linkTo(int node) {
-    NodeLink known = byNode[node];
-    if (known != null) {
-      return known;
+    NodeLink begun = byNode[node];
+    if (begun != null) {
+      return begun;
     }
-    var link = new NodeLink(node, singletons[node], sessions.apply(node).asker());
+    var link =
+        new NodeLink(
+            node,
+            singletons[node],
+            sessions.apply(node).asker(),
+            policy,
+            known,
+            tuning.fingerprintBits() > 0);
     link.published(-1, merged.watermarks().messages());
     link.asker().onAdvance(() -> advanced(link));
     byNode[node] = link;
@@ -216,22 +334,15 @@ public final class Router {
 
   private void advanced(NodeLink link) {
     link.advance();
-    mergeBy(policy.nowMs());
+    mergeSoon();
   }
 
-  private void mergeBy(long timeMs) {
-    mergeAtMs = Math.min(mergeAtMs, Math.max(timeMs, mergedMs + MERGE_EVERY_MS));
+  private void mergeSoon() {
+    mergeAtMs = Math.min(mergeAtMs, policy.soonMs());
   }
 
-  /**
-   * How long after its origin a watermark must be on its way, less the time that it is then held.
-   */
-  private long allowanceMs() {
-    return policy.allowanceMs(FlushPolicy.Leg.ANSWER) - (policy.soonMs() - policy.nowMs());
-  }
-
-  private void merge(long nowMs) {
-    long dueByMs = nowMs - allowanceMs();
+  private void merge() {
+    long dueByMs = policy.dueOriginMs(FlushPolicy.Leg.ANSWER);
     for (Deadline each : deadlines) {
       requiredTick = each.originMs <= dueByMs ? each.tick : requiredTick;
     }
@@ -252,10 +363,9 @@ public final class Router {
     for (Deadline each : deadlines) {
       nextOriginMs = Math.min(nextOriginMs, each.originMs);
     }
-    mergedMs = nowMs;
-    mergeAtMs = Long.MAX_VALUE;
-    if (nextOriginMs != Long.MAX_VALUE) {
-      mergeBy(nextOriginMs + allowanceMs());
-    }
+    mergeAtMs =
+        nextOriginMs == Long.MAX_VALUE
+            ? Long.MAX_VALUE
+            : policy.deadlineMs(FlushPolicy.Leg.ANSWER, nextOriginMs);
   }
 }

@@ -1,16 +1,30 @@
 package obligo.monitor.settler;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.monitor.obligation.Feed;
+import obligo.monitor.obligation.Fetch;
+import org.jspecify.annotations.Nullable;
 
-/** Feeds the keys of one index from its history, so a feed that is held up keeps nothing itself. */
+/**
+ * Feeds the keys of one index from its history. It remembers only which entry of the history each
+ * key came from, so a feed that is held up keeps nothing itself.
+ */
 final class EventFeed implements Feed {
   private final Terms terms;
   private final Supplier<History> histories;
   private final LongSupplier settlersNext;
+
+  /** The entries that have been fed, after the first {@link #forgotten}. */
+  private final IntArrayList fed = new IntArrayList();
+
+  private long forgotten;
+  private @Nullable History fedFrom;
   private long next;
 
   EventFeed(Terms terms, LongFunction<History> historyFrom, LongSupplier settlersNext) {
@@ -28,15 +42,58 @@ final class EventFeed implements Feed {
   @Override
   public Keys take() {
     History history = histories.get();
-    long restartsAt = history.first() > next ? history.first() : Keys.CONTINUES;
-    var keys = new Keys(restartsAt, new LongArrayList(), new LongArrayList());
+    forgetWhatIsGone(history);
+    int start = fed.size();
     for (int entry = history.firstEntryFrom(next); entry != history.end(); entry++) {
       if (Terms.partitionOf(history.low(entry), terms.partitions()) == terms.partition()) {
-        keys.digests().add(history.high(entry));
-        keys.epochs().add(history.epoch(entry));
+        fed.add(entry);
       }
+    }
+    IntArrays.unstableSort(
+        fed.elements(),
+        start,
+        fed.size(),
+        (one, other) -> Long.compareUnsigned(history.high(one), history.high(other)));
+    long restartsAt = history.first() > next ? history.first() : Keys.CONTINUES;
+    int count = fed.size() - start;
+    var keys = new Keys(restartsAt, new LongArrayList(count), new LongArrayList(count));
+    for (int i = start; i < fed.size(); i++) {
+      keys.digests().add(history.high(fed.getInt(i)));
+      keys.epochs().add(history.epoch(fed.getInt(i)));
     }
     next = Math.max(next, history.next());
     return keys;
+  }
+
+  @Override
+  public void complete(Fetch fetch) {
+    History history = fedFrom;
+    long place = fetch.number - forgotten;
+    if (history == null
+        || place < 0
+        || place >= fed.size()
+        || !history.isHeld(fed.getInt((int) place))) {
+      fetch.isGone = true;
+      return;
+    }
+    int entry = fed.getInt((int) place);
+    fetch.high = history.high(entry);
+    fetch.low = history.low(entry);
+    if (fetch.fields != 0) {
+      int at = history.rowAt(entry);
+      fetch.row = Arrays.copyOfRange(history.rows(), at, at + terms.index().rowWidth());
+    }
+  }
+
+  /** The entries of one message are out of order, so a few that are held may go with the others. */
+  private void forgetWhatIsGone(History history) {
+    int half = fed.size() / 2;
+    int gone =
+        !history.equals(fedFrom)
+            ? fed.size()
+            : half > 0 && !history.isHeld(fed.getInt(half)) ? half : 0;
+    fed.removeElements(0, gone);
+    forgotten += gone;
+    fedFrom = history;
   }
 }

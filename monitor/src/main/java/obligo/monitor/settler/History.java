@@ -220,7 +220,7 @@ final class History {
     return (int) words[at(entry) + 1];
   }
 
-  private boolean isHeld(int entry) {
+  boolean isHeld(int entry) {
     return Integer.compareUnsigned(entry - oldest, size()) < 0;
   }
 

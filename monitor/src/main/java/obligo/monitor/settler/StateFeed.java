@@ -4,7 +4,9 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongSupplier;
+import obligo.model.BadInput;
 import obligo.monitor.obligation.Feed;
+import obligo.monitor.obligation.Fetch;
 import obligo.monitor.obligation.Matches;
 
 /**
@@ -45,7 +47,7 @@ final class StateFeed implements Feed {
     LongArrayList digests = unsent;
     unsent = new LongArrayList();
     if (allowance >= 0) {
-      return new Keys(Keys.CONTINUES, digests, unsent);
+      return sorted(Keys.CONTINUES, digests);
     }
     long from =
         Math.max(terms.from(), Math.max(horizon.getAsLong(), states.gaps().firstReadable()));
@@ -58,7 +60,17 @@ final class StateFeed implements Feed {
           }
         });
     allowance = 4L * digests.size() + LEAST_BETWEEN_RESTARTS;
-    return new Keys(from, digests, unsent);
+    return sorted(from, digests);
+  }
+
+  @Override
+  public void complete(Fetch fetch) {
+    throw new BadInput("A state has no events to fetch");
+  }
+
+  private static Keys sorted(long restartsAt, LongArrayList digests) {
+    digests.unstableSort(Long::compareUnsigned);
+    return new Keys(restartsAt, digests, new LongArrayList(0));
   }
 
   private boolean isFed(States.Key key) {

@@ -1,5 +1,9 @@
 package obligo.monitor.time;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
 /**
  * Shares the five epochs of the promise among the legs of a verdict's journey. Each leg's deadline
  * counts from the <b>origin</b> of the news, the end of the epoch that it is about, and not from
@@ -10,19 +14,18 @@ public final class FlushPolicy {
   /** Late news still waits this long, so that a burst of it shares a packet. */
   private static final int NODE_HOLD_MS = 4;
 
-  private static final int HUB_HOLD_MS = 15;
   private static final int DRIFT_PERCENT = 5;
   private static final int RHYTHM_LOST_EPOCHS = 5;
 
-  /** Ages travel in fifths of an epoch, up to an age at which everything is late. */
-  private static final int AGE_UNITS_AN_EPOCH = 5;
+  /** Ages travel in tenths of an epoch, up to an age at which everything is late. */
+  private static final int AGE_UNITS_AN_EPOCH = 10;
 
-  public static final int OLDEST_AGE = 20;
+  public static final int OLDEST_AGE = 40;
 
   /** A leg, with its deadlines at a node and at a hub, in hundredths of an epoch. */
   public enum Leg {
-    ASK(140, 150),
-    ANSWER(230, 260),
+    ASK(140, 180),
+    ANSWER(235, 270),
     RECORD(325, 325);
 
     private final int atNode;
@@ -36,7 +39,10 @@ public final class FlushPolicy {
 
   private final int epochMs;
   private final int patiencePercent;
-  private final boolean atHub;
+
+  /** Null at a node. */
+  private final @Nullable Rounds rounds;
+
   private long nowMs;
   private long originMs;
   private long epoch = -1;
@@ -47,7 +53,7 @@ public final class FlushPolicy {
   public FlushPolicy(int epochMs, int patiencePercent, boolean atHub) {
     this.epochMs = epochMs;
     this.patiencePercent = patiencePercent;
-    this.atHub = atHub;
+    rounds = atHub ? new Rounds(epochMs, patiencePercent) : null;
   }
 
   /** Begins a step. */
@@ -55,6 +61,9 @@ public final class FlushPolicy {
     nowMs = timeMs;
     originMs = timeMs;
     epochJustEnded = false;
+    if (rounds != null) {
+      rounds.tick(timeMs);
+    }
     if (epoch < 0) {
       epochEndMs = timeMs;
     }
@@ -80,6 +89,16 @@ public final class FlushPolicy {
 
   public void setOrigin(long timeMs) {
     originMs = timeMs;
+  }
+
+  /** At a hub, makes whatever is caused from now on leave in this slot or the next round. */
+  public void setDueNextRound() {
+    originMs = isSlot() ? originAt(OLDEST_AGE) : dueOriginMs(Leg.ANSWER) + 1;
+  }
+
+  /** Whether a hub may send in this step. */
+  public boolean isSlot() {
+    return soonMs() == nowMs;
   }
 
   /** Makes whatever is caused from now on leave without waiting for company. */
@@ -115,11 +134,34 @@ public final class FlushPolicy {
 
   /** When news with this origin must leave on a leg. */
   public long deadlineMs(Leg leg, long origin) {
-    return Math.max(soonMs(), origin + allowanceMs(leg));
+    long latestMs = origin + allowanceMs(leg);
+    return Math.max(soonMs(), rounds == null ? latestMs : rounds.atOrBefore(latestMs));
+  }
+
+  /**
+   * When a node's obligations and feeds must leave for a hub. They can wait for the next epoch's.
+   * All nodes send them after even epochs, so that the hub has something to pass on in only every
+   * other round.
+   */
+  public long askOfHubDeadlineMs(long origin) {
+    boolean isOwnEven = rounds == null && epoch % 2 == 0 && origin == epochEndMs;
+    return isOwnEven ? soonMs() : deadlineMs(Leg.ASK, origin);
+  }
+
+  /** At a hub, news with an origin up to this time cannot wait for the next round. */
+  public long dueOriginMs(Leg leg) {
+    return requireNonNull(rounds).atOrBefore(nowMs) + epochMs - allowanceMs(leg) - 1;
+  }
+
+  /** Notes that a message has come from a node. A hub times its rounds by these. */
+  public void heardFromNode() {
+    if (rounds != null) {
+      rounds.arrived(nowMs);
+    }
   }
 
   public long allowanceMs(Leg leg) {
-    return patientMs(atHub ? leg.atHub : leg.atNode);
+    return patientMs(rounds != null ? leg.atHub : leg.atNode);
   }
 
   /** So many hundredths of an epoch, cut down by the patience setting. */
@@ -128,7 +170,7 @@ public final class FlushPolicy {
   }
 
   public long soonMs() {
-    return nowMs + (atHub ? HUB_HOLD_MS : NODE_HOLD_MS);
+    return rounds == null ? nowMs + NODE_HOLD_MS : rounds.soonestMs();
   }
 
   /**
@@ -143,10 +185,11 @@ public final class FlushPolicy {
   public int ageOf(long origin) {
     return origin >= nowMs
         ? 0
-        : (int) Math.min(OLDEST_AGE, (nowMs - origin) * AGE_UNITS_AN_EPOCH / epochMs);
+        : (int)
+            Math.min(OLDEST_AGE, ((nowMs - origin) * AGE_UNITS_AN_EPOCH + epochMs / 2) / epochMs);
   }
 
-  /** The origin of news that has just arrived. One unit more allows for rounding and transit. */
+  /** The origin of news that has just arrived. One unit more allows for transit. */
   public long originAt(int age) {
     return nowMs - (age + 1L) * epochMs / AGE_UNITS_AN_EPOCH;
   }

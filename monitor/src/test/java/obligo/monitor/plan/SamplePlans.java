@@ -43,7 +43,16 @@ public final class SamplePlans {
 
   /** Asks for every capture in a window around its anchor, each with its node. */
   public static Template captures(long first, long last, long due, boolean filterable) {
+    return captures(first, last, due, filterable, false);
+  }
+
+  /** The same, and if asked with its amount. */
+  public static Template captures(
+      long first, long last, long due, boolean filterable, boolean withAmount) {
     return new Template(
-        1, List.of(new Selector(CAPTURES, first, last, 0, 0, true)), due, filterable);
+        1,
+        List.of(new Selector(CAPTURES, first, last, 0, withAmount ? 1 : 0, true)),
+        due,
+        filterable);
   }
 }

@@ -164,12 +164,12 @@ final class RoutedCluster {
 
     Hub() {
       super(HUB);
-      router = new Router(LAYOUT, PLANS, tuning, policy, gaps, sessions::with, _ -> {});
+      router = new Router(LAYOUT, 0, PLANS, tuning, policy, gaps, sessions::with, _ -> {});
     }
 
     @Override
     void work() {
-      router.step(sessions.transport().dueMs());
+      router.step();
     }
 
     @Override

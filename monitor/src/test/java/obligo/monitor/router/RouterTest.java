@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -41,8 +42,11 @@ class RouterTest {
     final long first;
     final int[][] heard = new int[SETTLERS][EPOCHS];
 
-    Asked(long key, Template template, long anchor, NodeSet nodes) {
+    final RoutedCluster cluster;
+
+    Asked(RoutedCluster cluster, long key, Template template, long anchor, NodeSet nodes) {
       super(template, anchor, 0, 0, nodes);
+      this.cluster = cluster;
       this.key = key;
       first = from();
       setKey(SamplePlans.keyHigh(key), SamplePlans.keyLow(key));
@@ -52,15 +56,22 @@ class RouterTest {
     protected void onMatches(Matches matches) {
       for (int i = 0; i < matches.size(); i++) {
         heard[matches.node(i)][(int) matches.epoch(i)] += matches.amount(i);
+        if (template().rowWidth() > 0) {
+          assertThat(matches.rows()[matches.rowAt(i)]).isEqualTo(amountOf(key));
+        }
       }
     }
 
     @Override
     protected void onStatus(Status status) {}
 
+    /** The router has given it back. As an owner does, it keeps only what it is through. */
     @Override
     public void onLost() {
-      throw new AssertionError("The router never restarts here");
+      for (int[] ofNode : heard) {
+        Arrays.fill(ofNode, (int) Math.min(from(), EPOCHS), EPOCHS, 0);
+      }
+      cluster.ask(this);
     }
   }
 
@@ -81,7 +92,7 @@ class RouterTest {
     }
 
     Asked ask(long key, Template template, long anchor, NodeSet nodes) {
-      var asked = new Asked(key, template, anchor, nodes);
+      var asked = new Asked(cluster, key, template, anchor, nodes);
       open.add(asked);
       cluster.ask(asked);
       return asked;
@@ -120,8 +131,17 @@ class RouterTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, NEVER, false", "2, NEVER, false", "2, ALWAYS, false",
-    "0, NEVER, true", "2, NEVER, true", "2, ALWAYS, true"
+    "0, NEVER, false",
+    "2, NEVER, false",
+    "2, ALWAYS, false",
+    "0, NEVER, true",
+    "2, NEVER, true",
+    "2, ALWAYS, true",
+    "-1, ALWAYS, false",
+    "-1, ALWAYS, true",
+    "-1, WHEN_CHEAPER, true",
+    "2, WHEN_CHEAPER, true",
+    "5, ALWAYS, true"
   })
   void silenceIsClaimedOnlyWhereThereIsNoMatch(int bits, Choice rendezvous, boolean restarts) {
     for (int seed = 0; seed < SEEDS; seed++) {
@@ -223,9 +243,14 @@ class RouterTest {
   }
 
   private static List<Event> someCaptures(SplittableRandom random) {
-    return Stream.generate(() -> capture(random.nextInt(KEYS), 1))
+    return Stream.generate(() -> random.nextInt(KEYS))
+        .map(key -> capture(key, amountOf(key)))
         .limit(random.nextInt(3))
         .toList();
+  }
+
+  private static long amountOf(long key) {
+    return 100 + key;
   }
 
   private static void changeFaults(RoutedCluster.Journal journal, SplittableRandom random) {
@@ -250,7 +275,8 @@ class RouterTest {
     long last = random.nextInt(10);
     NodeSet nodes =
         random.nextBoolean() ? NodeSet.of(random.nextInt(SETTLERS)) : NodeSet.of(0, 1, 2);
-    Template template = captures(first, last, random.nextBoolean() ? 0 : last, nodes.size() > 1);
+    Template template =
+        captures(first, last, random.nextBoolean() ? 0 : last, nodes.size() > 1, epoch % 3 == 0);
     run.ask(random.nextInt(KEYS), template, Math.max(0, epoch - random.nextInt(4)), nodes);
   }
 
