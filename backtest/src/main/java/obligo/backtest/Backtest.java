@@ -1,17 +1,22 @@
 package obligo.backtest;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.Layout;
+import obligo.model.SavedEpochs;
 import obligo.model.VerdictSink;
 import obligo.monitor.Budget;
+import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
+import obligo.storage.journal.Admission;
 
 /** Runs a trace through a {@link VirtualCluster} in which nothing goes wrong. */
 public final class Backtest {
@@ -40,12 +45,14 @@ public final class Backtest {
 
   private final List<? extends Iterator<Batch>> ledgers;
   private final VirtualCluster cluster;
+  private final List<MemoryJournal> wholeJournals = new ArrayList<>();
   private final PriorityQueue<Head> heads =
       new PriorityQueue<>(
           Comparator.comparingLong((Head head) -> head.batch().epoch())
               .thenComparingInt(Head::node));
 
-  private Backtest(
+  /** {@code ledgers} has each node's batches, in the order of the topology. */
+  public Backtest(
       RuleSet rules,
       EpochOffset offset,
       List<? extends Iterator<Batch>> ledgers,
@@ -72,20 +79,44 @@ public final class Backtest {
       EpochOffset offset,
       List<? extends Iterator<Batch>> ledgers,
       VerdictSink sink) {
-    var backtest = new Backtest(rules, offset, ledgers, sink);
-    backtest.feed();
-    backtest.awaitCompletion();
+    new Backtest(rules, offset, ledgers, sink).runUntil(() -> false);
   }
 
-  private void feed() {
+  /** Runs to the end of the trace, or to the first epoch after which it is told to stop. */
+  public void runUntil(BooleanSupplier stop) {
+    feed(stop);
+    if (!stop.getAsBoolean()) {
+      awaitCompletion();
+    }
+  }
+
+  /** Says, before the start, that every batch is kept for {@link #wholeJournal}. */
+  public void keepWholeJournals() {
+    ledgers.forEach(_ -> wholeJournals.add(new MemoryJournal(cluster.offset().firstEpoch())));
+  }
+
+  /** All that a node has saved so far, to be read only. */
+  public SavedEpochs wholeJournal(int node) {
+    return wholeJournals.get(node).epochs((_, _) -> {});
+  }
+
+  public NodeMonitor monitor(int node) {
+    return (NodeMonitor) cluster.leader(node).orElseThrow().monitor();
+  }
+
+  public Layout layout() {
+    return cluster.plan().layout();
+  }
+
+  private void feed(BooleanSupplier stop) {
     cluster.sharePlans();
     cluster.start();
     IntStream.range(0, ledgers.size()).forEach(this::takeNext);
-    while (!heads.isEmpty()) {
+    while (!heads.isEmpty() && !stop.getAsBoolean()) {
       long epoch = heads.element().batch().epoch();
       while (!heads.isEmpty() && heads.element().batch().epoch() <= epoch) {
         Head head = heads.remove();
-        cluster.save(head.node(), head.batch());
+        save(head.node(), head.batch());
         takeNext(head.node());
       }
       cluster.runFor(Tuning.DEFAULT.epochMs());
@@ -97,7 +128,18 @@ public final class Backtest {
     if (ledgers.get(node).hasNext()) {
       heads.add(new Head(node, ledgers.get(node).next()));
     } else if (!journal.closed()) {
-      cluster.save(node, Batch.closing(journal.position()));
+      save(node, Batch.closing(journal.position()));
+    }
+  }
+
+  private void save(int node, Batch batch) {
+    cluster.save(node, batch);
+    if (!wholeJournals.isEmpty()) {
+      try {
+        wholeJournals.get(node).append(batch);
+      } catch (Admission.Refusal e) {
+        throw new IllegalStateException("a copy refused what the journal took", e);
+      }
     }
   }
 

@@ -2,7 +2,9 @@ package obligo.monitor;
 
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import obligo.formats.ByteReader;
@@ -21,6 +23,7 @@ import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.owner.Routes;
+import obligo.monitor.owner.SentSubformulas;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.protocol.Answerer;
 import obligo.monitor.protocol.Notices;
@@ -183,6 +186,11 @@ public final class NodeMonitor implements Monitor {
     return owner == null
         ? Reports.recovering()
         : Reports.status(producer, evaluator, /* knowsAllInstances= */ true);
+  }
+
+  /** See {@link EventOwner#subformulasSent}. */
+  public Optional<List<SentSubformulas.Entry>> subformulasSent(long epoch, int index) {
+    return owner == null ? Optional.empty() : owner.subformulasSent(epoch, index);
   }
 
   private void judge(IncomingObligation subformula) {

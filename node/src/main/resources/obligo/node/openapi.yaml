@@ -132,6 +132,24 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/inquiries/subformulas:
+    post:
+      operationId: inquireSubformulas
+      tags: [internal]
+      summary: A step of `explain`, for the subformulas that an owner remembers sending. Its form may change.
+      x-role: reader
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [node, rule, epoch, index]}
+            example: {node: a, rule: answered, epoch: 0, index: 1}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: object, required: [known, subformulas]}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/inquiries/matches:
     post:
       operationId: inquireMatches
@@ -505,6 +523,17 @@ components:
             verdict: {type: string, enum: [met, broken, undecided]}
             reason: {type: [string, "null"]}
             trigger: {oneOf: [{$ref: "#/components/schemas/Event"}, {type: "null"}]}
+        subformulas:
+          description: The parts of the rule that travelled whole. All else was asked for as atoms. Null if the owner cannot say.
+          type: [array, "null"]
+          items:
+            type: object
+            required: [formula, fields, to]
+            properties:
+              formula: {type: string}
+              fields: {$ref: "#/components/schemas/Texts"}
+              to: {type: string, description: The node or partition that was to progress it.}
+              through: {type: [string, "null"], description: The partition whose hub passed it on.}
         obligations: {type: array, items: {$ref: "#/components/schemas/Obligation"}}
         steps:
           description: What was left to prove after each epoch. Quiet epochs in a row make one step.

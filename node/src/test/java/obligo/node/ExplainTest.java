@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.monitor.Tuning;
 import obligo.monitor.explain.InstanceHistory;
+import obligo.monitor.explain.Travel;
 import obligo.node.deployment.IngestLimits;
 import obligo.node.deployment.Settings;
 import obligo.node.deployment.Timetable;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Stories and searches on one cluster, which the last tests age and then cripple. */
 @Timeout(120)
@@ -40,6 +43,7 @@ class ExplainTest {
       event down(unit: int)
       state live(unit) from up to down
       rule answered on q: ask at a expect eventually[0,5] reply(id == q.id) at b
+      rule rare on q: ask(id == 7) at c expect count[0,5](reply(id == q.id) at b) <= 50
       rule alone on epoch expect nodes(live(unit == 1) at all) <= 1
       """;
   private static final String MET = "rule=answered&node=a&epoch=0&index=0";
@@ -77,7 +81,8 @@ class ExplainTest {
     send("a", "'epoch':8,'through':9,'events':[{'type':'ask','id':3,'tag':'\\ud83d'}]");
     send("b", "'epoch':0,'through':2,'events':[{'type':'up','unit':1}]");
     send("b", "'epoch':3,'through':9,'events':[{'type':'reply','id':1}]");
-    send("c", "'epoch':0,'through':9");
+    send("c", "'epoch':0,'through':7,'events':[" + ask(7) + "]");
+    send("c", "'epoch':8,'through':9,'events':[" + ask(7) + "]");
     Await.until(
         "the log has both",
         () -> explain(MET).logged() != null && explain(BROKEN).logged() != null);
@@ -121,6 +126,20 @@ class ExplainTest {
     assertThat(open.logged()).isNull();
     assertThat(open.steps().getLast().residual()).startsWith("eventually[2,5] reply");
     assertThat(explain("rule=alone&epoch=9000").notes().getFirst()).contains("may not exist");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, met", "8, open"})
+  void theSubformulaThatTravelledIsShownWithItsSettler(int epoch, String outcome) {
+    String query = "rule=rare&node=c&index=0&epoch=" + epoch;
+    Await.until("c has started the instance", () -> explain(query).subformulas() != null);
+    Explanation told = explain(query);
+
+    assertThat(told.outcome()).isEqualTo(outcome);
+    assertThat(told.subformulas())
+        .extracting(Travel.Part::formula, Travel.Part::fields, Travel.Part::to)
+        .containsExactly(tuple("count[0,5](reply(id == q.id) at b) <= 50", List.of("id"), "b"));
+    assertThat(explain(MET).subformulas()).isEmpty();
   }
 
   @Test
@@ -220,6 +239,15 @@ class ExplainTest {
     send("a", "'epoch':" + next + ",'through':" + (next + 9) + ",'events':[" + ask(4) + "]");
     assertThat(explain("rule=answered&node=a&index=0&epoch=" + next).outcome())
         .isEqualTo("unknown");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 3)
+  void aRestartedOwnerDoesNotClaimThatAtomsTravelled() throws IOException {
+    cluster.stop("a");
+    cluster.start("a");
+
+    assertThat(explain(MET).subformulas()).isNull();
   }
 
   private static String ask(int id) {

@@ -73,6 +73,7 @@ final class PlanText {
               + (sharers.equals("1") ? "" : ", in an obligation that " + sharers + " rules share"));
       line("travels", first.asks().get(i).travels());
     }
+    first.rule().subformulas().forEach(part -> line("or whole", part));
     for (Warning warning : first.warnings()) {
       line(warning.costly() ? "COSTLY" : "note", warning.reason());
       line("to mend", warning.remedy());

@@ -38,4 +38,9 @@ final class InquiryOptions {
     String answer = new Operator(cluster.endpoints()).get(path + query, SILENCE);
     System.out.print(json ? answer.strip() + "\n" : text.apply(ReportJson.read(answer, type)));
   }
+
+  /** Prints an answer that was worked out here. */
+  <R extends Record> void print(R answer, Function<R, String> text) {
+    System.out.print(json ? ReportJson.write(answer).strip() + "\n" : text.apply(answer));
+  }
 }

@@ -1,5 +1,6 @@
 package obligo.cli.operate;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -12,6 +13,7 @@ import java.util.Map;
 import obligo.formats.Json;
 import obligo.monitor.explain.InstanceExplainer;
 import obligo.monitor.explain.InstanceHistory;
+import obligo.monitor.explain.Travel;
 import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
 
@@ -29,6 +31,7 @@ final class InquiryText {
   static String of(Explanation told) {
     InquiryText text = new InquiryText();
     text.heading(told);
+    text.subformulas(told);
     text.obligations(told.obligations());
     text.steps(told);
     return text.withNotes(told.notes());
@@ -71,11 +74,32 @@ final class InquiryText {
     if (told.trigger() != null) {
       line("  trigger  %s", event(told.trigger()));
     }
+    List<Travel.Part> parts = told.subformulas();
+    if (parts == null) {
+      line("  sent     atoms or subformulas: its owner cannot say which");
+    } else if (parts.isEmpty()) {
+      line("  sent     no subformula; its owner asked for atoms");
+    }
     Explanation.Logged logged = told.logged();
     if (logged != null) {
       line(
           "  logged   %s%s",
           logged.verdict(), logged.reason() == null ? "" : ": " + logged.reason());
+    }
+  }
+
+  private void subformulas(Explanation told) {
+    Map<String, Object> trigger = requireNonNullElse(told.trigger(), Map.of());
+    for (Travel.Part part : requireNonNullElse(told.subformulas(), List.<Travel.Part>of())) {
+      line(
+          "\nSent to %s%s, to be progressed there:",
+          part.to(), part.through() == null ? "" : " through " + part.through());
+      line("  %s", part.formula());
+      for (String field : part.fields()) {
+        line(
+            "  with %s%s",
+            field, trigger.containsKey(field) ? " = " + value(trigger.get(field)) : "");
+      }
     }
   }
 

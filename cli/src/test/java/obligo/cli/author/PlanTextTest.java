@@ -35,6 +35,7 @@ class PlanTextTest {
               reads    20 to 24 epochs ahead
               asks     q.peer about reply, in an obligation that 5 rules share
               travels  a digest of the key q.id; back come matches
+              or whole eventually[0,20] reply(id == q.id) at q.peer
 
             5 rules of 1 kind; all can stay cheap
             """);

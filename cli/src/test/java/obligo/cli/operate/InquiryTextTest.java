@@ -14,7 +14,7 @@ class InquiryTextTest {
         """
         {"rule": "r", "description": "", "version": 1, "epoch": 4, "owner": "partition 0",
          "on": "epoch", "formula": "next up at all", "outcome": "met", "decided_at": 5,
-         "logged": {"rule": "r", "verdict": "met"},
+         "logged": {"rule": "r", "verdict": "met"}, "subformulas": [],
          "obligations": [
            {"node": "a", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "matches": []},
            {"node": "b", "atom": "up", "from": 4, "to": 5, "answered_through": 5, "gaps": [], "matches": []},
@@ -32,6 +32,7 @@ class InquiryTextTest {
             r, epoch 4: met at epoch 5
               rule     on epoch expect next up at all
               judged   at partition 0, under version 1 of the rules
+              sent     no subformula; its owner asked for atoms
               logged   met
 
             Asked a, b about up in 4..5

@@ -64,6 +64,20 @@ public final class Search {
         && on.place().members().contains(node);
   }
 
+  /** The event at one place in a journal, if it is there and of a declared type. */
+  public static Result at(SavedEpochs journal, long epoch, int index, Vocabulary known) {
+    long firstKept = journal.first();
+    List<Event> saved =
+        epoch >= firstKept && epoch < journal.next() ? journal.read(epoch).events() : List.of();
+    Event event = index >= 0 && index < saved.size() ? saved.get(index) : Event.UNDECLARED;
+    return new Result(
+        firstKept,
+        -1,
+        event.type() >= 0 && event.type() < known.schema().types().size()
+            ? List.of(new Hit(epoch, index, new EventJson(known).members(event)))
+            : List.of());
+  }
+
   /** Searches these epochs from the newest back, and asks {@code mayGoOn} before each. */
   public Result in(
       SavedEpochs journal, JournalAnswer.Span epochs, int limit, BooleanSupplier mayGoOn) {

@@ -1,5 +1,6 @@
 package obligo.monitor.explain;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import obligo.language.Rule;
@@ -39,6 +40,13 @@ public final class SingleRulePlan {
   /** The formula as it is monitored, which may be simpler than it was written. */
   public String formulaText() {
     return printer.of(compiled.formula());
+  }
+
+  /** The parts of the formula that may travel whole. */
+  public List<String> subformulas() {
+    return Arrays.stream(compiled.subformulas())
+        .map(part -> printer.of(part.body().formula()))
+        .toList();
   }
 
   List<AtomQuery> queries() {

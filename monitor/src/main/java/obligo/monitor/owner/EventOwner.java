@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import obligo.formats.BatchBytes;
@@ -128,6 +129,12 @@ public final class EventOwner {
         .pendingEpochs()
         .forEach(epochInstances -> unrecovered.put(epochInstances.epoch(), epochInstances));
     evaluator.advanceTo(pending.next() - 1);
+    evaluator.sentSubformulas().forgetBefore(pending.next());
+  }
+
+  /** The subformulas that it has sent for an event's instances. Empty if it does not know. */
+  public Optional<List<SentSubformulas.Entry>> subformulasSent(long epoch, int index) {
+    return epoch < pending.next() ? evaluator.sentSubformulas().of(epoch, index) : Optional.empty();
   }
 
   /**

@@ -48,6 +48,7 @@ public final class InstanceEvaluator {
   private final Plans plans;
   private final FlushPolicy policy;
   private final WokenGroups woken;
+  private final SentSubformulas sent;
   private final Obligations obligations;
   private final LaggingNodes laggingNodes;
   private final SpillStore spillStore;
@@ -74,9 +75,10 @@ public final class InstanceEvaluator {
     this.plans = plans;
     this.policy = policy;
     woken = new WokenGroups(policy);
+    sent = new SentSubformulas(budget);
     obligations =
         new Obligations(
-            routes, plans.digests(), templates, subformulas, policy, traffic, woken::add);
+            routes, plans.digests(), templates, subformulas, policy, traffic, sent, woken::add);
     laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
     spillStore = new SpillStore(laggingNodes);
     requester =
@@ -185,6 +187,10 @@ public final class InstanceEvaluator {
     waits.addOverdue(obligations.overdue(late()), late());
     spillStore.countWaits(late(), waits);
     return waits;
+  }
+
+  SentSubformulas sentSubformulas() {
+    return sent;
   }
 
   /** Notes the last epoch whose instances its owner has started. */

@@ -18,8 +18,10 @@ import obligo.monitor.plan.DigestTable;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.Subformula;
 import obligo.monitor.plan.Template;
 import obligo.monitor.plan.TemplateCache;
+import obligo.monitor.protocol.Asker;
 import obligo.monitor.time.FlushPolicy;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ final class Obligations {
   private final Consumer<InstanceGroup> wake;
   private final FlushPolicy policy;
   private final TrafficListener traffic;
+  private final SentSubformulas sent;
   private final KeyShapes shapes = new KeyShapes();
 
   /** The latest obligation for each key of each join. */
@@ -82,6 +85,7 @@ final class Obligations {
       SubformulaPolicy costs,
       FlushPolicy policy,
       TrafficListener traffic,
+      SentSubformulas sent,
       Consumer<InstanceGroup> wake) {
     this.routes = routes;
     this.digests = digests;
@@ -89,6 +93,7 @@ final class Obligations {
     this.costs = costs;
     this.policy = policy;
     this.traffic = traffic;
+    this.sent = sent;
     this.wake = wake;
   }
 
@@ -148,7 +153,13 @@ final class Obligations {
     return depend(group, join, parked);
   }
 
-  void send(OwnedObligation asked) {
+  /** Sends an obligation whose source has restarted or gone, perhaps by another route. */
+  void sendAgain(OwnedObligation asked) {
+    send(asked);
+    noteIfSubformula(asked);
+  }
+
+  private void send(OwnedObligation asked) {
     ObligationSource source = routes.sourceFor(asked, asked.toRendezvous);
     asked.waiters = waitersOf(source);
     source.ask(asked);
@@ -307,6 +318,20 @@ final class Obligations {
       asked.setStructuredKey(shapes.of(triggered.trigger, join));
     }
     depend(group, join, asked);
+    noteIfSubformula(asked);
+  }
+
+  private void noteIfSubformula(OwnedObligation asked) {
+    Subformula part = asked.template().formula();
+    if (part != null
+        && asked.readers != null
+        && asked.readers.group instanceof TriggerInstances group
+        && asked.source() instanceof Asker asker) {
+      int settler = asked.nodes().size() == 1 ? asked.nodes().get(0) : asker.peer();
+      sent.add(
+          new SentSubformulas.Entry(
+              group.anchor, group.index(), group.plan, part, asker.peer(), settler));
+    }
   }
 
   private @Nullable OwnedObligation findShared(Request request) {

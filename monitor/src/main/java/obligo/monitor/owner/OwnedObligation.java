@@ -173,7 +173,7 @@ final class OwnedObligation extends OutgoingObligation {
         }
       }
     }
-    table.send(this);
+    table.sendAgain(this);
     table.announce(this);
   }
 }

@@ -33,6 +33,11 @@ final class TriggerInstances extends InstanceGroup {
     this.trigger = trigger;
   }
 
+  /** Its event's place in its epoch. */
+  int index() {
+    return loadedEpoch.epochInstances.index(entry);
+  }
+
   @Override
   int nodeOf(Place place) {
     return place instanceof Place.Addressed(var field)

@@ -91,6 +91,10 @@ public final class Asker extends ObligationSource {
     this.fingerprintBits = fingerprintBits;
   }
 
+  public int peer() {
+    return session.peer();
+  }
+
   @Override
   public void ask(OutgoingObligation obligation) {
     obligation.sentTo(this, nextMessage());

@@ -54,6 +54,10 @@ public record Cluster(
 
   /** What an operator calls a participant. */
   public String nameOf(int participant) {
+    return nameOf(participant, layout, vocabulary);
+  }
+
+  public static String nameOf(int participant, Layout layout, Vocabulary vocabulary) {
     return layout.isHub(participant)
         ? "partition " + layout.partitionOf(participant)
         : vocabulary.nodeName(participant);

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.Position;
@@ -107,6 +108,11 @@ public final class JournalReplica extends Replica {
   /** The journal, for any thread to read, while this replica leads. */
   public Optional<SavedEpochs> saved() {
     return monitors.monitor().isPresent() ? Optional.ofNullable(epochs) : Optional.empty();
+  }
+
+  /** Waits for the monitor to answer on its own thread. Empty if none runs, or it is too busy. */
+  public <T> Optional<T> ask(Function<NodeMonitor, T> question) {
+    return monitors.ask(monitor -> question.apply((NodeMonitor) monitor), PATIENCE).join();
   }
 
   public CompletableFuture<Outcome> position() {

@@ -18,6 +18,7 @@ import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.inquiry.Inquiry;
+import obligo.node.inquiry.NoSuchInstance;
 import obligo.node.security.Identity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ public final class Api {
             post(Inquiry.Event.PATH, READER, (request, _) -> records.event(request)),
             post(Inquiry.Key.PATH, READER, (request, _) -> records.key(request)),
             post(Inquiry.Matches.PATH, READER, (request, _) -> records.matches(request)),
+            post(Inquiry.Subformulas.PATH, READER, (request, _) -> records.subformulas(request)),
             post(Inquiry.Instances.PATH, READER, (request, _) -> records.instances(request)),
             get("/v1/role", ANY_TOKEN, (request, _) -> role(request)),
             get("/openapi\\.yaml", ANYONE, (request, _) -> Pages.send(request, "openapi.yaml")),
@@ -132,6 +134,7 @@ public final class Api {
     return switch (failure) {
       case Problem problem -> problem;
       case CursorRefused refused -> Problem.gone(String.valueOf(refused.getMessage()));
+      case NoSuchInstance none -> Problem.notFound(String.valueOf(none.getMessage()));
       case BadInput bad -> Problem.badRequest(String.valueOf(bad.getMessage()));
       default -> {
         LOG.error("{} {} failed", request.method(), request.path(), failure);

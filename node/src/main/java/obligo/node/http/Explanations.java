@@ -6,6 +6,7 @@ import java.util.concurrent.Semaphore;
 import obligo.model.Epochs;
 import obligo.model.VerdictSink;
 import obligo.node.deployment.Cluster;
+import obligo.node.inquiry.Investigation;
 import obligo.node.report.ReportJson;
 import obligo.storage.LogPartition;
 
@@ -31,18 +32,18 @@ final class Explanations {
   void explain(Request request) throws IOException {
     Query query = new Query(request, "rule", "node", "epoch", "index");
     Investigation.Wanted wanted = wanted(query);
-    Optional<LogPartition> log = records.logOf(wanted.owner());
+    int owner = wanted.owner(cluster.layout());
+    Optional<LogPartition> log = records.logOf(owner);
     if (log.isEmpty()) {
-      leaders.passOn(request, cluster.layout().hubOf(wanted.owner()), null, STORY_MS);
+      leaders.passOn(request, cluster.layout().hubOf(owner), null, STORY_MS);
       return;
     }
     if (!telling.tryAcquire()) {
       throw Problem.busy("too many instances are being explained");
     }
     try {
-      var investigation =
-          new Investigation(cluster, leaders, records, log.get(), request.token(), wanted);
-      request.json(ReportJson.write(investigation.explain()));
+      var sources = new ClusterSources(cluster, leaders, records, log.get(), request.token());
+      request.json(ReportJson.write(new Investigation(sources, wanted).explain()));
     } finally {
       telling.release();
     }
@@ -53,12 +54,11 @@ final class Explanations {
     Optional<Long> epoch = query.number("epoch", cluster.offset().firstEpoch(), Epochs.MAX);
     Optional<Long> index = query.number("index", 0, Integer.MAX_VALUE);
     if (query.text("node").isEmpty() && index.isEmpty()) {
-      int hub = cluster.layout().ownerOfGlobalRule(rule);
-      return new Investigation.Wanted(rule, hub, VerdictSink.NONE, epoch, VerdictSink.NONE);
+      return new Investigation.Wanted(rule, VerdictSink.NONE, epoch, VerdictSink.NONE);
     }
     int node =
         Records.numberOf(cluster, query.text("node").orElseThrow(() -> Query.missing("node")));
     return new Investigation.Wanted(
-        rule, node, node, epoch, index.orElseThrow(() -> Query.missing("index")).intValue());
+        rule, node, epoch, index.orElseThrow(() -> Query.missing("index")).intValue());
   }
 }

@@ -26,9 +26,11 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
+import obligo.monitor.NodeMonitor;
 import obligo.monitor.explain.JournalAnswer.Span;
 import obligo.monitor.explain.JournalQuery;
 import obligo.monitor.explain.Search;
+import obligo.monitor.explain.Travel;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
@@ -76,7 +78,10 @@ final class Records {
 
   void event(Request request) throws IOException {
     Inquiry.Event asked = parse(request, Inquiry.Event.class);
-    fromJournal(request, asked, (journal, _) -> eventIn(journal, asked.epoch(), asked.index()));
+    fromJournal(
+        request,
+        asked,
+        (journal, _) -> Search.at(journal, asked.epoch(), asked.index(), vocabulary()));
   }
 
   void key(Request request) throws IOException {
@@ -100,6 +105,20 @@ final class Records {
         (journal, mayGoOn) ->
             new JournalQuery(declared, asked.lookups(), cluster.offset().internal(journal), mayGoOn)
                 .ask(epochs));
+  }
+
+  void subformulas(Request request) throws IOException {
+    Inquiry.Subformulas asked = parse(request, Inquiry.Subformulas.class);
+    int node = numberOf(cluster, asked.node());
+    Optional<JournalReplica> leader = host.journal(node).filter(it -> it.saved().isPresent());
+    if (leader.isEmpty()) {
+      leaders.passOn(request, node, ReportJson.write(asked), Leaders.INQUIRY_MS);
+      return;
+    }
+    long epoch = cluster.offset().internal(asked.epoch());
+    Function<NodeMonitor, Travel> question =
+        owner -> Travel.of(owner, asked.rule(), epoch, asked.index(), cluster::nameOf);
+    request.json(ReportJson.write(read(_ -> leader.get().ask(question).orElse(Travel.UNKNOWN))));
   }
 
   void instances(Request request) throws IOException {
@@ -181,20 +200,6 @@ final class Records {
     } else {
       leaders.passOn(request, node, ReportJson.write(asked), Leaders.INQUIRY_MS);
     }
-  }
-
-  private Search.Result eventIn(SavedEpochs journal, long epoch, int index) {
-    long firstKept = journal.first();
-    List<Event> saved =
-        epoch >= firstKept && epoch < journal.next() ? journal.read(epoch).events() : List.of();
-    Event event = index >= 0 && index < saved.size() ? saved.get(index) : Event.UNDECLARED;
-    Vocabulary known = vocabulary();
-    return new Search.Result(
-        firstKept,
-        -1,
-        event.type() >= 0 && event.type() < known.schema().types().size()
-            ? List.of(new Search.Hit(epoch, index, new EventJson(known).members(event)))
-            : List.of());
   }
 
   Vocabulary vocabulary() {

@@ -3,6 +3,7 @@ package obligo.node.inquiry;
 import java.util.List;
 import java.util.Map;
 import obligo.monitor.explain.InstanceHistory;
+import obligo.monitor.explain.Travel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param on the rule's trigger, as it is written
  * @param trigger the triggering event, if there is one and it can still be had
  * @param logged null if the log has no verdict near the epochs of its story
+ * @param subformulas the parts that travelled whole, or null if the owner could not say
  */
 public record Explanation(
     String rule,
@@ -28,6 +30,7 @@ public record Explanation(
     String outcome,
     @Nullable Long decidedAt,
     @Nullable Logged logged,
+    @Nullable List<Travel.Part> subformulas,
     List<InstanceHistory.Obligation> obligations,
     List<InstanceHistory.Step> steps,
     long stepsLeftOut,

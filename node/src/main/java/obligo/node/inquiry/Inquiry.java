@@ -27,6 +27,14 @@ public sealed interface Inquiry {
   }
 
   /**
+   * To the node's monitor, for the parts of an instance that travelled whole. The answer is a
+   * {@link obligo.monitor.explain.Travel}.
+   */
+  record Subformulas(String node, String rule, long epoch, int index) implements Inquiry {
+    public static final String PATH = "/v1/inquiries/subformulas";
+  }
+
+  /**
    * To the node's partition, for what an event triggers. The answer is a {@link Findings.Event}.
    */
   record Instances(String node, Search.Hit hit) implements Inquiry {

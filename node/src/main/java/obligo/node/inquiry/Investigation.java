@@ -1,4 +1,4 @@
-package obligo.node.http;
+package obligo.node.inquiry;
 
 import static obligo.model.VerdictSink.NONE;
 
@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import obligo.formats.EventJson;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.Json;
@@ -16,34 +15,32 @@ import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.language.Rulebook.Version;
 import obligo.language.Trigger;
+import obligo.model.BadInput;
 import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
+import obligo.model.Layout;
 import obligo.monitor.explain.ExplainedInstance;
 import obligo.monitor.explain.InstanceExplainer;
 import obligo.monitor.explain.InstanceHistory;
-import obligo.monitor.explain.JournalAnswer;
 import obligo.monitor.explain.Search;
 import obligo.monitor.explain.SingleRulePlan;
-import obligo.node.deployment.Cluster;
-import obligo.node.inquiry.Explanation;
-import obligo.node.inquiry.Inquiry;
-import obligo.node.inquiry.LogSearch;
-import obligo.storage.LogPartition;
+import obligo.monitor.explain.Travel;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers the explanation of one instance, at the leader of its partition. */
-final class Investigation {
+/** Gathers the explanation of one instance. */
+public final class Investigation {
   private static final long NEAR_EPOCHS = 64;
 
   /** An instance as it was asked for. A rule of {@code on start} needs no epoch. */
-  record Wanted(String rule, int owner, int node, Optional<Long> epoch, int index) {}
+  public record Wanted(String rule, int node, Optional<Long> epoch, int index) {
+    /** The participant that judges it. */
+    public int owner(Layout layout) {
+      return node == NONE ? layout.ownerOfGlobalRule(rule) : node;
+    }
+  }
 
-  private final Cluster cluster;
-  private final Leaders leaders;
-  private final Records records;
-  private final LogPartition log;
-  private final String token;
+  private final Sources sources;
   private final Wanted wanted;
   private final EventJson events;
   private final Rulebook rulebook;
@@ -51,31 +48,21 @@ final class Investigation {
   private final SingleRulePlan rule;
   private final long epoch;
 
-  Investigation(
-      Cluster cluster,
-      Leaders leaders,
-      Records records,
-      LogPartition log,
-      String token,
-      Wanted wanted) {
-    this.cluster = cluster;
-    this.leaders = leaders;
-    this.records = records;
-    this.log = log;
-    this.token = token;
+  public Investigation(Sources sources, Wanted wanted) {
+    this.sources = sources;
     this.wanted = wanted;
-    events = new EventJson(records.vocabulary());
-    rulebook = log.rulebook();
-    Version asked = rulebook.inForceAt(cluster.offset().internal(wanted.epoch.orElse(Epochs.MAX)));
+    events = new EventJson(sources.vocabulary());
+    rulebook = sources.rulebook();
+    Version asked = rulebook.inForceAt(sources.offset().internal(wanted.epoch.orElse(Epochs.MAX)));
     Rule named =
         ruleIn(asked)
             .orElseThrow(
                 () ->
-                    Problem.notFound(
+                    new NoSuchInstance(
                         "there is no rule %s in version %d of the rules"
                             .formatted(Json.quote(wanted.rule), asked.number())));
     if (named.trigger() instanceof Trigger.OnEvent == (wanted.node == NONE)) {
-      throw Problem.badRequest(
+      throw new BadInput(
           wanted.node == NONE
               ? "events trigger " + named.name() + ", so give a node, an epoch and an index"
               : "no event triggers " + named.name() + ", so give no node and no index");
@@ -84,26 +71,28 @@ final class Investigation {
     version = once ? firstWith(named, asked) : asked;
     epoch =
         once
-            ? cluster.offset().external(version.start())
-            : wanted.epoch.orElseThrow(() -> Query.missing("epoch"));
+            ? sources.offset().external(version.start())
+            : wanted.epoch.orElseThrow(
+                () -> new BadInput(named.name() + " has many instances, so give an epoch"));
     rule = new SingleRulePlan(version.ruleSet(), named);
   }
 
-  Explanation explain() {
+  public Explanation explain() {
     if (wanted.node == NONE) {
       return tell(Event.UNDECLARED);
     }
-    String node = cluster.nameOf(wanted.node);
+    String node = sources.nameOf(wanted.node);
     var inquiry = new Inquiry.Event(node, epoch, wanted.index);
-    Optional<Search.Result> saved =
-        leaders.ask(wanted.node, Inquiry.Event.PATH, inquiry, token, Search.Result.class);
+    Optional<Search.Result> saved = sources.event(wanted.node, inquiry);
     if (saved.isEmpty()) {
-      return fromTheLog("No answer came from " + node + ", which has the triggering event.");
+      return fromTheLog(
+          "No answer came from " + node + ", which has the triggering event.", Travel.UNKNOWN);
     }
     if (epoch < saved.get().firstKept()) {
       return fromTheLog(
           "The journal's retention has passed: %s keeps the epochs from %d on."
-              .formatted(node, saved.get().firstKept()));
+              .formatted(node, saved.get().firstKept()),
+          travel());
     }
     String where = "index %d of epoch %d at %s".formatted(wanted.index, epoch, node);
     Event trigger =
@@ -111,9 +100,10 @@ final class Investigation {
             .map(hit -> events.of(hit.event()))
             .findFirst()
             .orElseThrow(
-                () -> Problem.notFound("no event has " + where + ", or that epoch is still open"));
+                () ->
+                    new NoSuchInstance("no event has " + where + ", or that epoch is still open"));
     if (!Search.triggers(trigger, wanted.node, rule.rule())) {
-      throw Problem.notFound("the event with " + where + " does not trigger " + wanted.rule);
+      throw new NoSuchInstance("the event with " + where + " does not trigger " + wanted.rule);
     }
     return tell(trigger);
   }
@@ -121,51 +111,52 @@ final class Investigation {
   private Explanation tell(Event trigger) {
     InstanceHistory story = storyOf(trigger);
     LogSearch.Entry logged = logged(Objects.requireNonNullElse(story.decidedAt(), epoch));
-    return explanation(trigger, story, logged, List.of());
+    return explanation(trigger, story, travel(), logged, List.of());
   }
 
   /** The evidence of a broken or undecided instance has its trigger, which others may remember. */
-  private Explanation fromTheLog(String why) {
+  private Explanation fromTheLog(String why, Travel travel) {
     LogSearch.Entry logged = logged(epoch);
     Evidence evidence = logged == null ? null : logged.evidence();
     Event trigger = evidence == null ? null : evidence.trigger();
     // Other nodes must not be asked about a text that was cut: they would know nothing of it.
     if (trigger != null && !EvidenceTexts.wereCut(trigger)) {
-      return explanation(trigger, storyOf(trigger), logged, List.of(why));
+      return explanation(trigger, storyOf(trigger), travel, logged, List.of(why));
     }
-    return explanation(Event.UNDECLARED, InstanceHistory.untold(why), logged, List.of());
+    return explanation(Event.UNDECLARED, InstanceHistory.untold(why), travel, logged, List.of());
   }
 
   private InstanceHistory storyOf(Event trigger) {
     ExplainedInstance subject =
         new ExplainedInstance(
-            rule, wanted.node, cluster.offset().internal(epoch), trigger, cluster.offset());
+            rule, wanted.node, sources.offset().internal(epoch), trigger, sources.offset());
     InstanceExplainer.Nodes nodes =
-        (asked, epochs) -> leaders.askEach(asked, node -> ask(subject, node, epochs));
+        (asked, epochs) ->
+            sources.matches(
+                asked,
+                node ->
+                    new Inquiry.Matches(
+                        sources.nameOf(node), subject.lookupsAt(node), epochs.from(), epochs.to()));
     return new InstanceExplainer(subject, nodes, changedAt()).tell(NEAR_EPOCHS);
-  }
-
-  private Optional<JournalAnswer> ask(
-      ExplainedInstance subject, int node, JournalAnswer.Span epochs) {
-    var inquiry =
-        new Inquiry.Matches(
-            cluster.nameOf(node), subject.lookupsAt(node), epochs.from(), epochs.to());
-    return leaders.ask(node, Inquiry.Matches.PATH, inquiry, token, JournalAnswer.class);
   }
 
   private LogSearch.@Nullable Entry logged(long decidedFrom) {
     int number = version.ruleSet().rules().indexOf(ruleIn(version).orElseThrow());
-    return records
-        .read(
-            mayGoOn ->
-                new LogSearch(log, wanted.node, epoch, wanted.index, mayGoOn)
-                    .find(Set.of(number), decidedFrom))
-        .get(number);
+    return sources.logged(number, wanted.node, epoch, wanted.index, decidedFrom).orElse(null);
+  }
+
+  private Travel travel() {
+    return rule.subformulas().isEmpty()
+        ? Travel.AS_ATOMS
+        : sources.travel(
+            wanted.node,
+            new Inquiry.Subformulas(sources.nameOf(wanted.node), wanted.rule, epoch, wanted.index));
   }
 
   private Explanation explanation(
       Event trigger,
       InstanceHistory story,
+      Travel travel,
       LogSearch.@Nullable Entry logged,
       List<String> caveats) {
     List<String> notes = new ArrayList<>(caveats);
@@ -179,16 +170,17 @@ final class Investigation {
         wanted.rule,
         rule.rule().description(),
         version.number(),
-        wanted.node == NONE ? null : cluster.nameOf(wanted.node),
+        wanted.node == NONE ? null : sources.nameOf(wanted.node),
         epoch,
         wanted.node == NONE ? null : wanted.index,
-        cluster.nameOf(wanted.owner),
+        sources.nameOf(wanted.owner(sources.layout())),
         rule.triggerText(),
         members(trigger),
         rule.formulaText(),
         story.outcome(),
         story.decidedAt(),
         logged == null ? null : shown(logged),
+        travel.known() ? travel.subformulas() : null,
         story.obligations(),
         story.steps(),
         story.stepsLeftOut(),

@@ -1,0 +1,133 @@
+package obligo.cli.operate;
+
+import static java.util.stream.Collectors.toMap;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import obligo.backtest.Backtest;
+import obligo.formats.Vocabulary;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.language.TraceFiles;
+import obligo.language.WorkloadFolder;
+import obligo.model.EpochOffset;
+import obligo.model.Layout;
+import obligo.model.VerdictSink;
+import obligo.monitor.explain.JournalAnswer;
+import obligo.monitor.explain.JournalQuery;
+import obligo.monitor.explain.Search;
+import obligo.monitor.explain.Travel;
+import obligo.node.inquiry.Explanation;
+import obligo.node.inquiry.Inquiry;
+import obligo.node.inquiry.Investigation;
+import obligo.node.inquiry.LogSearch;
+import obligo.node.inquiry.Sources;
+import org.jspecify.annotations.Nullable;
+
+/** Explains an instance of a folder's trace, from a backtest that stops at its verdict. */
+final class BacktestSources implements Sources {
+  private final RuleSet rules;
+  private final Vocabulary vocabulary;
+  private final EpochOffset offset;
+  private final Investigation.Wanted wanted;
+  private final Backtest backtest;
+  private LogSearch.@Nullable Entry verdict;
+
+  private BacktestSources(
+      RuleSet rules,
+      Vocabulary vocabulary,
+      EpochOffset offset,
+      TraceFiles trace,
+      Investigation.Wanted wanted)
+      throws IOException {
+    this.rules = rules;
+    this.vocabulary = vocabulary;
+    this.offset = offset;
+    this.wanted = wanted;
+    VerdictSink keepWanted =
+        (rule, node, epoch, index, logged, evidence) -> {
+          if (isWanted(rule, node, epoch, index)) {
+            verdict = new LogSearch.Entry(logged, evidence);
+          }
+        };
+    backtest = new Backtest(rules, offset, trace.ledgers(), keepWanted);
+  }
+
+  /** Events of undeclared types are let through, and count towards the indexes of others. */
+  static Explanation explain(WorkloadFolder folder, EpochOffset offset, Investigation.Wanted wanted)
+      throws IOException {
+    RuleSet rules = folder.ruleSet();
+    var vocabulary = new Vocabulary(rules.schema(), rules.topology(), /* allowUndeclared= */ true);
+    try (var trace = new TraceFiles(folder, vocabulary)) {
+      var sources = new BacktestSources(rules, vocabulary, offset, trace, wanted);
+      var investigation = new Investigation(sources, wanted);
+      sources.backtest.keepWholeJournals();
+      sources.backtest.runUntil(() -> sources.verdict != null);
+      return investigation.explain();
+    }
+  }
+
+  @Override
+  public Rulebook rulebook() {
+    return Rulebook.of(rules);
+  }
+
+  @Override
+  public Vocabulary vocabulary() {
+    return vocabulary;
+  }
+
+  @Override
+  public EpochOffset offset() {
+    return offset;
+  }
+
+  @Override
+  public Layout layout() {
+    return backtest.layout();
+  }
+
+  @Override
+  public Optional<Search.Result> event(int node, Inquiry.Event inquiry) {
+    return Optional.of(
+        Search.at(backtest.wholeJournal(node), inquiry.epoch(), inquiry.index(), vocabulary));
+  }
+
+  @Override
+  public Map<Integer, JournalAnswer> matches(
+      List<Integer> nodes, IntFunction<Inquiry.Matches> inquiries) {
+    return nodes.stream().collect(toMap(node -> node, node -> answer(node, inquiries.apply(node))));
+  }
+
+  @Override
+  public Travel travel(int node, Inquiry.Subformulas inquiry) {
+    return Travel.of(
+        backtest.monitor(node),
+        inquiry.rule(),
+        offset.internal(inquiry.epoch()),
+        inquiry.index(),
+        this::nameOf);
+  }
+
+  @Override
+  public Optional<LogSearch.Entry> logged(
+      int rule, int node, long epoch, int index, long decidedFrom) {
+    return Optional.ofNullable(verdict);
+  }
+
+  private JournalAnswer answer(int node, Inquiry.Matches asked) {
+    return new JournalQuery(
+            rules, asked.lookups(), offset.internal(backtest.wholeJournal(node)), () -> true)
+        .ask(new JournalAnswer.Span(asked.from(), asked.to()));
+  }
+
+  private boolean isWanted(int rule, int node, long epoch, int index) {
+    return node == wanted.node()
+        && index == wanted.index()
+        && epoch == wanted.epoch().orElse(epoch)
+        && rules.rules().get(rule).name().equals(wanted.rule());
+  }
+}

@@ -1,0 +1,71 @@
+package obligo.monitor.owner;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import obligo.monitor.Budget;
+import obligo.monitor.plan.Plan;
+import obligo.monitor.plan.Subformula;
+
+/**
+ * The subformulas that an owner has lately sent, for {@code explain}. Whether a part travels whole
+ * depends on what its owner had measured, so it cannot be recomputed from the journals.
+ */
+public final class SentSubformulas {
+  private static final int BYTES_AN_ENTRY = 48;
+  private static final int SHARE_OF_THE_HEAP = 64;
+  private static final int MOST_ENTRIES = 1 << 18;
+
+  /**
+   * A subformula that was sent for the triggering event at this epoch and index.
+   *
+   * @param peer the participant that it was handed to
+   * @param settler the participant that was to progress it
+   */
+  public record Entry(
+      long epoch, int index, Plan plan, Subformula subformula, int peer, int settler) {
+    private boolean isOf(long itsEpoch, int itsIndex) {
+      return epoch == itsEpoch && index == itsIndex;
+    }
+  }
+
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private final long capacity;
+  private long completeFrom;
+
+  SentSubformulas(Budget budget) {
+    capacity = Math.min(MOST_ENTRIES, budget.heapBytes() / SHARE_OF_THE_HEAP / BYTES_AN_ENTRY);
+  }
+
+  /** What was sent for the events of earlier epochs may be missing. */
+  void forgetBefore(long epoch) {
+    completeFrom = Math.max(completeFrom, epoch);
+  }
+
+  void add(Entry sent) {
+    entries.add(sent);
+    if (entries.size() > capacity) {
+      Entry oldest = entries.remove();
+      forgetBefore(oldest.epoch + 1);
+      while (!entries.isEmpty() && entries.element().isOf(oldest.epoch, oldest.index)) {
+        entries.remove();
+      }
+    }
+  }
+
+  /** The last sending of each subformula of an event's instances. Empty if that is not known. */
+  Optional<List<Entry>> of(long epoch, int index) {
+    Map<Subformula, Entry> latest = new LinkedHashMap<>();
+    for (Entry each : entries) {
+      if (each.isOf(epoch, index)) {
+        latest.put(each.subformula, each);
+      }
+    }
+    return latest.isEmpty() && epoch < completeFrom
+        ? Optional.empty()
+        : Optional.of(List.copyOf(latest.values()));
+  }
+}

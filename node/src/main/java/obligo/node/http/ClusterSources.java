@@ -1,0 +1,77 @@
+package obligo.node.http;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import obligo.formats.Vocabulary;
+import obligo.language.Rulebook;
+import obligo.model.EpochOffset;
+import obligo.model.Layout;
+import obligo.monitor.explain.JournalAnswer;
+import obligo.monitor.explain.Search;
+import obligo.monitor.explain.Travel;
+import obligo.node.deployment.Cluster;
+import obligo.node.inquiry.Inquiry;
+import obligo.node.inquiry.LogSearch;
+import obligo.node.inquiry.Sources;
+import obligo.storage.LogPartition;
+
+/** Reads a partition that this process leads, and asks the nodes' leaders with a reader's token. */
+record ClusterSources(
+    Cluster cluster, Leaders leaders, Records records, LogPartition log, String token)
+    implements Sources {
+  @Override
+  public Rulebook rulebook() {
+    return log.rulebook();
+  }
+
+  @Override
+  public Vocabulary vocabulary() {
+    return records.vocabulary();
+  }
+
+  @Override
+  public EpochOffset offset() {
+    return cluster.offset();
+  }
+
+  @Override
+  public Layout layout() {
+    return cluster.layout();
+  }
+
+  @Override
+  public Optional<Search.Result> event(int node, Inquiry.Event inquiry) {
+    return leaders.ask(node, Inquiry.Event.PATH, inquiry, token, Search.Result.class);
+  }
+
+  @Override
+  public Map<Integer, JournalAnswer> matches(
+      List<Integer> nodes, IntFunction<Inquiry.Matches> inquiries) {
+    return leaders.askEach(
+        nodes,
+        node ->
+            leaders.ask(
+                node, Inquiry.Matches.PATH, inquiries.apply(node), token, JournalAnswer.class));
+  }
+
+  @Override
+  public Travel travel(int node, Inquiry.Subformulas inquiry) {
+    return leaders
+        .ask(node, Inquiry.Subformulas.PATH, inquiry, token, Travel.class)
+        .orElse(Travel.UNKNOWN);
+  }
+
+  @Override
+  public Optional<LogSearch.Entry> logged(
+      int rule, int node, long epoch, int index, long decidedFrom) {
+    return Optional.ofNullable(
+        records
+            .read(
+                mayGoOn ->
+                    new LogSearch(log, node, epoch, index, mayGoOn).find(Set.of(rule), decidedFrom))
+            .get(rule));
+  }
+}

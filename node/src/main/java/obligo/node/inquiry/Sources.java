@@ -1,0 +1,44 @@
+package obligo.node.inquiry;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import obligo.formats.Vocabulary;
+import obligo.language.Rulebook;
+import obligo.model.EpochOffset;
+import obligo.model.Layout;
+import obligo.monitor.explain.JournalAnswer;
+import obligo.monitor.explain.Search;
+import obligo.monitor.explain.Travel;
+import obligo.node.deployment.Cluster;
+
+/** What an {@link Investigation} reads: a running cluster, or a backtest. */
+public interface Sources {
+  Rulebook rulebook();
+
+  Vocabulary vocabulary();
+
+  EpochOffset offset();
+
+  Layout layout();
+
+  default String nameOf(int participant) {
+    return Cluster.nameOf(participant, layout(), vocabulary());
+  }
+
+  /** Empty if the node does not answer. */
+  Optional<Search.Result> event(int node, Inquiry.Event inquiry);
+
+  /** Nodes that do not answer are left out. */
+  Map<Integer, JournalAnswer> matches(List<Integer> nodes, IntFunction<Inquiry.Matches> inquiries);
+
+  Travel travel(int node, Inquiry.Subformulas inquiry);
+
+  /**
+   * An instance's verdict, if the log has it.
+   *
+   * @param decidedFrom it was decided no earlier than this epoch
+   */
+  Optional<LogSearch.Entry> logged(int rule, int node, long epoch, int index, long decidedFrom);
+}
