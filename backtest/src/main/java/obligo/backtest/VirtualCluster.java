@@ -75,7 +75,7 @@ public final class VirtualCluster {
     this.time = time;
     this.conditions = conditions;
     this.nonces = new SplittableRandom(plan.seed());
-    this.seats = new VirtualMonitor[layout.participants()][Address.SEATS];
+    this.seats = new VirtualMonitor[layout.participants()][Address.REPLICAS];
     for (int node = 0; node < layout.nodes(); node++) {
       journals.add(new MemoryJournal(offset.firstEpoch()));
     }
@@ -137,13 +137,13 @@ public final class VirtualCluster {
    */
   public void lead(Address seat, long term) {
     depose(seat.participant());
-    VirtualMonitor previous = seats[seat.participant()][seat.seat()];
+    VirtualMonitor previous = seats[seat.participant()][seat.replica()];
     if (previous != null) {
       previous.stop();
     }
     VirtualMonitor replica =
         new VirtualMonitor(seat, term, time, stopwatch(), conditions, ready::add, this::newMonitor);
-    seats[seat.participant()][seat.seat()] = replica;
+    seats[seat.participant()][seat.replica()] = replica;
     time.after(0, replica::wake);
   }
 
@@ -300,8 +300,8 @@ public final class VirtualCluster {
     if (packet.length > Wire.MAX_PACKET_BYTES) {
       throw new IllegalStateException(from + " sent a packet of " + packet.length + " bytes");
     }
-    if (to.seat() == Address.EVERY_SEAT) {
-      for (int seat = 0; seat < Address.SEATS; seat++) {
+    if (to.replica() == Address.EVERY_REPLICA) {
+      for (int seat = 0; seat < Address.REPLICAS; seat++) {
         send(from, new Address(to.participant(), seat), packet);
       }
     } else {
@@ -311,7 +311,7 @@ public final class VirtualCluster {
   }
 
   private void deliver(Address from, Address to, byte[] packet) {
-    VirtualMonitor receiver = seats[to.participant()][to.seat()];
+    VirtualMonitor receiver = seats[to.participant()][to.replica()];
     if (receiver != null) {
       receiver.receive(from, packet);
     }

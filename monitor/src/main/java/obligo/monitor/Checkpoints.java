@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a checkpoint now and then. One leaves out the instances that have been decided, so it may
- * be saved only once the log has their verdicts; and its floor may be announced only once it is
- * saved.
+ * be saved only once the log has their verdicts; and its low watermark may be announced only once
+ * it is saved.
  */
 final class Checkpoints {
   private static final int FREE_BYTES = 100_000;
@@ -25,7 +25,7 @@ final class Checkpoints {
   /** A successor works through this many in a few tenths of a second. */
   private static final int MOST_EVENTS_TO_REPLAY = 250_000;
 
-  private record Taken(byte[] bytes, long floor, long newsStamp) {}
+  private record Taken(byte[] bytes, long lowWatermark, long newsStamp) {}
 
   private final Tuning tuning;
   private final FlushPolicy policy;
@@ -33,7 +33,7 @@ final class Checkpoints {
   private @Nullable Taken taken;
   private long lastEpoch;
   private long lastMs;
-  private long lastFloor = -1;
+  private long lastLowWatermark = -1;
   private boolean begun;
   private boolean preparing;
   private long stretch = 1;
@@ -50,7 +50,7 @@ final class Checkpoints {
    * Does what is due.
    *
    * @param prepare does a slice of the work, and says whether that was the last
-   * @param take writes a checkpoint and returns its floor
+   * @param take writes a checkpoint and returns its low watermark
    * @param save saves one, and then runs what it is given
    * @return whether it has work left
    */
@@ -58,7 +58,7 @@ final class Checkpoints {
       BooleanSupplier prepare,
       ToLongFunction<ByteWriter> take,
       BiConsumer<byte[], Runnable> save,
-      LongConsumer announceFloor) {
+      LongConsumer announceLowWatermark) {
     if (!begun) {
       begun = true;
       lastEpoch = policy.epoch();
@@ -71,18 +71,18 @@ final class Checkpoints {
       }
       ByteWriter out = new ByteWriter();
       Format.CHECKPOINT.writeHeader(out);
-      long floor = take.applyAsLong(out);
-      if (floor != lastFloor || policy.epoch() != lastEpoch) {
-        taken = new Taken(out.toByteArray(), floor, producer.newsStamp());
+      long lowWatermark = take.applyAsLong(out);
+      if (lowWatermark != lastLowWatermark || policy.epoch() != lastEpoch) {
+        taken = new Taken(out.toByteArray(), lowWatermark, producer.newsStamp());
       }
       lastEpoch = policy.epoch();
       lastMs = policy.nowMs();
-      lastFloor = floor;
+      lastLowWatermark = lowWatermark;
     }
-    if (taken instanceof Taken(byte[] bytes, long floor, long newsStamp)
+    if (taken instanceof Taken(byte[] bytes, long lowWatermark, long newsStamp)
         && producer.logged(newsStamp)) {
       taken = null;
-      save.accept(bytes, () -> announceFloor.accept(floor));
+      save.accept(bytes, () -> announceLowWatermark.accept(lowWatermark));
     }
     return false;
   }

@@ -140,7 +140,7 @@ public final class HubMonitor implements Monitor {
         || producer.retryAtMs() <= nowMs) {
       recordedMs = nowMs;
       producer.drain(
-          nowMs, message -> logServer.receive(self, context.self().seat(), message, nowMs));
+          nowMs, message -> logServer.receive(self, context.self().replica(), message, nowMs));
     }
     nextMs = Math.min(nextMs, Math.min(logServer.step(nowMs), producer.retryAtMs()));
     nextMs = Math.min(nextMs, transport.flush(nowMs, nowMs));
@@ -224,7 +224,10 @@ public final class HubMonitor implements Monitor {
     isLeft |= evaluator.progressCostly(budget.workAStep(), workAnEpoch) != Long.MAX_VALUE;
     if (plans.areReady()) {
       checkpoints.step(
-          () -> true, owner::save, this::saveCheckpoint, floor -> membership.setFloor(self, floor));
+          () -> true,
+          owner::save,
+          this::saveCheckpoint,
+          lowWatermark -> membership.setLowWatermark(self, lowWatermark));
     }
     if (saving instanceof Saving(long newsStamp, Runnable whenSaved)
         && producer.logged(newsStamp)) {
@@ -248,7 +251,7 @@ public final class HubMonitor implements Monitor {
   }
 
   private void learn(Notices.Lease lease) {
-    transport.meet(lease.participant(), lease.incarnation(), lease.seat(), policy.nowMs());
+    transport.meet(lease.participant(), lease.fencingToken(), lease.replica(), policy.nowMs());
     membership.add(lease);
   }
 
@@ -281,7 +284,7 @@ public final class HubMonitor implements Monitor {
     public void logMessage(Address from, byte[] message) {
       int sender = from.participant();
       if (membership.isOwn(sender) || context.layout().isHub(sender)) {
-        logServer.receive(sender, from.seat(), message, policy.nowMs());
+        logServer.receive(sender, from.replica(), message, policy.nowMs());
       }
     }
 
@@ -294,25 +297,25 @@ public final class HubMonitor implements Monitor {
     public void enclose(int peer, Consumer<byte[]> logMessages) {}
 
     @Override
-    public void send(int to, int seat, byte[] message, boolean urgent) {
+    public void send(int to, int replica, byte[] message, boolean urgent) {
       fromLogServer.add(
           to == self
               ? () -> producer.receive(message, policy.nowMs())
               : () ->
                   transport.sendLogMessage(
-                      new Address(to, seat),
+                      new Address(to, replica),
                       message,
                       policy.nowMs() + (urgent ? 0 : ACKNOWLEDGE_MS)));
     }
 
     @Override
     public void sendToHub(int hub, byte[] message) {
-      send(hub, Address.EVERY_SEAT, message, true);
+      send(hub, Address.EVERY_REPLICA, message, true);
     }
 
     @Override
-    public void leased(int participant, int seat, int incarnation) {
-      fromLogServer.add(() -> learn(new Notices.Lease(participant, incarnation, seat)));
+    public void leased(int participant, int replica, int fencingToken) {
+      fromLogServer.add(() -> learn(new Notices.Lease(participant, fencingToken, replica)));
     }
   }
 }

@@ -19,7 +19,7 @@ final class LoggedInstances {
   private static final int MOST_SKIPPED = 120;
 
   private final VerdictProducer producer;
-  private long floor;
+  private long lowWatermark;
   private long toSkip;
 
   LoggedInstances(VerdictProducer producer) {
@@ -36,25 +36,25 @@ final class LoggedInstances {
   }
 
   /**
-   * Returns the floor that holds once the producer's news is logged.
+   * Returns the low watermark that holds once the producer's news is logged.
    *
    * @param events how many there are between two checkpoints
    */
   long save(EventOwner owner, boolean isClosed, double events) {
     if (toSkip > 0) {
       toSkip--;
-      return floor;
+      return lowWatermark;
     }
     var instances = new ByteWriter();
     Format.CHECKPOINT.writeHeader(instances);
     int header = instances.size();
-    floor = owner.save(instances, isClosed);
+    lowWatermark = owner.save(instances, isClosed);
     // An instance stays in every checkpoint until it is decided, so an empty one would say nothing
     // new.
     if (instances.size() > header + 1) {
       producer.saveCheckpoint(instances.toByteArray());
       toSkip = (long) Math.min(MOST_SKIPPED, instances.size() / (1_000 + BYTES_AN_EVENT * events));
     }
-    return floor;
+    return lowWatermark;
   }
 }

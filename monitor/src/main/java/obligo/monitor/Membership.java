@@ -13,9 +13,9 @@ import obligo.monitor.protocol.Session;
 
 /**
  * What a hub passes on about the participants: who serves each, so that a restart is noticed even
- * by peers with nothing to say; the last epoch that any node has ended; and the floor, the first
- * epoch that any owner can still ask about. A hub tells other hubs of its own nodes, and its nodes
- * of all.
+ * by peers with nothing to say; the last epoch that any node has ended; and the low watermark, the
+ * first epoch that any owner can still ask about. A hub tells other hubs of its own nodes, and its
+ * nodes of all.
  */
 final class Membership {
   private static final int CALL_EVERY_MS = 5_000;
@@ -29,10 +29,10 @@ final class Membership {
   private final Map<Integer, Notices.Lease> leases = new TreeMap<>();
 
   /** By participant. One that has not been heard from may need everything. */
-  private final long[] floors;
+  private final long[] lowWatermarks;
 
-  private long partitionFloor;
-  private long sharedFloor;
+  private long partitionLowWatermark;
+  private long sharedLowWatermark;
   private long endedHere = -1;
   private long ended = -1;
   private boolean closedHere;
@@ -47,7 +47,7 @@ final class Membership {
     otherHubs =
         IntStream.range(layout.nodes(), layout.participants()).filter(hub -> hub != self).toArray();
     ownNodes = layout.nodesOf(self);
-    floors = new long[layout.participants()];
+    lowWatermarks = new long[layout.participants()];
   }
 
   boolean isOwn(int participant) {
@@ -65,7 +65,7 @@ final class Membership {
 
   void add(Notices.Lease lease) {
     Notices.Lease known = leases.get(lease.participant());
-    if (known != null && known.incarnation() >= lease.incarnation()) {
+    if (known != null && known.fencingToken() >= lease.fencingToken()) {
       return;
     }
     leases.put(lease.participant(), lease);
@@ -93,24 +93,24 @@ final class Membership {
       closedHere |= notices.anyClosed();
       IntStream.of(otherHubs).forEach(hub -> sessions.apply(hub).tellEnded(endedHere, closedHere));
     }
-    if (notices.floor() != Notices.NO_FLOOR) {
-      setFloor(peer, notices.floor());
+    if (notices.lowWatermark() != Notices.NO_LOW_WATERMARK) {
+      setLowWatermark(peer, notices.lowWatermark());
     }
   }
 
-  /** For another hub, this is the floor of its whole partition. */
-  void setFloor(int participant, long floor) {
-    floors[participant] = floor;
-    long own = Math.min(floorOf(self), lowest(ownNodes));
+  /** For another hub, this is the low watermark of its whole partition. */
+  void setLowWatermark(int participant, long lowWatermark) {
+    lowWatermarks[participant] = lowWatermark;
+    long own = Math.min(lowWatermarkOf(self), lowest(ownNodes));
     long shared = Math.min(own, lowest(otherHubs));
-    for (int hub : own != partitionFloor ? otherHubs : new int[0]) {
-      sessions.apply(hub).tellFloor(own);
+    for (int hub : own != partitionLowWatermark ? otherHubs : new int[0]) {
+      sessions.apply(hub).tellLowWatermark(own);
     }
-    for (int node : shared != sharedFloor ? ownNodes : new int[0]) {
-      sessions.apply(node).tellFloor(shared);
+    for (int node : shared != sharedLowWatermark ? ownNodes : new int[0]) {
+      sessions.apply(node).tellLowWatermark(shared);
     }
-    partitionFloor = own;
-    sharedFloor = shared;
+    partitionLowWatermark = own;
+    sharedLowWatermark = shared;
   }
 
   /**
@@ -120,7 +120,8 @@ final class Membership {
   void keepInTouch(long nowMs) {
     if (nowMs >= nextCallMs) {
       nextCallMs = nowMs + CALL_EVERY_MS;
-      IntStream.of(otherHubs).forEach(hub -> sessions.apply(hub).tellFloor(partitionFloor));
+      IntStream.of(otherHubs)
+          .forEach(hub -> sessions.apply(hub).tellLowWatermark(partitionLowWatermark));
     }
   }
 
@@ -131,20 +132,20 @@ final class Membership {
       leases.values().stream()
           .filter(lease -> isOwn(peer) || isOwn(lease.participant()))
           .forEach(session::tell);
-      session.tellFloor(isOwn(peer) ? sharedFloor : partitionFloor);
+      session.tellLowWatermark(isOwn(peer) ? sharedLowWatermark : partitionLowWatermark);
     }
   }
 
   private long lowest(int[] participants) {
-    return IntStream.of(participants).mapToLong(this::floorOf).min().orElse(FOREVER);
+    return IntStream.of(participants).mapToLong(this::lowWatermarkOf).min().orElse(FOREVER);
   }
 
   /** A hub that said that it will never ask anything may have been given rules since. */
-  private long floorOf(int participant) {
+  private long lowWatermarkOf(int participant) {
     boolean outdated =
-        floors[participant] == FOREVER
+        lowWatermarks[participant] == FOREVER
             && layout.isHub(participant)
             && !ownsNothing.test(participant);
-    return outdated ? 0 : floors[participant];
+    return outdated ? 0 : lowWatermarks[participant];
   }
 }

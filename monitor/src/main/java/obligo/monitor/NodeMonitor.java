@@ -81,8 +81,8 @@ public final class NodeMonitor implements Monitor {
   private long reviewAtMs = Long.MIN_VALUE;
   private long costlyAtMs = Long.MAX_VALUE;
   private boolean hasYielded;
-  private long ownFloor = Notices.NO_FLOOR;
-  private long sharedFloor;
+  private long ownLowWatermark = Notices.NO_LOW_WATERMARK;
+  private long sharedLowWatermark;
   private volatile Pressure pressure;
 
   public NodeMonitor(MonitorContext context, SavedEpochs journal, Wire wire) {
@@ -157,8 +157,8 @@ public final class NodeMonitor implements Monitor {
     }
     boolean workIsLeft = owner != null && work(owner);
     if (producer.retryAtMs() <= nowMs && producer.seeksHub(nowMs)) {
-      var everySeat = new Address(hub, Address.EVERY_SEAT);
-      producer.drain(nowMs, message -> transport.sendLogMessage(everySeat, message, nowMs));
+      var everyReplica = new Address(hub, Address.EVERY_REPLICA);
+      producer.drain(nowMs, message -> transport.sendLogMessage(everyReplica, message, nowMs));
     } else if (producer.retryAtMs() <= nowMs) {
       transport.sendBy(hub, nowMs);
     }
@@ -246,7 +246,7 @@ public final class NodeMonitor implements Monitor {
                 () -> prepareCheckpoint(owner),
                 out -> takeCheckpoint(owner, out),
                 journal::saveCheckpoint,
-                this::announceFloor);
+                this::announceLowWatermark);
     report(owner);
     long openBytes = evaluator.bytes();
     boolean full = openBytes > budget.ingestLimitBytes() && !evaluator.awaitsALateNode();
@@ -416,25 +416,25 @@ public final class NodeMonitor implements Monitor {
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.save(out);
     double events = context.tuning().checkpointEpochs() * settler.eventsAnEpoch();
-    long floor =
+    long lowWatermark =
         loggedInstances == null
             ? owner.save(out, settler.closed())
             : loggedInstances.save(owner, settler.closed(), events);
     checkpoints.weigh(out.size(), events);
     // The states are replayed from here, unless there is nothing more to come.
-    return settler.closed() ? floor : Math.min(floor, settler.next());
+    return settler.closed() ? lowWatermark : Math.min(lowWatermark, settler.next());
   }
 
-  private void announceFloor(long floor) {
-    ownFloor = floor;
-    sessions.with(hub).tellFloor(floor);
+  private void announceLowWatermark(long lowWatermark) {
+    ownLowWatermark = lowWatermark;
+    sessions.with(hub).tellLowWatermark(lowWatermark);
     release();
   }
 
   private void release() {
-    long floor = Math.min(Math.min(ownFloor, sharedFloor), settler.next());
-    if (floor > 0) {
-      journal.releaseBefore(floor);
+    long lowWatermark = Math.min(Math.min(ownLowWatermark, sharedLowWatermark), settler.next());
+    if (lowWatermark > 0) {
+      journal.releaseBefore(lowWatermark);
     }
   }
 
@@ -454,10 +454,11 @@ public final class NodeMonitor implements Monitor {
     public void noticed(int peer, Notices notices) {
       if (peer == hub) {
         for (Notices.Lease lease : notices.leases()) {
-          transport.meet(lease.participant(), lease.incarnation(), lease.seat(), policy.nowMs());
+          transport.meet(
+              lease.participant(), lease.fencingToken(), lease.replica(), policy.nowMs());
         }
-        if (notices.floor() != Notices.NO_FLOOR) {
-          sharedFloor = notices.floor();
+        if (notices.lowWatermark() != Notices.NO_LOW_WATERMARK) {
+          sharedLowWatermark = notices.lowWatermark();
           release();
         }
       }
@@ -467,8 +468,8 @@ public final class NodeMonitor implements Monitor {
     public void restarted(Session session) {
       if (session.peer() == hub) {
         producer.resendNow();
-        if (ownFloor != Notices.NO_FLOOR) {
-          session.tellFloor(ownFloor);
+        if (ownLowWatermark != Notices.NO_LOW_WATERMARK) {
+          session.tellLowWatermark(ownLowWatermark);
         }
       }
     }

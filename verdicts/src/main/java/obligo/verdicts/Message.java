@@ -93,10 +93,10 @@ sealed interface Message {
   }
 
   /** A message from or for an owner. A command, and its reply, is a sequence of envelopes. */
-  record Envelope(int owner, int seat, Message message) {
+  record Envelope(int owner, int replica, Message message) {
     void write(ByteWriter out) {
       out.writeVarint(owner);
-      out.writeVarint(seat);
+      out.writeVarint(replica);
       message.write(out);
     }
 

@@ -30,7 +30,7 @@ final class OwnerState {
   private byte @Nullable [] checkpoint;
 
   private int fencingToken;
-  private int seat;
+  private int replica;
   private long term = Long.MIN_VALUE;
 
   /**
@@ -66,21 +66,21 @@ final class OwnerState {
   }
 
   Envelope holder() {
-    return new Envelope(owner, seat, new Message.Holder(fencingToken));
+    return new Envelope(owner, replica, new Message.Holder(fencingToken));
   }
 
-  void request(int fromSeat, Message.Request request, Consumer<Envelope> reply) {
+  void request(int fromReplica, Message.Request request, Consumer<Envelope> reply) {
     int known = request.term() == term ? nonces.indexOf(request.nonce()) : -1;
     boolean holds = known >= 0 && known == nonces.size() - 1 && revoked.isEmpty();
     if (request.term() < term || (known >= 0 && !holds)) {
-      reply.accept(new Envelope(owner, fromSeat, new Message.Denied(request.nonce())));
+      reply.accept(new Envelope(owner, fromReplica, new Message.Denied(request.nonce())));
       return;
     }
     if (!holds) {
       if (fencingToken > 0) {
-        reply.accept(new Envelope(owner, seat, new Message.Fenced(fencingToken, SUCCEEDED)));
+        reply.accept(new Envelope(owner, replica, new Message.Fenced(fencingToken, SUCCEEDED)));
       }
-      lease(fromSeat, request);
+      lease(fromReplica, request);
     }
     // Once the holder has sent anything, it has the pending set, and this is an old request.
     if (offset == 0) {
@@ -94,7 +94,7 @@ final class OwnerState {
               out.size(),
               0,
               out.toByteArray());
-      reply.accept(new Envelope(owner, seat, grant));
+      reply.accept(new Envelope(owner, replica, grant));
     }
   }
 
@@ -134,7 +134,7 @@ final class OwnerState {
     pending.learn(versionLog.rulebook());
     if (held) {
       applyWholeRecords(sink, onRejected);
-      reply.accept(new Envelope(owner, seat, receipt()));
+      reply.accept(new Envelope(owner, replica, receipt()));
     }
   }
 
@@ -147,7 +147,7 @@ final class OwnerState {
   void save(ByteWriter out) {
     writePending(out);
     out.writeVarint(fencingToken);
-    out.writeVarint(seat);
+    out.writeVarint(replica);
     out.writeLong(term);
     out.writeVarint(nonces.size());
     nonces.forEach(out::writeLong);
@@ -162,7 +162,7 @@ final class OwnerState {
     PendingSnapshot.read(in, pending);
     checkpoint = in.readBool() ? in.readBytes() : null;
     fencingToken = in.readInt();
-    seat = in.readInt();
+    replica = in.readInt();
     term = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
       nonces.add(in.readLong());
@@ -184,7 +184,7 @@ final class OwnerState {
     }
   }
 
-  private void lease(int newSeat, Message.Request request) {
+  private void lease(int newReplica, Message.Request request) {
     if (request.term() > term) {
       nonces.clear();
     } else if (nonces.size() == MAX_NONCES) {
@@ -192,7 +192,7 @@ final class OwnerState {
     }
     nonces.add(request.nonce());
     term = request.term();
-    seat = newSeat;
+    replica = newReplica;
     fencingToken++;
     restartStream("");
   }

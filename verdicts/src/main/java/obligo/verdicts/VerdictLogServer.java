@@ -22,13 +22,13 @@ public final class VerdictLogServer {
   /** What a log server needs of its hub. */
   public interface Listener {
     /** A message that is not urgent may wait up to 300 ms to share a packet. */
-    void send(int owner, int seat, byte[] message, boolean urgent);
+    void send(int owner, int replica, byte[] message, boolean urgent);
 
     /** Sends a message, at once, to the log server of another partition, wherever that runs. */
     void sendToHub(int hub, byte[] message);
 
     /** Called on each grant, and at the start for every lease that exists. */
-    void leased(int owner, int seat, int fencingToken);
+    void leased(int owner, int replica, int fencingToken);
   }
 
   private static final int GATHER_MS = 12;
@@ -90,8 +90,8 @@ public final class VerdictLogServer {
    *
    * @throws BadInput if it is malformed
    */
-  public void receive(int owner, int seat, byte[] message, long nowMs) {
-    if (owner < 0 || owner >= layout.participants() || seat < 0) {
+  public void receive(int owner, int replica, byte[] message, long nowMs) {
+    if (owner < 0 || owner >= layout.participants() || replica < 0) {
       throw new BadInput("Partition " + partition + " knows no participant " + owner);
     }
     if (message.length > MAX_MESSAGE_BYTES) {
@@ -104,16 +104,16 @@ public final class VerdictLogServer {
       case Message.ChangeRequest change when fromOtherHub && sender == 0 -> move(partition, change);
       case Message.ChangeStatus theirs when fromOtherHub && partition == 0 ->
           coordinator.receive(sender, theirs, nowMs);
-      case Message.VersionAck knows -> distributor.receive(owner, seat, knows, nowMs);
+      case Message.VersionAck knows -> distributor.receive(owner, replica, knows, nowMs);
       case Message.Request request -> {
-        if (hasRoom() && needsTheLog(owner, seat, request)) {
-          gather(new Envelope(owner, seat, request));
+        if (hasRoom() && needsTheLog(owner, replica, request)) {
+          gather(new Envelope(owner, replica, request));
         }
       }
       case Message.Segment segment -> {
         lastRecordMs = nowMs;
         if (hasRoom()) {
-          gather(new Envelope(owner, seat, segment));
+          gather(new Envelope(owner, replica, segment));
         }
       }
       default -> throw new BadInput("Participant " + owner + " sent what is not its to say");
@@ -188,15 +188,15 @@ public final class VerdictLogServer {
     }
   }
 
-  private void leased(int owner, int seat, int fencingToken) {
-    listener.leased(owner, seat, fencingToken);
-    distributor.leased(owner, seat, fencingToken);
+  private void leased(int owner, int replica, int fencingToken) {
+    listener.leased(owner, replica, fencingToken);
+    distributor.leased(owner, replica, fencingToken);
   }
 
-  private boolean needsTheLog(int owner, int seat, Message.Request request) {
+  private boolean needsTheLog(int owner, int replica, Message.Request request) {
     Message.Grant grant = transfers.get(owner);
     if (grant != null && grant.nonce() == request.nonce()) {
-      sendChunk(owner, seat, grant, request.offset());
+      sendChunk(owner, replica, grant, request.offset());
       return false;
     }
     Message.Request before = asked.put(owner, request);
@@ -221,10 +221,10 @@ public final class VerdictLogServer {
 
   private void pass(Envelope envelope) {
     int owner = envelope.owner();
-    int seat = envelope.seat();
+    int replica = envelope.replica();
     Message message = envelope.message();
     switch (message) {
-      case Message.Holder(int fencingToken) -> leased(owner, seat, fencingToken);
+      case Message.Holder(int fencingToken) -> leased(owner, replica, fencingToken);
       case Message.ChangeStatus taken -> stand(taken);
       case Message.Version version -> {
         if (version.number() == versions.size() + 2) {
@@ -233,27 +233,30 @@ public final class VerdictLogServer {
         }
       }
       case Message.Grant grant -> {
-        leased(owner, seat, grant.fencingToken());
+        leased(owner, replica, grant.fencingToken());
         transfers.put(owner, grant);
         Message.Request request = asked.remove(owner);
         int offset = request != null && request.nonce() == grant.nonce() ? request.offset() : 0;
-        sendChunk(owner, seat, grant, offset);
+        sendChunk(owner, replica, grant, offset);
       }
       case Message.Ack ack -> {
         transfers.remove(owner);
         // An owner with much to report may be waiting for room in its window.
         Long before = acknowledged.put(owner, ack.offset());
         listener.send(
-            owner, seat, message.toBytes(), before != null && ack.offset() - before >= BULK_BYTES);
+            owner,
+            replica,
+            message.toBytes(),
+            before != null && ack.offset() - before >= BULK_BYTES);
       }
       default -> {
         asked.remove(owner);
-        listener.send(owner, seat, message.toBytes(), true);
+        listener.send(owner, replica, message.toBytes(), true);
       }
     }
   }
 
-  private void sendChunk(int owner, int seat, Message.Grant whole, int offset) {
+  private void sendChunk(int owner, int replica, Message.Grant whole, int offset) {
     int from = offset <= whole.total() ? offset : 0;
     int to = from + Math.min(CHUNK_BYTES, whole.total() - from);
     if (!chunks.allows(owner, whole.nonce() + from, to - from, lastMs)) {
@@ -263,6 +266,6 @@ public final class VerdictLogServer {
     var chunk =
         new Message.Grant(
             whole.nonce(), whole.fencingToken(), whole.version(), whole.total(), from, bytes);
-    listener.send(owner, seat, chunk.toBytes(), true);
+    listener.send(owner, replica, chunk.toBytes(), true);
   }
 }

@@ -118,7 +118,7 @@ public final class VerdictStateMachine {
   private void apply(
       Envelope envelope, VerdictSink sink, Consumer<String> onRejected, Consumer<Envelope> reply) {
     int owner = envelope.owner();
-    int seat = envelope.seat();
+    int replica = envelope.replica();
     switch (envelope.message()) {
       case Message.ListLeases _ -> {
         ownerStates.values().forEach(each -> reply.accept(each.holder()));
@@ -135,17 +135,17 @@ public final class VerdictStateMachine {
       }
       case Message.Request request when request.rulesHash() != rulesHash || !serves(owner) -> {
         var refused = new Message.Refused(request.nonce(), mismatch("participant " + owner));
-        reply.accept(new Envelope(owner, seat, refused));
+        reply.accept(new Envelope(owner, replica, refused));
       }
       case Message.Request request ->
           ownerStates
               .computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog))
-              .request(seat, request, reply);
+              .request(replica, request, reply);
       case Message.Segment segment -> {
         if (serves(owner)) {
           OwnerState ownerState =
               ownerStates.computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog));
-          reply.accept(new Envelope(owner, seat, ownerState.append(segment, sink, onRejected)));
+          reply.accept(new Envelope(owner, replica, ownerState.append(segment, sink, onRejected)));
         }
       }
       default ->

@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * that may lack one, and sends a version only to an owner that has just answered.
  */
 final class VersionDistributor {
-  private record Holder(int seat, int fencingToken, int version) {}
+  private record Holder(int replica, int fencingToken, int version) {}
 
   private final List<Message.Version> versions;
   private final VerdictLogServer.Listener listener;
@@ -23,10 +23,10 @@ final class VersionDistributor {
     this.listener = listener;
   }
 
-  void leased(int owner, int seat, int fencingToken) {
+  void leased(int owner, int replica, int fencingToken) {
     Holder known = holders.get(owner);
     if (known == null || known.fencingToken < fencingToken) {
-      holders.put(owner, new Holder(seat, fencingToken, 1));
+      holders.put(owner, new Holder(replica, fencingToken, 1));
       announce();
     }
   }
@@ -35,18 +35,18 @@ final class VersionDistributor {
     dueMs = 0;
   }
 
-  void receive(int owner, int seat, Message.VersionAck knows, long nowMs) {
+  void receive(int owner, int replica, Message.VersionAck knows, long nowMs) {
     holders.computeIfPresent(
         owner,
         (_, holder) ->
             holder.fencingToken == knows.fencingToken() && holder.version < knows.version()
-                ? new Holder(holder.seat, holder.fencingToken, knows.version())
+                ? new Holder(holder.replica, holder.fencingToken, knows.version())
                 : holder);
     if (knows.version() >= 1 && knows.version() <= versions.size()) {
       Message.Version next = versions.get(knows.version() - 1);
       long what = (long) knows.fencingToken() << 32 | next.number();
       if (backoff.allows(owner, what, next.text().length, nowMs)) {
-        listener.send(owner, seat, next.toBytes(), true);
+        listener.send(owner, replica, next.toBytes(), true);
       }
     }
   }
@@ -58,7 +58,7 @@ final class VersionDistributor {
       holders.forEach(
           (owner, holder) -> {
             if (holder.version <= versions.size()) {
-              listener.send(owner, holder.seat, new Message.VersionQuery().toBytes(), true);
+              listener.send(owner, holder.replica, new Message.VersionQuery().toBytes(), true);
               dueMs = nowMs + Outbox.RESEND_MS;
             }
           });

@@ -34,7 +34,7 @@ class ExactlyOnceTest {
     new World(seed).run();
   }
 
-  private record Running(int owner, int seat, VerdictProducer producer) {}
+  private record Running(int owner, int replica, VerdictProducer producer) {}
 
   private static final class World implements VerdictLogServer.Listener {
     private final int seed;
@@ -87,11 +87,11 @@ class ExactlyOnceTest {
     }
 
     @Override
-    public void send(int owner, int seat, byte[] message, boolean urgent) {
+    public void send(int owner, int replica, byte[] message, boolean urgent) {
       network.add(
           () ->
               monitors.stream()
-                  .filter(monitor -> monitor.owner == owner && monitor.seat == seat)
+                  .filter(monitor -> monitor.owner == owner && monitor.replica == replica)
                   .forEach(monitor -> monitor.producer.receive(message, nowMs)));
     }
 
@@ -99,7 +99,7 @@ class ExactlyOnceTest {
     public void sendToHub(int hub, byte[] message) {}
 
     @Override
-    public void leased(int owner, int seat, int fencingToken) {}
+    public void leased(int owner, int replica, int fencingToken) {}
 
     private VerdictLogServer newLogServer() {
       Partition partition =
@@ -114,9 +114,9 @@ class ExactlyOnceTest {
     }
 
     private void start(int owner) {
-      int seat = random.nextInt(3);
+      int replica = random.nextInt(3);
       var producer = new VerdictProducer(Samples.LAYOUT, owner, term, random.nextLong(), rulebook);
-      monitors.add(new Running(owner, seat, producer));
+      monitors.add(new Running(owner, replica, producer));
       latest.put(owner, monitors.getLast());
     }
 
@@ -165,7 +165,7 @@ class ExactlyOnceTest {
         producer.drain(
             nowMs,
             bytes ->
-                network.add(() -> logServer.receive(monitor.owner, monitor.seat, bytes, nowMs)));
+                network.add(() -> logServer.receive(monitor.owner, monitor.replica, bytes, nowMs)));
       }
     }
 

@@ -87,7 +87,7 @@ final class Log {
     var listener =
         new VerdictLogServer.Listener() {
           @Override
-          public void send(int to, int seat, byte[] message, boolean urgent) {
+          public void send(int to, int replica, byte[] message, boolean urgent) {
             assertThat(message.length).isLessThan(1 << 20);
             replies.add(message);
           }
@@ -96,7 +96,7 @@ final class Log {
           public void sendToHub(int hub, byte[] message) {}
 
           @Override
-          public void leased(int holder, int seat, int fencingToken) {}
+          public void leased(int holder, int replica, int fencingToken) {}
         };
     Partition partition = (command, onReply) -> onReply.accept(apply(tamper.apply(command)));
     var logServer = new VerdictLogServer(Samples.LAYOUT, 0, 100, partition, listener);

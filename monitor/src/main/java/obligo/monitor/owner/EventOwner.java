@@ -236,23 +236,27 @@ public final class EventOwner {
    * @return the first epoch that an owner recovering from this could ask any node about
    */
   public long save(ByteWriter out, boolean isClosed) {
-    long floor =
+    long lowWatermark =
         isClosed && pending.next() >= journal.next()
             ? FOREVER
             : plans.firstReadFrom(pending.next());
     SavedInstances saved = requireNonNull(saving);
-    floor = Math.min(floor, saved.finish(out));
+    lowWatermark = Math.min(lowWatermark, saved.finish(out));
     saving = null;
     for (LoadedEpoch loadedEpoch : loadedEpochs.values()) {
       if (loadedEpoch.all().stream().anyMatch(each -> !each.isCheckpointed)) {
-        floor = Math.min(floor, plans.firstReadFrom(loadedEpoch.epochInstances.epoch()));
+        lowWatermark =
+            Math.min(lowWatermark, plans.firstReadFrom(loadedEpoch.epochInstances.epoch()));
         break;
       }
     }
     for (NavigableMap<Long, ?> epochs : List.of(spilledEpochs, unrecovered)) {
-      floor = epochs.isEmpty() ? floor : Math.min(floor, plans.firstReadFrom(epochs.firstKey()));
+      lowWatermark =
+          epochs.isEmpty()
+              ? lowWatermark
+              : Math.min(lowWatermark, plans.firstReadFrom(epochs.firstKey()));
     }
-    return floor;
+    return lowWatermark;
   }
 
   /** Takes up the instances of a checkpoint that the pending set still has open. */

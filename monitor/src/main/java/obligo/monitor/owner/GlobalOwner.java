@@ -132,16 +132,16 @@ public final class GlobalOwner {
     groups.values().forEach(evaluator::wake);
     evaluator.progress(Long.MAX_VALUE);
     groups.values().removeIf(each -> each.open == 0);
-    long floor = firstOwnEpoch == FOREVER ? FOREVER : plans.firstReadFrom(pending.next());
+    long lowWatermark = firstOwnEpoch == FOREVER ? FOREVER : plans.firstReadFrom(pending.next());
     for (GlobalInstances each : groups.values()) {
-      floor = Math.min(floor, each.firstRead());
+      lowWatermark = Math.min(lowWatermark, each.firstRead());
       if (each instanceof GlobalInstances.OnStart) {
         out.writeVarint(each.plan.version().number());
         out.writeVarint(each.number);
         Residuals.save(each.residual(0), each.plan, out);
       }
     }
-    return floor;
+    return lowWatermark;
   }
 
   private boolean hasRoom() {

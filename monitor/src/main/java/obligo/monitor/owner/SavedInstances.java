@@ -40,7 +40,7 @@ final class SavedInstances {
   private final ByteWriter out = new ByteWriter();
   private long room;
   private long nextEpoch;
-  private long floor = FOREVER;
+  private long lowWatermark = FOREVER;
 
   /**
    * Takes on the groups before {@code oldBefore}. Those of earlier checkpoints, which all lie
@@ -83,7 +83,7 @@ final class SavedInstances {
   }
 
   void write(TriggerInstances old) {
-    floor = Math.min(floor, old.firstRead());
+    lowWatermark = Math.min(lowWatermark, old.firstRead());
     out.writeBool(true);
     out.writeVarint(old.anchor);
     out.writeVarint(old.loadedEpoch.epochInstances.index(old.entry));
@@ -101,7 +101,7 @@ final class SavedInstances {
   long finish(ByteWriter checkpoint) {
     checkpoint.writeRaw(out);
     checkpoint.writeBool(false);
-    return floor;
+    return lowWatermark;
   }
 
   /** Reads the groups of a checkpoint, and gives those that the pending set still has open. */

@@ -33,7 +33,7 @@ final class MessageCodec {
   long codeNow(Watermarks told, long lastEnded) {
     return told.epoch() < FOREVER
         ? told.epoch()
-        : model.epoch(MessageModel.Field.FLOOR, 0, lastEnded);
+        : model.epoch(MessageModel.Field.LOW_WATERMARK, 0, lastEnded);
   }
 
   /** Codes the age of news, and returns its origin on this machine's clock. */

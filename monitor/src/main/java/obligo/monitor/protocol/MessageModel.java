@@ -23,7 +23,7 @@ final class MessageModel {
   enum Field {
     RARE,
     LEASE,
-    FLOOR,
+    LOW_WATERMARK,
     CONSUMED,
     ASK_AGE,
     ANSWER_AGE,

@@ -9,18 +9,18 @@ import obligo.monitor.protocol.MessageModel.Flag;
 /**
  * What passes between nodes and hubs besides obligations.
  *
- * @param floor the first epoch that the owners whom the sender speaks for can still ask about, or
- *     {@link #NO_FLOOR}
+ * @param lowWatermark the first epoch that the owners whom the sender speaks for can still ask
+ *     about, or {@link #NO_LOW_WATERMARK}
  * @param ended the last epoch that any of the sender's nodes has ended, or -1
  * @param anyClosed whether any of them has closed
  */
-public record Notices(List<Lease> leases, long floor, long ended, boolean anyClosed) {
-  public static final long NO_FLOOR = -1;
+public record Notices(List<Lease> leases, long lowWatermark, long ended, boolean anyClosed) {
+  public static final long NO_LOW_WATERMARK = -1;
 
-  static final Notices NONE = new Notices(List.of(), NO_FLOOR, -1, false);
+  static final Notices NONE = new Notices(List.of(), NO_LOW_WATERMARK, -1, false);
 
   /** Which monitor serves a participant now. */
-  public record Lease(int participant, int incarnation, int seat) {}
+  public record Lease(int participant, int fencingToken, int replica) {}
 
   /** Writes these, or reads some. {@code last} are those that the session carried before. */
   Notices code(MessageModel model, Notices last, int participants) {
@@ -28,8 +28,8 @@ public record Notices(List<Lease> leases, long floor, long ended, boolean anyClo
     if (!model.flag(
         Flag.HAS_NOTICES,
         0,
-        !leases.isEmpty() || floor != NO_FLOOR || anyClosed != last.anyClosed)) {
-      return new Notices(List.of(), NO_FLOOR, nowEnded, last.anyClosed);
+        !leases.isEmpty() || lowWatermark != NO_LOW_WATERMARK || anyClosed != last.anyClosed)) {
+      return new Notices(List.of(), NO_LOW_WATERMARK, nowEnded, last.anyClosed);
     }
     List<Lease> coded = new ArrayList<>();
     int count = model.atMost(Field.RARE, 0, Integer.MAX_VALUE, leases.size());
@@ -38,12 +38,12 @@ public record Notices(List<Lease> leases, long floor, long ended, boolean anyClo
       coded.add(
           new Lease(
               model.atMost(Field.LEASE, 0, participants - 1, lease.participant),
-              1 + model.atMost(Field.LEASE, 1, Integer.MAX_VALUE - 1, lease.incarnation - 1),
-              model.atMost(Field.LEASE, 2, Address.SEATS - 1, lease.seat)));
+              1 + model.atMost(Field.LEASE, 1, Integer.MAX_VALUE - 1, lease.fencingToken - 1),
+              model.atMost(Field.LEASE, 2, Address.REPLICAS - 1, lease.replica)));
     }
     return new Notices(
         coded,
-        model.epoch(Field.FLOOR, nowEnded, floor),
+        model.epoch(Field.LOW_WATERMARK, nowEnded, lowWatermark),
         nowEnded,
         model.flag(Flag.HAS_NOTICES, 1, anyClosed));
   }

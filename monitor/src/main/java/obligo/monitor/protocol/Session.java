@@ -26,7 +26,7 @@ public final class Session {
   private long dueMs = Long.MAX_VALUE;
 
   private final List<Notices.Lease> leases = new ArrayList<>();
-  private long floor = Notices.NO_FLOOR;
+  private long lowWatermark = Notices.NO_LOW_WATERMARK;
   private long ended = -1;
   private boolean anyClosed;
   private long endedOriginMs = Long.MAX_VALUE;
@@ -61,8 +61,8 @@ public final class Session {
     sendBy(policy.soonMs());
   }
 
-  public void tellFloor(long epoch) {
-    floor = epoch;
+  public void tellLowWatermark(long epoch) {
+    lowWatermark = epoch;
     sendLazily();
   }
 
@@ -114,7 +114,7 @@ public final class Session {
     }
     out.model.number(Field.CONSUMED, answerer.consumed() - toldConsumed);
     toldConsumed = answerer.consumed();
-    var notices = new Notices(List.copyOf(leases), floor, ended, anyClosed);
+    var notices = new Notices(List.copyOf(leases), lowWatermark, ended, anyClosed);
     Notices before = toldNotices;
     toldNotices = notices.code(out.model, before, all.participants());
     if (toldNotices.ended() != before.ended()) {
@@ -123,7 +123,7 @@ public final class Session {
     endedOriginMs = Long.MAX_VALUE;
     out.codeOrigin(Field.ASK_AGE, Math.min(asker.originMs(), answerer.feedOriginMs()), policy);
     leases.clear();
-    floor = Notices.NO_FLOOR;
+    lowWatermark = Notices.NO_LOW_WATERMARK;
     out.watermarks.code(answerer.served());
     out.feeds.beginMessage();
     int work = 0;
@@ -186,7 +186,7 @@ public final class Session {
     heardNotices = Notices.NONE;
     dueMs = Long.MAX_VALUE;
     policy.setUrgent();
-    if (!leases.isEmpty() || floor != Notices.NO_FLOOR || ended >= 0 || anyClosed) {
+    if (!leases.isEmpty() || lowWatermark != Notices.NO_LOW_WATERMARK || ended >= 0 || anyClosed) {
       sendBy(policy.soonMs());
     }
     asker.restart();

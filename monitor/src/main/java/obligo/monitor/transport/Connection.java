@@ -23,9 +23,9 @@ final class Connection {
   private final int peer;
   private final List<byte[]> logMessages = new ArrayList<>();
   private ReliableStream stream = new ReliableStream();
-  private int incarnation;
+  private int fencingToken;
   private int generation;
-  private int seat = Address.EVERY_SEAT;
+  private int replica = Address.EVERY_REPLICA;
   private Packet.Request request = Packet.Request.NOTHING;
   private long sendAtMs = NEVER;
   private long probeAtMs = NEVER;
@@ -48,9 +48,9 @@ final class Connection {
     return peer;
   }
 
-  /** The peer's seat, or {@link Address#EVERY_SEAT} while it is not known. */
-  int seat() {
-    return seat;
+  /** The peer's replica, or {@link Address#EVERY_REPLICA} while it is not known. */
+  int replica() {
+    return replica;
   }
 
   long dueMs() {
@@ -77,11 +77,11 @@ final class Connection {
   }
 
   /** Learns which monitor serves the peer. A later one than was known starts a new stream. */
-  void meet(int newIncarnation, int newSeat, long nowMs) {
-    if (newIncarnation > incarnation) {
-      boolean replaces = incarnation != 0;
-      incarnation = newIncarnation;
-      seat = newSeat;
+  void meet(int newFencingToken, int newReplica, long nowMs) {
+    if (newFencingToken > fencingToken) {
+      boolean replaces = fencingToken != 0;
+      fencingToken = newFencingToken;
+      replica = newReplica;
       silentSinceMs = NEVER;
       restart(0, replaces, nowMs);
     }
@@ -89,18 +89,19 @@ final class Connection {
 
   /** Gives up on the stream. The peer does the same when it hears of the next generation. */
   void abandon(long nowMs) {
-    restart(incarnation == 0 ? 0 : generation + 1, true, nowMs);
+    restart(fencingToken == 0 ? 0 : generation + 1, true, nowMs);
     probeAtMs = nowMs;
     transport.wakeBy(nowMs);
   }
 
-  void receive(int fromSeat, Packet.Header header, Packet.@Nullable Segment segment, long nowMs) {
-    meet(header.from(), fromSeat, nowMs);
-    if (header.from() < incarnation || header.to() > transport.incarnation()) {
+  void receive(
+      int fromReplica, Packet.Header header, Packet.@Nullable Segment segment, long nowMs) {
+    meet(header.from(), fromReplica, nowMs);
+    if (header.from() < fencingToken || header.to() > transport.fencingToken()) {
       return; // One of the two has been replaced.
     }
     silentSinceMs = NEVER;
-    if (header.to() < transport.incarnation() || header.generation() < generation) {
+    if (header.to() < transport.fencingToken() || header.generation() < generation) {
       ask(Packet.Request.NOTHING, nowMs); // Any packet tells it of the stream that is current.
       return;
     }
@@ -145,9 +146,9 @@ final class Connection {
       probeAtMs = nowMs + probeAfterMs;
       probeAfterMs = Math.min(2 * probeAfterMs, LONGEST_PROBE_MS);
       silentSinceMs = Math.min(silentSinceMs, nowMs);
-      // The peer may have moved to another seat, whose monitor will then introduce itself.
+      // The peer may have moved to another replica, whose monitor will then introduce itself.
       transport.send(
-          new Address(peer, Address.EVERY_SEAT),
+          new Address(peer, Address.EVERY_REPLICA),
           new Packet(List.of(), header(Packet.Request.REPLY), null));
     }
   }
@@ -177,12 +178,12 @@ final class Connection {
   }
 
   private void send(long nowMs) {
-    boolean isOpen = transport.incarnation() != 0 && incarnation != 0;
+    boolean isOpen = transport.fencingToken() != 0 && fencingToken != 0;
     transport.listener().enclose(peer, logMessages::add);
     blocked = !(isOpen && stream.hasRoom()) && transport.listener().hasMessage(peer);
     if (isOpen && stream.hasRoom() && transport.listener().hasMessage(peer)) {
       stream.write(transport.listener().takeMessage(peer));
-    } else if (blocked && incarnation == 0 && transport.incarnation() != 0) {
+    } else if (blocked && fencingToken == 0 && transport.fencingToken() != 0) {
       probeAtMs = Math.min(probeAtMs, nowMs);
     }
     if (request == Packet.Request.RESEND && stream.hasNext()) {
@@ -193,7 +194,7 @@ final class Connection {
       Packet.Segment segment = isOpen ? stream.nextSegment() : null;
       boolean hasStream = isOpen && (owesPacket || segment != null);
       transport.send(
-          new Address(peer, seat),
+          new Address(peer, replica),
           new Packet(takeLogMessages(), hasStream ? header(request) : null, segment));
       request = Packet.Request.NOTHING;
       owesPacket &= !hasStream;
@@ -205,7 +206,7 @@ final class Connection {
 
   private Packet.Header header(Packet.Request what) {
     return new Packet.Header(
-        transport.incarnation(), incarnation, generation, stream.tellTaken(), what);
+        transport.fencingToken(), fencingToken, generation, stream.tellTaken(), what);
   }
 
   private List<byte[]> takeLogMessages() {

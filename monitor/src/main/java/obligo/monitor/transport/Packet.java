@@ -23,7 +23,7 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
   /**
    * Names the stream, and says how far its sender has come.
    *
-   * @param from the sender's incarnation
+   * @param from the sender's fencing token
    * @param to the receiver's, or 0 if the sender has yet to learn it
    * @param generation rises when either end gives up on the stream and starts anew
    * @param acknowledged how many segments the sender has taken in, which is also its credit

@@ -21,7 +21,7 @@ public final class Transport {
   /** How soon a message is offered again that could not be taken. */
   private static final int RETRY_MS = 50;
 
-  /** Packets wait while this monitor has no incarnation. Any beyond this many are sent again. */
+  /** Packets wait while this monitor has no fencing token. Any beyond this many are sent again. */
   private static final int MOST_EARLY_PACKETS = 256;
 
   /** The layer above. It writes a message only when one can leave, so that each holds the most. */
@@ -54,7 +54,7 @@ public final class Transport {
   private final Set<Connection> undelivered = new LinkedHashSet<>();
   private final Map<Integer, String> spoiled = new TreeMap<>();
   private final Map<Integer, String> malformedLogMessages = new TreeMap<>();
-  private int incarnation;
+  private int fencingToken;
   private long dueMs = Long.MAX_VALUE;
 
   public Transport(int self, int participants, Wire wire, Listener listener) {
@@ -65,8 +65,8 @@ public final class Transport {
   }
 
   /** Begins to take part, under the number that the verdict log gave this monitor. */
-  public void open(int ownIncarnation, long nowMs) {
-    incarnation = ownIncarnation;
+  public void open(int ownFencingToken, long nowMs) {
+    fencingToken = ownFencingToken;
     arrivals.addAll(early);
     early.clear();
     connections.stream().filter(Connection::isBlocked).forEach(each -> each.sendBy(nowMs));
@@ -98,9 +98,9 @@ public final class Transport {
   }
 
   /** Notes which monitor serves a participant, so that a restart is noticed without a packet. */
-  public void meet(int peer, int itsIncarnation, int seat, long nowMs) {
+  public void meet(int peer, int itsFencingToken, int replica, long nowMs) {
     if (peer != self) {
-      to(peer).meet(itsIncarnation, seat, nowMs);
+      to(peer).meet(itsFencingToken, replica, nowMs);
     }
   }
 
@@ -112,7 +112,7 @@ public final class Transport {
   /** Sends a message of the verdict log, in a packet that leaves anyway if one does in time. */
   public void sendLogMessage(Address to, byte[] message, long byMs) {
     Connection connection = to(to.participant());
-    if (to.seat() == connection.seat()) {
+    if (to.replica() == connection.replica()) {
       connection.enclose(message, byMs);
     } else {
       send(to, new Packet(List.of(message), null, null));
@@ -121,8 +121,8 @@ public final class Transport {
 
   /** Whether a message for this peer would not have to wait for a connection to be made. */
   public boolean prepare(int peer) {
-    int seat = to(peer).seat();
-    return seat != Address.EVERY_SEAT && wire.prepare(new Address(peer, seat));
+    int replica = to(peer).replica();
+    return replica != Address.EVERY_REPLICA && wire.prepare(new Address(peer, replica));
   }
 
   /** For how long a peer has not answered the probes that follow an unacknowledged message. */
@@ -134,7 +134,9 @@ public final class Transport {
   /** Whether a peer that is in touch cannot take messages as fast as they come. */
   public boolean lacksCredit(long nowMs) {
     for (Connection each : connections) {
-      if (each.isBlocked() && each.seat() != Address.EVERY_SEAT && each.silenceMs(nowMs) == 0) {
+      if (each.isBlocked()
+          && each.replica() != Address.EVERY_REPLICA
+          && each.silenceMs(nowMs) == 0) {
         return true;
       }
     }
@@ -177,8 +179,8 @@ public final class Transport {
     listener.restarted(peer);
   }
 
-  int incarnation() {
-    return incarnation;
+  int fencingToken() {
+    return fencingToken;
   }
 
   Listener listener() {
@@ -203,8 +205,8 @@ public final class Transport {
       malformedLogMessages.put(peer, "a message for the log: " + malformed.getMessage());
     }
     Packet.Header header = packet.stream();
-    if (header != null && incarnation != 0) {
-      to(peer).receive(arrival.from.seat(), header, packet.segment(), nowMs);
+    if (header != null && fencingToken != 0) {
+      to(peer).receive(arrival.from.replica(), header, packet.segment(), nowMs);
       undelivered.add(to(peer));
     } else if (header != null && early.size() < MOST_EARLY_PACKETS) {
       early.add(new Arrival(arrival.from, new Packet(List.of(), header, packet.segment())));

@@ -96,7 +96,7 @@ final class RoutedCluster {
               tuning.fingerprintBits(),
               (to, packet) -> inFlight.add(new InFlight(self, to.participant(), packet)),
               this);
-      sessions.transport().open(++incarnations, nowMs);
+      sessions.transport().open(++fencingTokens, nowMs);
     }
 
     abstract void work();
@@ -190,7 +190,7 @@ final class RoutedCluster {
   private final List<Journal> journals = new ArrayList<>();
   private final List<Participant> participants = new ArrayList<>();
   private final List<InFlight> inFlight = new ArrayList<>();
-  private int incarnations;
+  private int fencingTokens;
   private long nowMs;
 
   RoutedCluster(Tuning tuning) {
@@ -213,7 +213,7 @@ final class RoutedCluster {
   /** The new settler must read its journal again, and answers while it does. */
   void restart(int node) {
     participants.set(node, new Node(node));
-    participants.get(HUB).sessions.transport().meet(node, incarnations, 0, nowMs);
+    participants.get(HUB).sessions.transport().meet(node, fencingTokens, 0, nowMs);
   }
 
   /** How many messages to the router have had a fingerprint that met the wrong key. */

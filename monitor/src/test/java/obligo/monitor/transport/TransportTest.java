@@ -31,7 +31,7 @@ class TransportTest {
         new PriorityQueue<>(Comparator.comparingLong(InFlight::arrivalMs));
     boolean isFaulty;
     long nowMs;
-    int incarnations;
+    int fencingTokens;
     int streams;
 
     Network(long seed) {
@@ -44,7 +44,7 @@ class TransportTest {
 
     void restart(int self) {
       ends[self] = new End(this, self);
-      ends[self].transport.open(++incarnations, nowMs);
+      ends[self].transport.open(++fencingTokens, nowMs);
     }
 
     /** A faulty network loses a packet in three, repeats as many, and delays each differently. */
@@ -275,7 +275,8 @@ class TransportTest {
   void messagesOfTheLogNeedNoStream() {
     var network = new Network(0);
 
-    network.ends[0].transport.sendLogMessage(new Address(1, Address.EVERY_SEAT), new byte[] {7}, 0);
+    network.ends[0].transport.sendLogMessage(
+        new Address(1, Address.EVERY_REPLICA), new byte[] {7}, 0);
     network.pass(100);
 
     assertThat(network.ends[1].logMessages).containsExactly(new byte[] {7});

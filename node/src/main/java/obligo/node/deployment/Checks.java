@@ -80,7 +80,9 @@ final class Checks {
     require(!deployment.partitions().isEmpty(), "the verdict log needs a partition");
     for (int partition = 0; partition < deployment.partitions().size(); partition++) {
       seats(
-          "partition " + partition, deployment.partitions().get(partition).seats(), Address.SEATS);
+          "partition " + partition,
+          deployment.partitions().get(partition).seats(),
+          Address.REPLICAS);
     }
   }
 

@@ -109,13 +109,13 @@ public final class Placement {
 
   /** Gives each node of a site, in turn, the number of the machine with the least load. */
   private static int[] deal(double[] costs, int machines, int partitions) {
-    if (machines <= Address.SEATS) {
+    if (machines <= Address.REPLICAS) {
       // Every machine holds every journal, so each needs as many processes to hold them in.
       return IntStream.range(0, costs.length).map(node -> node % machines).toArray();
     }
     double partitionCost = Arrays.stream(costs).sum() / partitions;
     double[] load = new double[machines];
-    for (int log = 0; log < Math.min(machines, Address.SEATS * partitions); log++) {
+    for (int log = 0; log < Math.min(machines, Address.REPLICAS * partitions); log++) {
       load[log] = (log < partitions ? HUB_SHARE : FOLLOWER_SHARE) * partitionCost;
     }
     int[] chosen = new int[costs.length];
@@ -182,14 +182,14 @@ public final class Placement {
   private void addLog(String site, List<Home> members, int count) {
     // Every replica applies every record, so each gets a process of its own where there is room.
     long here = machines.stream().filter(machine -> machine.site().equals(site)).count();
-    boolean apart = here >= Address.SEATS * (count + 1L);
+    boolean apart = here >= Address.REPLICAS * (count + 1L);
     int stride = apart ? count : 1;
     List<String> logs =
         addLogProcesses(
             site,
             apart
-                ? Address.SEATS * count
-                : Math.max(Address.SEATS, Math.min(count, machines.size())),
+                ? Address.REPLICAS * count
+                : Math.max(Address.REPLICAS, Math.min(count, machines.size())),
             members.stream().anyMatch(Home::busy));
     // Busy nodes are dealt out first, so that the partitions get equal shares of them.
     List<Home> order =
@@ -201,7 +201,7 @@ public final class Placement {
       partitions.add(
           new Deployment.Partition(
               IntStream.iterate(partition, seat -> seat + stride)
-                  .limit(Address.SEATS)
+                  .limit(Address.REPLICAS)
                   .mapToObj(seat -> logs.get(seat % logs.size()))
                   .toList()));
     }

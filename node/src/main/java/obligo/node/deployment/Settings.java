@@ -49,7 +49,7 @@ public record Settings(
     LOCAL;
 
     public int seats() {
-      return this == REPLICATED ? Address.SEATS : 1;
+      return this == REPLICATED ? Address.REPLICAS : 1;
     }
   }
 

@@ -166,7 +166,8 @@ public final class Host implements AutoCloseable {
    * sent on.
    */
   public synchronized boolean serving() {
-    List<Replica> own = replicas().stream().filter(replica -> replica.address.seat() == 0).toList();
+    List<Replica> own =
+        replicas().stream().filter(replica -> replica.address.replica() == 0).toList();
     if (!(own.isEmpty() ? replicas() : own).stream().allMatch(Replica::serving)) {
       notServingNanos = System.nanoTime();
       return false;

@@ -9,15 +9,15 @@ import obligo.node.deployment.Seats;
 import obligo.node.link.Frames.Frame;
 
 /**
- * Carries packets between monitors. A frame's tag is its route: which of the sender's seats it
+ * Carries packets between monitors. A frame's tag is its route: which of the sender's replicas it
  * comes from, and which of the receiver's it is for. That takes one byte, and leaves a process no
- * way to name a seat that is not its own.
+ * way to name a replica that is not its own.
  */
 public final class PacketProtocol {
   private static final long MAX_QUEUED_BYTES = 16L * Wire.MAX_PACKET_BYTES;
   private static final int QUEUE_ENTRY_BYTES = 128;
 
-  /** Takes the packets for this process's seats. It must not block. */
+  /** Takes the packets for this process's replicas. It must not block. */
   @FunctionalInterface
   public interface Receiver {
     void receive(Address from, Address to, byte[] packet);
@@ -38,15 +38,15 @@ public final class PacketProtocol {
     links.listen(new Inbound(seats, self, receiver));
   }
 
-  /** The wire of the monitor in one of this process's seats. */
+  /** The wire of the monitor in one of this process's replicas. */
   public Wire wire(Address from) {
     return new Wire() {
       @Override
       public void send(Address to, byte[] packet) {
         List<String> processes = seats.of(to.participant());
-        for (int seat = 0; seat < processes.size(); seat++) {
-          if (to.seat() == seat || to.seat() == Address.EVERY_SEAT) {
-            post(from, new Address(to.participant(), seat), processes.get(seat), packet);
+        for (int replica = 0; replica < processes.size(); replica++) {
+          if (to.replica() == replica || to.replica() == Address.EVERY_REPLICA) {
+            post(from, new Address(to.participant(), replica), processes.get(replica), packet);
           }
         }
       }
@@ -54,8 +54,8 @@ public final class PacketProtocol {
       @Override
       public boolean prepare(Address to) {
         List<String> processes = seats.of(to.participant());
-        // Where the leader is not known, the first seat is the likeliest.
-        String process = processes.get(Math.clamp(to.seat(), 0, processes.size() - 1));
+        // Where the leader is not known, the first replica is the likeliest.
+        String process = processes.get(Math.clamp(to.replica(), 0, processes.size() - 1));
         return process.equals(self) || links.prepare(process);
       }
 
@@ -99,7 +99,7 @@ public final class PacketProtocol {
       List<Address> theirs = seats.heldBy(peer);
       List<Address> ours = seats.heldBy(self);
       if (frame.tag() >= (long) theirs.size() * ours.size()) {
-        throw new BadInput(peer + " sent a packet from a seat that it does not hold");
+        throw new BadInput(peer + " sent a packet from a replica that it does not hold");
       }
       int route = (int) frame.tag();
       receiver.receive(

@@ -61,8 +61,8 @@ class FramesFuzzTest {
   private static void route(Frame frame) {
     PacketProtocol.Receiver check =
         (from, to, _) -> {
-          assertThat(SEATS.of(from.participant()).get(from.seat())).isEqualTo("d");
-          assertThat(SEATS.of(to.participant()).get(to.seat())).isEqualTo("a");
+          assertThat(SEATS.of(from.participant()).get(from.replica())).isEqualTo("d");
+          assertThat(SEATS.of(to.participant()).get(to.replica())).isEqualTo("a");
         };
     try {
       new PacketProtocol.Inbound(SEATS, "a", check).route("d", frame);

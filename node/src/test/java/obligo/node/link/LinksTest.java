@@ -61,7 +61,7 @@ class LinksTest {
     packets(network.links("b"));
     packets(network.links("c"));
 
-    a.wire(A).send(new Address(1, Address.EVERY_SEAT), bytes("hello"));
+    a.wire(A).send(new Address(1, Address.EVERY_REPLICA), bytes("hello"));
 
     Await.until("all three have heard", () -> heard.size() == 3);
     assertThat(heard)

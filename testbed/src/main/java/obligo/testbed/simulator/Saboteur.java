@@ -79,7 +79,7 @@ final class Saboteur {
         restartAtMs,
         () -> {
           if (cluster.leader(participant).isEmpty()) {
-            elect(participant, dice.below(Address.SEATS));
+            elect(participant, dice.below(Address.REPLICAS));
           }
         });
   }
@@ -89,8 +89,8 @@ final class Saboteur {
     Optional<VirtualMonitor> leader = cluster.leader(participant);
     if (leader.isPresent()) {
       endTerm(participant);
-      int seat = leader.get().address().seat() + dice.between(1, Address.SEATS - 1);
-      elect(participant, seat % Address.SEATS);
+      int seat = leader.get().address().replica() + dice.between(1, Address.REPLICAS - 1);
+      elect(participant, seat % Address.REPLICAS);
     }
     return leader;
   }

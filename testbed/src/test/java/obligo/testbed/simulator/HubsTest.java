@@ -34,7 +34,7 @@ class HubsTest {
       new Conditions() {
         @Override
         public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
-          if (!successorsAreApart || from.seat() != 1 || to.seat() != 1) {
+          if (!successorsAreApart || from.replica() != 1 || to.replica() != 1) {
             arriveAfterMs.accept(1);
           }
         }
