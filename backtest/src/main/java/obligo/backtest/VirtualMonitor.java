@@ -44,6 +44,7 @@ public final class VirtualMonitor {
   private boolean running = true;
   private boolean leading = true;
   private long pausedUntilMs;
+  private int slowness = 1;
   private long sleepMs;
   private long alarmMs = -1;
   private long turns;
@@ -106,6 +107,12 @@ public final class VirtualMonitor {
   public void pause(long durationMs) {
     pausedUntilMs = Math.max(pausedUntilMs, time.nowMs() + durationMs);
     time.at(pausedUntilMs, this::wake);
+  }
+
+  /** Makes its turns last so many times as long, for a while. */
+  public void slowDown(int factor, long durationMs) {
+    slowness = factor;
+    time.after(durationMs, () -> slowness = 1);
   }
 
   public void stop() {
@@ -204,7 +211,7 @@ public final class VirtualMonitor {
 
   private long takeCharge() {
     long work = monitor.workDone() - workCharged;
-    long nanos = capacity.processingNanos(work, packetsInTurn, bytesInTurn);
+    long nanos = slowness * capacity.processingNanos(work, packetsInTurn, bytesInTurn);
     workCharged += work;
     packetsInTurn = 0;
     bytesInTurn = 0;

@@ -15,8 +15,8 @@ import obligo.monitor.Address;
  *
  * @param second when it begins, counted from the start of epoch 0
  * @param seconds how long it lasts. For a loss, how long until another replica leads
- * @param targets nodes, and hubs as {@code hub-0}. With none, a pause takes the busiest node and a
- *     loss the busiest hub
+ * @param targets nodes, and hubs as {@code hub-0}. With none, a pause takes the busiest node, a
+ *     loss the busiest hub, and a slowdown all
  */
 public record Disturbance(Kind kind, int second, int seconds, List<String> targets) {
   /** What happens. */
@@ -26,8 +26,12 @@ public record Disturbance(Kind kind, int second, int seconds, List<String> targe
     /** Monitors take no turns, and then go on. Their ledgers do not stop. */
     PAUSE,
     /** Monitors lose all that is not saved, and other replicas take over. */
-    LOSS
+    LOSS,
+    /** Monitors take five times as long over everything, as new processes do until compiled. */
+    SLOWDOWN
   }
+
+  private static final int SLOWNESS = 5;
 
   int firstEpoch() {
     return second * EPOCHS_PER_SECOND;
@@ -62,6 +66,8 @@ public record Disturbance(Kind kind, int second, int seconds, List<String> targe
     VirtualMonitor leader = cluster.leader(participant).orElseThrow();
     if (kind == Kind.PAUSE) {
       leader.pause(seconds * 1000L);
+    } else if (kind == Kind.SLOWDOWN) {
+      leader.slowDown(SLOWNESS, seconds * 1000L);
     } else if (kind == Kind.LOSS) {
       leader.stop();
       if (cluster.plan().layout().isHub(participant)) {

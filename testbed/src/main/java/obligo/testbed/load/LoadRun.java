@@ -3,6 +3,7 @@ package obligo.testbed.load;
 import static obligo.testbed.workload.Sizing.EPOCHS_PER_SECOND;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -38,6 +39,7 @@ final class LoadRun {
   /**
    * What happened in one second of a run.
    *
+   * @param cores the time that all participants were charged
    * @param busiestCores the time that the busiest participant was charged
    * @param droppedPackets by the full queues of links, since their monitors began
    */
@@ -45,6 +47,7 @@ final class LoadRun {
       int number,
       long events,
       long monitoringBytes,
+      double cores,
       String busiest,
       double busiestCores,
       long droppedPackets) {
@@ -128,6 +131,7 @@ final class LoadRun {
         second,
         sent,
         meter.bytesEver() - bytesBefore,
+        Arrays.stream(used.chargedNanos()).sum() / 1e9,
         nameOf(busiest),
         used.chargedNanos()[busiest] / 1e9,
         participants()
@@ -136,7 +140,9 @@ final class LoadRun {
   }
 
   private void begin(Disturbance due) {
-    if (targets.isEmpty() && due.kind() != Disturbance.Kind.SURGE) {
+    if (targets.isEmpty() && due.kind() == Disturbance.Kind.SLOWDOWN) {
+      participants().forEach(each -> due.hit(each, cluster, time));
+    } else if (targets.isEmpty() && due.kind() != Disturbance.Kind.SURGE) {
       IntStream among = due.kind() == Disturbance.Kind.LOSS ? hubs() : nodes();
       targets = List.of(CpuUsage.of(cluster).busiestOf(among));
     }

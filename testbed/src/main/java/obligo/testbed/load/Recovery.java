@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param onTimeAfterS from the disturbance's end until the late verdicts had come, and all later
  *     ones were on time, to within a second. Null if the run ends with late ones
- * @param usualBytesAnEvent between the warm-up and the disturbance
- * @param worstBytesAnEvent in any one second from the disturbance on
+ * @param usualBytesAnEvent between the warm-up and the disturbance. After a slow start, in the last second
+ * @param worstBytesAnEvent in any one second from the disturbance on, and after the warm-up
  */
 public record Recovery(
     Disturbance disturbance,
@@ -24,10 +24,13 @@ public record Recovery(
     int worstSecond) {
 
   static Recovery of(Disturbance disturbance, Phases phases, List<Second> course, List<Late> late) {
-    List<Second> before = course.subList(phases.warmupSeconds(), disturbance.second());
+    List<Second> before =
+        disturbance.second() > phases.warmupSeconds()
+            ? course.subList(phases.warmupSeconds(), disturbance.second())
+            : List.of(course.getLast());
     Second worst =
         course.stream()
-            .skip(disturbance.second())
+            .skip(Math.max(disturbance.second(), phases.warmupSeconds()))
             .max(Comparator.comparingDouble(Second::bytesAnEvent))
             .orElseThrow();
     boolean endsLate =
@@ -49,7 +52,7 @@ public record Recovery(
   String describe() {
     return String.format(
         Locale.ROOT,
-        "%s of %d s at second %d %s: %s; at worst %.2f bytes an event (second %d), %.2f times the %.2f before",
+        "%s of %d s at second %d %s: %s; at worst %.2f bytes an event (second %d), %.2f times the usual %.2f",
         disturbance.kind().name().toLowerCase(Locale.ROOT),
         disturbance.seconds(),
         disturbance.second(),

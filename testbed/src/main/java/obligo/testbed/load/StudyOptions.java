@@ -51,13 +51,13 @@ public final class StudyOptions {
       names = "--disturb",
       paramLabel = "KIND",
       description =
-          "With a workload: surge (three times the rate), pause or loss, and report the recovery.")
+          "With a workload: surge (three times the rate), pause, loss or slowdown, and report the recovery.")
   Disturbance.@Nullable Kind kind;
 
   @Option(
       names = "--at",
       paramLabel = "SECOND",
-      description = "When the disturbance begins. Default: ${DEFAULT-VALUE}.")
+      description = "When the disturbance begins. A slowdown at 0 is a cold start. Default: ${DEFAULT-VALUE}.")
   int second = 8;
 
   @Option(

@@ -148,18 +148,19 @@ public final class StudyResults {
   }
 
   private void printCourse(PrintStream out) {
-    out.println("second      events  bytes/event   p50 ms   max ms   dropped  busiest");
+    out.println("second      events  bytes/event   p50 ms   max ms   dropped    cores  busiest");
     for (LoadRun.Second second : measured.course()) {
       Histogram delays = delaysIn(second);
       out.println(
           line(
-              "%6d %,11d %12.2f %8d %8d %9d  %.2f %s",
+              "%6d %,11d %12.2f %8d %8d %9d %8.2f  %.2f %s",
               second.number(),
               second.events(),
               second.bytesAnEvent(),
               delays.getValueAtPercentile(50),
               delays.getMaxValue(),
               second.droppedPackets(),
+ second.cores(),
               second.busiestCores(),
               second.busiest()));
     }
