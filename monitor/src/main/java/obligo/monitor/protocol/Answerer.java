@@ -205,7 +205,7 @@ public final class Answerer implements IncomingObligation.Outbox {
    * can be forgotten. One with an answer yet to send must stay, in case it is cancelled first.
    */
   private boolean endIfTold(IncomingObligation obligation) {
-    if (!obligation.isOver()
+    if ((!obligation.isOver() || obligation.hasAnswer())
         && !obligation.isFormula()
         && !obligation.wasToldDeferred()
         && told.lowest(obligation.nodes(), obligation.message()) >= obligation.last()) {

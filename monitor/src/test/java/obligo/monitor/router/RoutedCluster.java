@@ -28,7 +28,7 @@ final class RoutedCluster {
   static final int SETTLERS = 3;
   static final int STEP_MS = 10;
 
-  private static final int ASKER = SETTLERS;
+  static final int ASKER = SETTLERS;
   private static final int HUB = ASKER + 1;
   private static final Layout LAYOUT = new Layout(Collections.nCopies(HUB, 0), 1);
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -208,6 +209,33 @@ class RouterTest {
 
     assertThat(asked.heard[0][30]).isEqualTo(1);
     assertThat(run.open).isEmpty();
+  }
+
+  /** The asker may have forgotten it, and would then take the answer for a malformed message. */
+  @Test
+  void aClosingRendezvousDoesNotGiveBackWhatWatermarksHaveEnded() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new SplittableRandom(seed);
+      var run = new Run("seed " + seed, Tuning.WHOLE_KEYS, Choice.WHEN_CHEAPER);
+      // The asker and the hub then tidy their tables at different times.
+      run.pass(random.nextInt(20));
+      run.cluster.restart(RoutedCluster.ASKER);
+      run.pass(random.nextInt(20));
+      run.cluster.journal(2).stallsAt = 1;
+      for (int epoch = 0; epoch < 40; epoch++) {
+        for (int node = 0; node < SETTLERS; node++) {
+          run.cluster.journal(node).epochs.add(Collections.nCopies(500, capture(KEYS, 1)));
+        }
+        for (int key = epoch == 0 ? 0 : random.nextInt(KEYS); key < KEYS; key++) {
+          NodeSet nodes = epoch == 0 ? NodeSet.of(0, 1, 2) : NodeSet.of(0, 1);
+          run.ask(key, captures(0, 0, 0, true), epoch, nodes);
+        }
+        run.pass(1);
+      }
+      heal(run.cluster.journal(2));
+      run.pass(20);
+      assertThat(run.open).as("unanswered, with seed %d", seed).isEmpty();
+    }
   }
 
   /** A change of rules opens a new rendezvous, and a member may then be replaying its journal. */
