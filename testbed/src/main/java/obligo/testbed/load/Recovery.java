@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param onTimeAfterS from the disturbance's end until the late verdicts had come, and all later
  *     ones were on time, to within a second. Null if the run ends with late ones
- * @param usualBytesAnEvent between the warm-up and the disturbance. After a slow start, in the last second
+ * @param usualBytesAnEvent between the warm-up and the disturbance. After a slow start, in the last
+ *     second
  * @param worstBytesAnEvent in any one second from the disturbance on, and after the warm-up
  */
 public record Recovery(

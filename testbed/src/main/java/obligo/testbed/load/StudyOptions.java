@@ -57,7 +57,8 @@ public final class StudyOptions {
   @Option(
       names = "--at",
       paramLabel = "SECOND",
-      description = "When the disturbance begins. A slowdown at 0 is a cold start. Default: ${DEFAULT-VALUE}.")
+      description =
+          "When the disturbance begins. A slowdown at 0 is a cold start. Default: ${DEFAULT-VALUE}.")
   int second = 8;
 
   @Option(

@@ -160,7 +160,7 @@ public final class StudyResults {
               delays.getValueAtPercentile(50),
               delays.getMaxValue(),
               second.droppedPackets(),
- second.cores(),
+              second.cores(),
               second.busiestCores(),
               second.busiest()));
     }

@@ -79,7 +79,8 @@ public record TrafficStudy(
   }
 
   private static void requireRoom(Disturbance disturbance, Phases phases) {
-    boolean isSlowStart = disturbance.kind() == Disturbance.Kind.SLOWDOWN && disturbance.second() == 0;
+    boolean isSlowStart =
+        disturbance.kind() == Disturbance.Kind.SLOWDOWN && disturbance.second() == 0;
     if ((disturbance.second() <= phases.warmupSeconds() && !isSlowStart)
         || disturbance.seconds() < 1
         || disturbance.endSecond() >= phases.seconds()) {
