@@ -54,6 +54,6 @@ public record RulePlan(
 
   @Override
   public int hashCode() {
-    return System.identityHashCode(this);
+    return Arrays.hashCode(queries) + Long.hashCode(reach.span());
   }
 }
