@@ -1,5 +1,6 @@
 package obligo.monitor.plan;
 
+import java.util.Arrays;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Reach;
 import org.jspecify.annotations.Nullable;
