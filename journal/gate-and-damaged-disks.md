@@ -51,5 +51,11 @@ After all three disks of a journal had been full, nobody ever led it again. When
 dies and the server stays a candidate. A replica now starts again through the gate when its term is ahead of the one on its disk.
 
 Our first check (9d771ff) took the division's lock and believed one look. Ratis's election holds another lock, so 5 of 312 healthy
-replicas restarted during one start-up, and in a fault test that kept a group from replacing a dead leader. Since b9e4e6f the
-difference must last for seven checks running, about 1.2 s.
+replicas restarted during one start-up, and in a fault test that kept a group from replacing a dead leader. Our second (b9e4e6f) waited for the
+difference to last for seven checks running, about 1.2 s. That mistook a slow disk for a failed one, and at the worst moment: a term is saved just when a
+leader has been lost, and a replica that restarts then waits at the gate for the lost one. `RandomFaultsTest` stopped so once on a busy machine. Competing for
+the processor did not repeat it in 112 runs. Stalling every sync for up to 0.7 s, a fifth of the time, did in 5 of 32.
+
+A longer wait would only move the threshold. Wrapping Ratis's storage would see the failure itself, but needs reflection, and a lone replica's first election
+can come before the wrapper. So the check now asks whether anybody is still writing: it waits for the division's lock, and looks for the election's thread.
+While the term is unsaved the replica also takes no entries and gives no votes, since Ratis would otherwise write the same file from two threads.

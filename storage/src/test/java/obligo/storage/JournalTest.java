@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,18 +22,23 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import obligo.storage.raft.Gate;
 import obligo.storage.raft.Peers;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalTest {
+  private static final Duration STALL = Duration.ofSeconds(2);
   private static final List<Event> LARGE = events(0, 100_000);
 
   @TempDir Path root;
@@ -253,6 +259,47 @@ class JournalTest {
       feed(cluster.startAll(), 2, 4);
       cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 4));
     }
+  }
+
+  /** After a start seat 0 is the candidate, and seat 1 votes. A restart would need both others. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aReplicaWhoseDiskIsSlowToSaveATermNeitherRestartsNorFollows(int slow) throws Exception {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 2);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 2));
+      cluster.killAll();
+      AtomicInteger starts = new AtomicInteger();
+      cluster.gates =
+          others -> {
+            starts.incrementAndGet();
+            return new Gate(others);
+          };
+      cluster.start(slow);
+      await("it waits", () -> cluster.at(slow).status().phase() == ReplicaStatus.Phase.AT_GATE);
+      long term = cluster.at(slow).status().term();
+
+      try (var _ = stallWritesOfTerms(cluster, slow)) {
+        cluster.startAll();
+        await("a term begins", () -> cluster.at(slow).status().term() > term);
+        Thread.sleep(STALL);
+        assertThat(starts).hasValue(3);
+        assertThat(cluster.at(slow).status().leaderSeat()).isEmpty();
+      }
+      feed(cluster, 2, 4);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 4));
+    }
+  }
+
+  /** Puts a named pipe in the place of Ratis's draft. Opening that waits for a reader. */
+  private static AutoCloseable stallWritesOfTerms(Cluster<?> cluster, int seat) throws Exception {
+    Path draft = cluster.files(seat, "raft-meta").getFirst().resolveSibling("raft-meta.tmp");
+    assertThat(new ProcessBuilder("mkfifo", draft.toString()).start().waitFor()).isZero();
+    return () -> {
+      try (var _ = new RandomAccessFile(draft.toFile(), "rw")) {
+        Files.deleteIfExists(draft);
+      }
+    };
   }
 
   @Test

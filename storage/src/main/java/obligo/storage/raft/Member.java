@@ -2,6 +2,7 @@ package obligo.storage.raft;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
 import obligo.storage.Leadership;
@@ -36,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class Member implements AutoCloseable {
   private static final int NOBODY = -1;
   private static final int HEAD_START_IN_ELECTION_TIMEOUTS = 3;
-  private static final int MOST_UNSAVED_CHECKS = 6;
+  private static final Pattern ELECTION_THREAD = Pattern.compile(".*-LeaderElection\\d+");
+  private static final int SPARE_THREADS = 16;
 
   private final Peers peers;
   private final Disk disk;
@@ -58,7 +61,6 @@ public final class Member implements AutoCloseable {
   private volatile @Nullable Tenure tenure;
   private boolean begun;
   private long lastTermLed;
-  private int unsavedChecks;
 
   public Member(
       Settings settings,
@@ -299,18 +301,40 @@ public final class Member implements AutoCloseable {
     if (!division.getInfo().isAlive() || !log().isOpened()) {
       throw new IOException("Ratis has stopped");
     }
-    if (termIsUnsaved()) {
+    if (savingTermFailed()) {
       throw new IOException("term " + term() + " could not be written to the disk");
     }
   }
 
+  /** Whether the term is on the disk. Ratis raises it in memory first. */
+  boolean isTermSaved() throws IOException {
+    return term() <= savedTerm();
+  }
+
   /**
-   * If Ratis cannot save a new term, its election dies and leaves it a candidate for ever. It holds
-   * no lock of ours between raising a term and saving it, so only a lasting difference counts.
+   * If Ratis cannot save a new term, its election dies and leaves it a candidate for ever. A slow
+   * disk is no reason to restart, so a term counts as failed only once nobody is writing it.
    */
-  private boolean termIsUnsaved() throws IOException {
-    unsavedChecks = term() > log().loadMetadata().getTerm() ? unsavedChecks + 1 : 0;
-    return unsavedChecks > MOST_UNSAVED_CHECKS;
+  private boolean savingTermFailed() throws IOException {
+    long term = term();
+    if (term <= savedTerm()) {
+      return false;
+    }
+    // An election saves its term on a thread of its own. All else does so under this lock.
+    synchronized (division) {
+      return !isElectionRunning() && term > savedTerm();
+    }
+  }
+
+  private long savedTerm() throws IOException {
+    return log().loadMetadata().getTerm();
+  }
+
+  private boolean isElectionRunning() {
+    ThreadGroup group = division.getThreadGroup();
+    Thread[] threads = new Thread[2 * group.activeCount() + SPARE_THREADS];
+    return Arrays.stream(threads, 0, group.enumerate(threads))
+        .anyMatch(thread -> ELECTION_THREAD.matcher(thread.getName()).matches());
   }
 
   private byte[] readCommand(Pieces.Span span) throws IOException {

@@ -15,14 +15,15 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * Hands another seat's Raft request to Ratis, if the gate lets it through. A replica takes these
- * one at a time and to the end, so no vote and no repeated append can overtake a write.
+ * one at a time and to the end, so no vote and no repeated append can overtake a write. It takes
+ * none while its own election is saving a term: Ratis would write the same file from two threads.
  */
 record Receiver(Member member, Peers peers, Gate gate, int sender) {
   private static final int HUNG_DISK_S = 60;
 
   void append(ByteReader in, ByteWriter out) throws IOException, InterruptedException {
     Append append = Append.read(in, peers);
-    require(gate.mayFollow(append.term()));
+    require(gate.mayFollow(append.term()) && member.isTermSaved());
     AppendEntriesReplyProto reply;
     member.noteAppending(true);
     try {
@@ -53,7 +54,7 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
   void vote(ByteReader in, ByteWriter out) throws IOException {
     Ballot ballot = Ballot.read(in);
     TermIndex last = ballot.last();
-    if (!gate.mayBack(ballot.term(), last, ballot.preVote())) {
+    if (!gate.mayBack(ballot.term(), last, ballot.preVote()) || !member.isTermSaved()) {
       new Ballot.Vote(false, member.term()).write(out);
       return;
     }
