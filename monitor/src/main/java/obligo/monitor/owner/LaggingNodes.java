@@ -1,5 +1,6 @@
 package obligo.monitor.owner;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import obligo.model.Epochs;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.OutgoingObligation;
 import obligo.monitor.obligation.Status;
@@ -193,7 +195,10 @@ final class LaggingNodes {
     if (request == null || !request.finishIfAnswered()) {
       return request;
     }
-    laggingNode.reached = Math.max(laggingNode.reached, request.anchor());
+    // An owner that is catching up may pass more than the lag while one request is on its way.
+    long told = requireNonNull(request.source()).watermarks().epochOf(request.nodes().get(0));
+    laggingNode.reached =
+        Math.max(laggingNode.reached, Math.max(request.anchor(), Math.min(told, Epochs.MAX)));
     return null;
   }
 
