@@ -66,7 +66,9 @@ final class Reasons {
           parts.add(name + " has a gap or is closed");
         }
         for (long epoch : epochs(nodeAnswer.series(), query, first, last)) {
-          found.add((nodeAnswers.length > 1 ? name + " " : "") + offset(epoch, anchor));
+          if (found.size() <= MOST_ITEMS) {
+            found.add((nodeAnswers.length > 1 ? name + " " : "") + offset(epoch, anchor));
+          }
         }
       }
       if (found.isEmpty()) {
@@ -120,10 +122,10 @@ final class Reasons {
     return (epoch < anchor ? "" : "+") + (epoch - anchor);
   }
 
-  /** The epochs of the query's events, or those from which its state was on. */
+  /** The first few epochs of the query's events, or those from which its state was on. */
   private static List<Long> epochs(MatchSeries series, AtomQuery query, long first, long last) {
     List<Long> epochs = new ArrayList<>();
-    for (int i = 0; i < series.size(); i++) {
+    for (int i = 0; i < series.size() && epochs.size() <= MOST_ITEMS; i++) {
       long epoch = series.epoch(i);
       if (query.index().ofState()) {
         long end = i + 1 < series.size() ? series.epoch(i + 1) : FOREVER;
