@@ -31,6 +31,9 @@ sealed interface Message {
   record Grant(long nonce, int fencingToken, int version, int total, int offset, byte[] bytes)
       implements Message {}
 
+  /** The owner is waiting for its acknowledgements, so for a while none should be held back. */
+  record AckRequest() implements FromOwner {}
+
   /** The stream is committed up to here. */
   record Ack(int fencingToken, long offset) implements Message {}
 
@@ -167,6 +170,7 @@ sealed interface Message {
         out.writeLong(nonce);
         out.writeText(reason);
       }
+      case AckRequest() -> out.writeByte(17);
       case ListLeases() -> out.writeByte(7);
       case Holder(int fencingToken) -> {
         out.writeByte(8);
@@ -239,6 +243,7 @@ sealed interface Message {
       case 14 -> new Finish(in.readInt(), in.readInt());
       case 15 -> new ChangeStatus(in.readInt(), in.readInt(), readEpoch(in));
       case 16 -> readSegment(in, true);
+      case 17 -> new AckRequest();
       default -> throw in.bad("no message about verdicts is of this kind");
     };
   }

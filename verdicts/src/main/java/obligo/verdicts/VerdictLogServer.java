@@ -36,6 +36,9 @@ public final class VerdictLogServer {
   /** A partition that has had no record for so long is idle, and needs no margin. */
   private static final int IDLE_MS = 1_000;
 
+  /** How long a request for prompt acknowledgements lasts. */
+  private static final int PROMPT_MS = 2_000;
+
   private static final int FULL_COMMAND_BYTES = 1 << 19;
   private static final int BULK_BYTES = 1 << 16;
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -66,6 +69,9 @@ public final class VerdictLogServer {
 
   /** By owner: how many bytes of records it has been told are committed. */
   private final Map<Integer, Long> acknowledged = new HashMap<>();
+
+  /** By owner: until when it wants its acknowledgements at once. */
+  private final Map<Integer, Long> promptUntilMs = new HashMap<>();
 
   private final ByteWriter command = new ByteWriter();
   private long dueMs = Long.MIN_VALUE;
@@ -110,6 +116,7 @@ public final class VerdictLogServer {
           gather(new Envelope(owner, replica, request));
         }
       }
+      case Message.AckRequest _ -> promptUntilMs.put(owner, nowMs + PROMPT_MS);
       case Message.Segment segment -> {
         lastRecordMs = nowMs;
         if (hasRoom()) {
@@ -243,11 +250,10 @@ public final class VerdictLogServer {
         transfers.remove(owner);
         // An owner with much to report may be waiting for room in its window.
         Long before = acknowledged.put(owner, ack.offset());
-        listener.send(
-            owner,
-            replica,
-            message.toBytes(),
-            before != null && ack.offset() - before >= BULK_BYTES);
+        boolean isAwaited =
+            (before != null && ack.offset() - before >= BULK_BYTES)
+                || promptUntilMs.getOrDefault(owner, Long.MIN_VALUE) > lastMs;
+        listener.send(owner, replica, message.toBytes(), isAwaited);
       }
       default -> {
         asked.remove(owner);

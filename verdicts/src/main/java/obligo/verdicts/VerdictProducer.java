@@ -32,6 +32,7 @@ public final class VerdictProducer {
 
   private Rulebook rulebook;
   private boolean owesVersion;
+  private boolean wantsPromptAck;
   private long requestAtMs;
   private int fencingToken;
   private ByteWriter image = new ByteWriter();
@@ -110,6 +111,10 @@ public final class VerdictProducer {
       if (hasNews()) {
         cut(lease);
       }
+      if (wantsPromptAck) {
+        wantsPromptAck = false;
+        toHub.accept(new Message.AckRequest().toBytes());
+      }
       outbox.send(fencingToken, nowMs, toHub);
     } else if (nowMs >= requestAtMs) {
       requestAtMs = nowMs + Outbox.RESEND_MS;
@@ -139,6 +144,11 @@ public final class VerdictProducer {
   /** Whether messages should go to every replica of the hub, because none is known to answer. */
   public boolean seeksHub(long nowMs) {
     return lease == null || owesVersion || outbox.isOverdue(nowMs);
+  }
+
+  /** Asks, with the next record, that its acknowledgement should not wait for another packet. */
+  public void requestPromptAck() {
+    wantsPromptAck = true;
   }
 
   /** Makes all that is not acknowledged due again, as when the hub has moved. */
