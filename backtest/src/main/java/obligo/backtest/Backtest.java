@@ -16,6 +16,7 @@ import obligo.model.VerdictSink;
 import obligo.monitor.Budget;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
+import obligo.storage.Quota;
 import obligo.storage.journal.Admission;
 
 /** Runs a trace through a {@link VirtualCluster} in which nothing goes wrong. */
@@ -37,7 +38,7 @@ public final class Backtest {
       new Conditions() {
         @Override
         public Budget budget() {
-          return new Budget(Long.MAX_VALUE / 4, Budget.DEFAULT.workAStep(), 2_000);
+          return new Budget(Long.MAX_VALUE / 4, Budget.DEFAULT.workAStep(), 2_000, Long.MAX_VALUE);
         }
       };
 
@@ -136,7 +137,7 @@ public final class Backtest {
     cluster.save(node, batch);
     if (!wholeJournals.isEmpty()) {
       try {
-        wholeJournals.get(node).append(batch);
+        var _ = wholeJournals.get(node).append(batch, Quota.UNLIMITED);
       } catch (Admission.Refusal e) {
         throw new IllegalStateException("a copy refused what the journal took", e);
       }

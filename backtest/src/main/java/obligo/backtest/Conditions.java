@@ -36,6 +36,11 @@ public interface Conditions {
     return 0;
   }
 
+  /** How long a partition takes to store a broken or undecided verdict, and does nothing else. */
+  default long nanosPerFailure() {
+    return 0;
+  }
+
   /** How long a node's journal takes to save a checkpoint. */
   default long checkpointMs(int node, byte[] checkpoint) {
     return 0;

@@ -10,6 +10,8 @@ import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import obligo.storage.Outcome;
+import obligo.storage.Quota;
 import obligo.storage.journal.Admission;
 import obligo.storage.journal.Batches;
 import obligo.storage.journal.Frontier;
@@ -62,15 +64,23 @@ public final class MemoryJournal {
     return frontier.wholeEpochs();
   }
 
-  void append(Batch batch) throws Admission.Refusal {
+  /** Saves a batch, unless the quota gives a reason not to. */
+  Optional<Outcome.OverLimit> append(Batch batch, Quota quota) throws Admission.Refusal {
     var admission = new Admission(frontier, new Retained());
     try {
       admission.admit(batch);
+      List<Batch> fresh = admission.admitted();
+      Optional<Outcome.OverLimit> refusal =
+          fresh.isEmpty() ? Optional.empty() : quota.judge(fresh, new Retained());
+      if (refusal.isPresent()) {
+        return refusal;
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     batches.addAll(admission.admitted());
     frontier = admission.frontier();
+    return Optional.empty();
   }
 
   /** A journal saves in order, so one that was handed in earlier never replaces a later one. */

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.verdicts.VerdictStateMachine;
 
@@ -17,18 +18,31 @@ import obligo.verdicts.VerdictStateMachine;
 public final class MemoryPartition {
   private record Proposal(byte[] command, long commitAtMs, Consumer<byte[]> onReply) {}
 
+  private static final long NANOS_A_MS = 1_000_000;
+
   private final VirtualTime time;
   private final Supplier<VerdictStateMachine> emptyStateMachine;
   private final VerdictSink sink;
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
   private VerdictStateMachine stateMachine;
   private long busyNanos;
+  private long storingUntilNanos;
 
   MemoryPartition(
-      VirtualTime time, Supplier<VerdictStateMachine> emptyStateMachine, VerdictSink sink) {
+      VirtualTime time,
+      Supplier<VerdictStateMachine> emptyStateMachine,
+      VerdictSink sink,
+      long nanosPerFailure) {
     this.time = time;
     this.emptyStateMachine = emptyStateMachine;
-    this.sink = sink;
+    this.sink =
+        (rule, node, epoch, index, verdict, evidence) -> {
+          if (verdict != Verdict.MET) {
+            storingUntilNanos =
+                Math.max(storingUntilNanos, time.nowMs() * NANOS_A_MS) + nanosPerFailure;
+          }
+          sink.accept(rule, node, epoch, index, verdict, evidence);
+        };
     this.stateMachine = emptyStateMachine.get();
   }
 
@@ -82,6 +96,11 @@ public final class MemoryPartition {
 
   private void commitWhatIsDue() {
     while (!inFlight.isEmpty() && inFlight.element().commitAtMs() <= time.nowMs()) {
+      long storingMs = storingUntilNanos / NANOS_A_MS - time.nowMs();
+      if (storingMs > 0) {
+        time.after(storingMs, this::commitWhatIsDue);
+        return;
+      }
       Proposal proposal = inFlight.remove();
       long startNanos = ThreadTime.nanos();
       byte[] reply = apply(proposal.command());

@@ -26,6 +26,8 @@ import obligo.monitor.Throttle;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
 import obligo.monitor.plan.PlanCache;
+import obligo.storage.Outcome;
+import obligo.storage.Quota;
 import obligo.storage.journal.Admission;
 import obligo.verdicts.Proposal;
 import obligo.verdicts.VerdictStateMachine;
@@ -83,7 +85,10 @@ public final class VirtualCluster {
     for (int partition : IntStream.range(0, layout.partitions()).toArray()) {
       partitions.add(
           new MemoryPartition(
-              time, () -> new VerdictStateMachine(layout, partition, first), offset.feeding(sink)));
+              time,
+              () -> new VerdictStateMachine(layout, partition, first),
+              offset.feeding(sink),
+              conditions.nanosPerFailure()));
     }
   }
 
@@ -169,15 +174,20 @@ public final class VirtualCluster {
    * @throws BadInput if the journal refuses it
    */
   public void save(int node, Batch batch) {
+    var _ = offer(node, batch, Quota.UNLIMITED);
+  }
+
+  /** The same under a quota. Returns its refusal, if the batch is over a limit and is not saved. */
+  public Optional<Outcome.OverLimit> offer(int node, Batch batch, Quota quota) {
+    leader(node).ifPresent(leader -> time.after(0, leader::wake));
     try {
-      journal(node).append(batch);
+      return journal(node).append(batch, quota);
     } catch (Admission.Refusal e) {
       throw new BadInput(
           "%s: %s; its position is %s"
               .formatted(nameOf(node), e.getMessage(), journal(node).position()),
           e);
     }
-    leader(node).ifPresent(leader -> time.after(0, leader::wake));
   }
 
   /** The versions that a partition has logged. */

@@ -1,22 +1,50 @@
 package obligo.monitor;
 
+import java.util.function.LongSupplier;
+
 /**
  * How much heap and work one monitor may spend, so that no rule and no ledger can take it all. Work
- * is counted and never timed, in units of some ten nanoseconds: about one comparison of two events.
+ * is counted, in units of some ten nanoseconds: about one comparison of two events.
  *
  * @param heapBytes for the instances that it owns
  * @param workAStep what costly instances may take of one step. The rest waits for later steps, so
  *     that other rules are served in between
  * @param workAnEpoch what they may take in an epoch's time. Instances that wait are progressed less
  *     often, with more news each time
+ * @param failuresInFlight how many broken and undecided verdicts the nodes of a partition may have
+ *     on their way to the log between them
+ * @param stopwatchNanos times costly work, which is cut short where the processor is slower than
+ *     the units assume. In virtual time it stands still, so that a run repeats exactly
  */
-public record Budget(long heapBytes, long workAStep, long workAnEpoch) {
+public record Budget(
+    long heapBytes,
+    long workAStep,
+    long workAnEpoch,
+    long failuresInFlight,
+    LongSupplier stopwatchNanos) {
+  /** However many nodes share a partition, each may have this part of its failures in flight. */
+  private static final int LEAST_SHARE_OF_FAILURES = 4;
+
   /** That of a process with the smallest heap that is chosen by default. */
   public static final Budget DEFAULT = forHeap(3L << 30);
 
+  /** A budget for virtual time. */
+  public Budget(long heapBytes, long workAStep, long workAnEpoch, long failuresInFlight) {
+    this(heapBytes, workAStep, workAnEpoch, failuresInFlight, () -> 0);
+  }
+
   /** A process leads one node as a rule, and two or three while other processes are down. */
   public static Budget forHeap(long maxHeapBytes) {
-    return new Budget(maxHeapBytes / 3, 1_000_000, 8_000_000);
+    return new Budget(maxHeapBytes / 3, 1_000_000, 8_000_000, 32_000);
+  }
+
+  public Budget timedBy(LongSupplier nanoTime) {
+    return new Budget(heapBytes, workAStep, workAnEpoch, failuresInFlight, nanoTime);
+  }
+
+  /** What one of so many nodes of a partition may have in flight. */
+  long failuresInFlight(int nodes) {
+    return Math.ceilDiv(failuresInFlight, Math.clamp(nodes, 1, LEAST_SHARE_OF_FAILURES));
   }
 
   /** Events and instances, roughly. It keeps a step to some tens of milliseconds. */

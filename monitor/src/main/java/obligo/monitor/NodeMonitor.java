@@ -2,6 +2,7 @@ package obligo.monitor;
 
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.LocalSource;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.owner.EventOwner;
+import obligo.monitor.owner.FailureWindow;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.owner.Routes;
 import obligo.monitor.owner.SentSubformulas;
@@ -72,6 +74,7 @@ public final class NodeMonitor implements Monitor {
   private final Transport transport;
   private final Routes routes;
   private final InstanceEvaluator evaluator;
+  private final FailureWindow failures;
   private final Checkpoints checkpoints;
   private final @Nullable ByteReader checkpoint;
   private final @Nullable LoggedInstances loggedInstances;
@@ -93,7 +96,9 @@ public final class NodeMonitor implements Monitor {
     this.context = context;
     this.journal = journal;
     budget = context.budget();
-    pressure = new Pressure(false, 0, budget.ingestLimitBytes(), FOREVER, context.rulebook());
+    pressure =
+        new Pressure(
+            false, 0, 0, budget.ingestLimitBytes(), IntSet.of(), FOREVER, context.rulebook());
     hub = layout.hubOf(self);
     spillStoreBytes =
         budget.heapBytes() / Math.clamp(layout.nodesOf(hub).length, 2, LEAST_SHARE_OF_THE_LOG);
@@ -110,6 +115,7 @@ public final class NodeMonitor implements Monitor {
     evaluator =
         new InstanceEvaluator(
             layout.nodes(), plans, tuning, budget, policy, routes, gaps, context.traffic());
+    failures = new FailureWindow(budget.failuresInFlight(layout.nodesOf(hub).length));
     checkpoints = new Checkpoints(tuning, policy, producer);
     loggedInstances = context.alone() ? new LoggedInstances(producer) : null;
     checkpoint = journal.checkpoint().map(Format.CHECKPOINT::open).orElse(null);
@@ -124,15 +130,30 @@ public final class NodeMonitor implements Monitor {
    * @param full whether open instances have used up their room. It is never so while some wait for
    *     a node that is late: then new epochs wait in the journal, until its disk is full
    * @param openBytes an estimate of what open instances take of the heap
-   * @param roomBytes what they may take
+   * @param stateBytes the same for the keys of its states, and their changes since the low
+   *     watermark
+   * @param roomBytes what each of the two may take
+   * @param growingTypes the event types that can give a state another key
    * @param nextEpoch the first whose instances it has yet to start
    * @param rulebook the versions that it has heard of, which may declare more events
    */
   public record Pressure(
-      boolean full, long openBytes, long roomBytes, long nextEpoch, Rulebook rulebook) {
+      boolean full,
+      long openBytes,
+      long stateBytes,
+      long roomBytes,
+      IntSet growingTypes,
+      long nextEpoch,
+      Rulebook rulebook) {
     /** Empty epochs can always be sealed, so that deadlines pass and make room. */
-    public boolean admits(Batch batch) {
+    public boolean hasRoomForInstances(Batch batch) {
       return !full || batch.events().isEmpty();
+    }
+
+    /** Keys can always be turned off, which makes room once the low watermark has passed. */
+    public boolean hasRoomForStates(Batch batch) {
+      return stateBytes <= roomBytes
+          || batch.events().stream().noneMatch(event -> growingTypes.contains(event.type()));
     }
   }
 
@@ -207,7 +228,13 @@ public final class NodeMonitor implements Monitor {
     transport.open(producer.fencingToken(), policy.nowMs());
     var recovered =
         new EventOwner(
-            context.self().participant(), journal, plans, producer.pending(), evaluator, policy);
+            context.self().participant(),
+            journal,
+            plans,
+            producer.pending(),
+            evaluator,
+            failures,
+            policy);
     if (loggedInstances != null) {
       loggedInstances.load(recovered);
     } else if (checkpoint != null) {
@@ -255,7 +282,9 @@ public final class NodeMonitor implements Monitor {
         new Pressure(
             full,
             openBytes,
+            settler.stateBytes(),
             budget.ingestLimitBytes(),
+            settler.typesThatAddKeys(),
             producer.pending().next(),
             plans.rulebook());
     return isLeft;
@@ -264,7 +293,8 @@ public final class NodeMonitor implements Monitor {
   private void progressCostly() {
     // Once the node has closed, no new epochs need the time.
     long workAnEpoch = settler.closed() ? Long.MAX_VALUE : budget.workAnEpoch();
-    if (producer.congested()) {
+    failures.update(producer.newsStamp(), producer::logged);
+    if (producer.congested() || failures.isFull()) {
       costlyAtMs = Long.MAX_VALUE;
     } else if (evaluator.hasCostlyWork()
         && transport.dueMs() <= policy.horizonMs()
@@ -394,7 +424,11 @@ public final class NodeMonitor implements Monitor {
 
   private void report(EventOwner owner) {
     long originMs = Math.min(policy.nowMs(), owner.takeEarliestOrigin());
-    if (producer.hasNews()) {
+    failures.update(producer.newsStamp(), producer::logged);
+    if (producer.hasNews() && failures.isHalfFull()) {
+      producer.requestPromptAck();
+      transport.sendBy(hub, policy.nowMs());
+    } else if (producer.hasNews()) {
       long latestMs =
           Math.max(policy.soonMs(), policy.nowMs() + policy.patientMs(LONGEST_RECORD_WAIT));
       transport.sendBy(

@@ -38,6 +38,9 @@ class SmallHeapTest {
       event hold(k: int, n: int)
       event loan(k: int, n: int)
       event ping(k: int, n: int)
+      event grant(k: int, n: int)
+      event revoke(k: int, n: int)
+      state granted(k) from grant to revoke
       rule canary on p: ping at a expect not ping(k == p.k) at b
       rule answered on h: hold at b expect eventually[0,30] ack(k == h.k) at silent
       rule lasting on l: loan at a expect always[0,400] not ack(k == l.k) at here
@@ -57,7 +60,8 @@ class SmallHeapTest {
   @Timeout(180)
   static void start() throws Exception {
     Path rules = Files.createDirectories(temp.resolve("rules"));
-    Files.writeString(rules.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"silent\"]}");
+    Files.writeString(
+        rules.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"silent\", \"keys\"]}");
     Files.writeString(rules.resolve("rules.obl"), KEPT_RULES + HOT_RULE);
     Path data = temp.resolve("data");
     var command =
@@ -116,6 +120,18 @@ class SmallHeapTest {
 
     assertThat(save("a", 401, "").statusCode()).isEqualTo(200);
     await(() -> save("a", 1, events("ack", 1, _ -> 0, 0)).statusCode() == 200);
+  }
+
+  @Test
+  void keysOfAStateAreRefusedBeforeTheyFillTheHeapAndCanStillBeTurnedOff() throws Exception {
+    HttpResponse<String> answer;
+    do {
+      long epoch = NEXT_EPOCHS.getOrDefault("keys", 0L);
+      answer = save("keys", 1, events("grant", 10_000, i -> 10_000 * epoch + i, 0));
+    } while (answer.statusCode() == 200);
+
+    assertThat(answer.body()).contains("no room for more keys of its states", "restate", "-Xmx");
+    assertThat(save("keys", 1, events("revoke", 1, _ -> 0, 0)).statusCode()).isEqualTo(200);
   }
 
   @Test
@@ -187,7 +203,7 @@ class SmallHeapTest {
       if (answer.statusCode() == 200) {
         NEXT_EPOCHS.put(node, first + epochs);
         return answer;
-      } else if (answer.body().contains("no room for open instances")) {
+      } else if (answer.body().contains("no room for ")) {
         return answer;
       }
       assertThat(answer.statusCode()).as(answer.body()).isIn(429, 503);

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
@@ -32,6 +33,15 @@ final class CostlyInstances {
   private static final int SUSPICION_MS = 2_000;
   private static final int LONGEST_PAUSE_EPOCHS = 100;
 
+  /** Whatever work is left, other rules wait no longer than this for their turn. */
+  private static final long LONGEST_TURN_NANOS = 5_000_000;
+
+  /**
+   * Time that work takes beyond its price is paid for so many times over. The processor is then
+   * slow or shared, and the threads that other rules need are waiting for it too.
+   */
+  private static final int PRICE_OF_AN_OVERRUN = 5;
+
   /** A rule counts as costly for so long after it was last late, which gives an operator time. */
   private static final int REPUTATION_MS = 60_000;
 
@@ -49,12 +59,14 @@ final class CostlyInstances {
   private final Map<RulePlan, Long> charges = new HashMap<>();
   private final long allowance;
   private final int epochMs;
+  private final LongSupplier stopwatchNanos;
   private long chargedUntilMs = Long.MIN_VALUE;
   private long suspectsUntilMs = Long.MIN_VALUE;
   private double paidUntilMs = Double.NEGATIVE_INFINITY;
 
   /** A rule is costly if its instances take more than {@code allowance} in an epoch's time. */
-  CostlyInstances(long allowance, int epochMs) {
+  CostlyInstances(long allowance, int epochMs, LongSupplier stopwatchNanos) {
+    this.stopwatchNanos = stopwatchNanos;
     this.allowance = allowance;
     this.epochMs = epochMs;
   }
@@ -146,7 +158,13 @@ final class CostlyInstances {
     // The work is paid for in time, and up to an epoch's worth may be done on credit.
     paidUntilMs = Math.max(paidUntilMs, (double) nowMs);
     if (paidUntilMs < nowMs + epochMs) {
-      paidUntilMs += (double) share(Math.min(workAStep, workAnEpoch), run) * epochMs / workAnEpoch;
+      long startNanos = stopwatchNanos.getAsLong();
+      long work = share(Math.min(workAStep, workAnEpoch), startNanos + LONGEST_TURN_NANOS, run);
+      double priceMs = (double) work * epochMs / workAnEpoch;
+      // Beyond an epoch, it was the whole process that stood still.
+      double tookMs = Math.min((stopwatchNanos.getAsLong() - startNanos) / 1e6, epochMs);
+      double overrunMs = workAnEpoch == Long.MAX_VALUE ? 0 : Math.max(0, tookMs - priceMs);
+      paidUntilMs += priceMs + PRICE_OF_AN_OVERRUN * overrunMs;
       // One instance may take very long, and the others must not wait for ever on its account.
       paidUntilMs = Math.min(paidUntilMs, nowMs + (double) LONGEST_PAUSE_EPOCHS * epochMs);
     }
@@ -154,17 +172,19 @@ final class CostlyInstances {
   }
 
   /** Gives each rule in turn an equal share of the budget. Returns the work that was done. */
-  private long share(long budget, ToLongFunction<Task> run) {
+  private long share(long budget, long untilNanos, ToLongFunction<Task> run) {
     long left = budget;
-    while (left > 0 && !byRule.isEmpty()) {
+    boolean hasTime = true;
+    while (left > 0 && hasTime && !byRule.isEmpty()) {
       long share = Math.max(1, left / byRule.size());
       var turn = byRule.pollFirstEntry();
       Queue<Task> queue = turn.getValue();
       long spent = 0;
-      while (spent < share && !queue.isEmpty()) {
+      while (spent < share && hasTime && !queue.isEmpty()) {
         Task task = queue.remove();
         requireNonNull(task.group.queued).clear(task.slot);
         spent += 1 + run.applyAsLong(task);
+        hasTime = stopwatchNanos.getAsLong() - untilNanos < 0;
       }
       left -= spent;
       if (!queue.isEmpty()) {

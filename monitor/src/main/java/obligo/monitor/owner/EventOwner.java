@@ -101,6 +101,7 @@ public final class EventOwner {
   private final Plans plans;
   private final PendingInstances pending;
   private final InstanceEvaluator evaluator;
+  private final FailureWindow failures;
   private final FlushPolicy policy;
   private final NavigableMap<Long, LoadedEpoch> loadedEpochs = new TreeMap<>();
   private final NavigableMap<Long, EpochInstances> unrecovered = new TreeMap<>();
@@ -117,7 +118,9 @@ public final class EventOwner {
       Plans plans,
       PendingInstances pending,
       InstanceEvaluator evaluator,
+      FailureWindow failures,
       FlushPolicy policy) {
+    this.failures = failures;
     this.node = node;
     this.journal = journal;
     this.plans = plans;
@@ -289,6 +292,9 @@ public final class EventOwner {
       Verdict verdict,
       @Nullable Evidence evidence) {
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
+    if (verdict != Verdict.MET) {
+      evaluator.charge(failures.add());
+    }
     pending.decide(epochInstances, entry, slot, verdict, evidence);
   }
 

@@ -42,9 +42,6 @@ public final class InstanceEvaluator {
   /** So many of progression's units of work make one of a monitor's. */
   private static final int FINE_WORK_A_UNIT = 128;
 
-  /** What an abandoned instance's verdict costs on its way to the log, in progression's units. */
-  private static final int WORK_TO_ABANDON = 500;
-
   private final Plans plans;
   private final FlushPolicy policy;
   private final WokenGroups woken;
@@ -91,7 +88,7 @@ public final class InstanceEvaluator {
             laggingNodes,
             spillStore);
     progression = new GroupProgression(nodes, plans, obligations, gaps, tuning.lagEpochs());
-    costly = new CostlyInstances(budget.workAStep() / 4, policy.epochMs());
+    costly = new CostlyInstances(budget.workAStep() / 4, policy.epochMs(), budget.stopwatchNanos());
     gaps.onRestate(obligations::restated);
   }
 
@@ -229,6 +226,11 @@ public final class InstanceEvaluator {
     wake(parked.group);
   }
 
+  /** Charges the rule whose instance is being progressed with more work. */
+  void charge(long units) {
+    progression.countWork(units);
+  }
+
   void wake(InstanceGroup group) {
     woken.add(group);
   }
@@ -320,7 +322,7 @@ public final class InstanceEvaluator {
       costly.noteLate(group, slot, policy.nowMs());
     }
     if (costly.isAbandoned(group, slot)) {
-      progression.countWork(WORK_TO_ABANDON);
+      progression.countWork(FailureWindow.WORK_OF_A_FAILURE);
       group.retire(slot, Reasons.ABANDONED, progression);
     } else {
       group.progress(slot, progression);

@@ -52,6 +52,19 @@ abstract class InstanceGroup {
     }
   }
 
+  /** Whether it has open instances, and each of them waits in the queue for costly ones. */
+  boolean isWhollyQueued() {
+    if (queued == null) {
+      return false;
+    }
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (rules[slot] != null && !queued.get(slot)) {
+        return false;
+      }
+    }
+    return open > 0;
+  }
+
   /** The nodes of a place that the rule does not name. */
   abstract int nodeOf(Place place);
 

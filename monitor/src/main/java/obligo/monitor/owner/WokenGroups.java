@@ -28,7 +28,8 @@ final class WokenGroups {
   }
 
   void add(InstanceGroup group) {
-    if (group.isWoken) {
+    // Instances that wait for a costly turn take all their news then. A hot key has very many.
+    if (group.isWoken || group.isWhollyQueued()) {
       group.originMs = Math.min(group.originMs, policy.originMs());
     } else {
       group.originMs = policy.originMs();

@@ -3,6 +3,7 @@ package obligo.monitor.settler;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -95,6 +96,16 @@ public final class Settler implements ObligationHandler {
 
   public double eventsAnEpoch() {
     return density.eventsAnEpoch();
+  }
+
+  /** An estimate of the heap that its states take. */
+  public long stateBytes() {
+    return states.bytes();
+  }
+
+  /** The event types that can give a state another key now. */
+  public IntSet typesThatAddKeys() {
+    return states.typesThatAddKeys();
   }
 
   /** A running count: half a unit for an event or an obligation, and an eighth for a match. */

@@ -3,6 +3,8 @@ package obligo.monitor.settler;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -101,7 +103,13 @@ public final class States {
 
   private static final int UNTOUCHED = -1;
 
+  // About what each takes of the heap, with its share of the tables and of a checkpoint.
+  private static final int BYTES_A_KEY = 200;
+  private static final int BYTES_A_CHANGE = 16;
+
   private final List<State> declared;
+  private final IntSet fromTypes = new IntOpenHashSet();
+  private final IntSet allTypes = new IntOpenHashSet();
   private final List<DigestTable<Key>> byState = new ArrayList<>();
 
   /** The keys that do not have the default value now. A gap or a restate resets just these. */
@@ -111,11 +119,17 @@ public final class States {
   private final long[] words;
   private Gaps gaps = Gaps.NONE;
   private boolean unknownByDefault;
+  private long keyCount;
+  private long changeCount;
 
   public States(List<State> declared, Digests digests) {
     this.declared = declared;
     this.digests = digests;
-    declared.forEach(_ -> byState.add(new DigestTable<>()));
+    for (State state : declared) {
+      byState.add(new DigestTable<>());
+      fromTypes.add(state.from().id());
+      allTypes.addAll(IntList.of(state.from().id(), state.to().id()));
+    }
     words =
         new long[2 * declared.stream().mapToInt(state -> state.fromKey().size()).max().orElse(0)];
   }
@@ -199,6 +213,16 @@ public final class States {
     keys.forEach(visitor);
   }
 
+  /** An estimate of the heap that it takes. A key counts the same however long its fields are. */
+  long bytes() {
+    return BYTES_A_KEY * keyCount + BYTES_A_CHANGE * changeCount;
+  }
+
+  /** After a gap, a key that is turned off differs from the default too. The set never changes. */
+  IntSet typesThatAddKeys() {
+    return unknownByDefault ? allTypes : fromTypes;
+  }
+
   /** How many keys the largest state has. */
   int mostKeys() {
     return byState.stream().mapToInt(DigestTable::size).max().orElse(0);
@@ -214,8 +238,9 @@ public final class States {
       keys.forEach(
           key -> {
             int last = key.lastChangeBy(epoch);
-            key.changes.removeElements(
-                0, last >= 0 && key.valueOf(last) != Matches.DEFAULT ? last : last + 1);
+            int old = last >= 0 && key.valueOf(last) != Matches.DEFAULT ? last : last + 1;
+            key.changes.removeElements(0, old);
+            changeCount -= old;
             if (key.changes.isEmpty()) {
               remove(key);
             }
@@ -253,6 +278,7 @@ public final class States {
         Key key = states.getOrAdd(state, in.readLong(), (int) in.readZigzag());
         for (int left = in.readCount(); left > 0; left--) {
           key.changes.add(in.readVarint());
+          states.changeCount++;
         }
         if (key.value() != Matches.DEFAULT) {
           states.set.add(key);
@@ -290,6 +316,7 @@ public final class States {
     for (Key key : touched) {
       if (key.upcoming != key.value()) {
         key.changes.add(epoch << 2 | key.upcoming);
+        changeCount++;
         changed.add(key);
         var _ = key.upcoming == Matches.DEFAULT ? set.remove(key) : set.add(key);
       } else if (key.changes.isEmpty()) {
@@ -314,12 +341,14 @@ public final class States {
     if (key == null) {
       key = new Key(state, high, low);
       key.handle = byState.get(state.id()).add(high, key);
+      keyCount++;
     }
     return key;
   }
 
   private void remove(Key gone) {
     byState.get(gone.state.id()).remove(gone.handle);
+    keyCount--;
   }
 
   private static void save(EpochSet epochs, ByteWriter out) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the journal, so a failover gives a ledger no more room. A batch without events is never too
  * large, so an epoch can always be ended.
  */
-final class IngestQuota implements Quota {
+public final class IngestQuota implements Quota {
   private static final int BYTES_OF_A_VALUE = 8;
 
   /** The log holds a failed instance's event in memory, so a large one counts several times. */
@@ -46,7 +46,8 @@ final class IngestQuota implements Quota {
    * @param presentEpoch by the deployment's timetable
    * @param triggersAt the node's triggers in an epoch
    */
-  IngestQuota(IngestLimits limits, LongSupplier presentEpoch, LongFunction<Triggers> triggersAt) {
+  public IngestQuota(
+      IngestLimits limits, LongSupplier presentEpoch, LongFunction<Triggers> triggersAt) {
     this.limits = limits;
     this.presentEpoch = presentEpoch;
     this.triggersAt = triggersAt;

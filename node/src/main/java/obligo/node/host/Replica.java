@@ -117,7 +117,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         rulebook,
         cluster.planCache(),
         tuning,
-        Budget.forHeap(Runtime.getRuntime().maxMemory()),
+        Budget.forHeap(Runtime.getRuntime().maxMemory()).timedBy(System::nanoTime),
         task -> Spare.compileSoon(rulesCompiled(), task),
         fresh,
         obligations);

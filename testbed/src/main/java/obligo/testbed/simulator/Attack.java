@@ -3,7 +3,7 @@ package obligo.testbed.simulator;
 /**
  * A legal rule and legal ledgers that do harm. In each epoch of the attack, node {@code asker} has
  * so many {@code req} events, and node {@code answerer} so many {@code ack} events. Every instance
- * of the rule is met in the end, unless it is removed first.
+ * of the rule is met in the end, unless it is removed first or the harm is a flood.
  */
 enum Attack {
   /** Every request of one key is compared with every acknowledgement of it. */
@@ -89,7 +89,29 @@ enum Attack {
       5_000,
       "c0",
       5_000,
-      "on r: req at c1 expect eventually[0,30] ack(n == r.id) at c0");
+      "on r: req at c1 expect eventually[0,30] ack(n == r.id) at c0"),
+  /** Both ledgers try to put several times the limit into each epoch. */
+  ENDLESS_EPOCHS(
+      Harm.EXCESS,
+      "c1",
+      60_000,
+      "c0",
+      60_000,
+      "on r: req at c1 expect eventually[0,30] ack(n == r.id) at c0"),
+  /** Each request turns on a key of a state, and none is ever turned off. */
+  EVER_MORE_KEYS(
+      Harm.FULLNESS,
+      "c1",
+      200,
+      "b",
+      0,
+      "on r: req at c1 expect seen(id == r.id) at here state seen(id) from req to pong"),
+  /** One acknowledgement breaks every request before it, at the node of the canaries. */
+  FLOOD_OF_FAILURES(
+      Harm.FLOOD, "a", 60, "c0", 1, "on r: req at a expect always[0,300] not ack(k == r.k) at c0");
+
+  /** The only epoch of a flood that has acknowledgements. */
+  static final int FLOOD_EPOCH = 200;
 
   /** What an attack comes to, and for how many epochs it goes on. */
   enum Harm {
@@ -99,7 +121,10 @@ enum Attack {
     RUSH(1_000),
     /** The asker's ledger must be refused, and then seals empty epochs. */
     FULLNESS(400),
-    BURST(1);
+    BURST(1),
+    /** Ledgers must be refused at the limits of an epoch, and then seal what they have saved. */
+    EXCESS(4),
+    FLOOD(260);
 
     final int epochs;
 

@@ -18,6 +18,7 @@ import obligo.cli.traffic.Sites;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
+import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -30,10 +31,15 @@ import obligo.monitor.Monitor;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
 import obligo.monitor.plan.Plans;
+import obligo.node.deployment.IngestLimits;
+import obligo.node.deployment.IngestLimits.Limit;
+import obligo.node.host.IngestQuota;
+import obligo.storage.Quota;
 import obligo.testbed.load.Scales;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.simulator.Attack.Harm;
+import obligo.verdicts.triggers.Triggers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +68,19 @@ final class HostileRun {
   private static final int CANARY_EPOCHS = 2;
   private static final Capacity CAPACITY = Capacity.ONE_CORE.withCores(0.1);
   static final Budget BUDGET =
-      new Budget(12 << 20, Budget.DEFAULT.workAStep() / 10, Budget.DEFAULT.workAnEpoch() / 10);
+      new Budget(
+          12 << 20,
+          Budget.DEFAULT.workAStep() / 10,
+          Budget.DEFAULT.workAnEpoch() / 10,
+          Budget.DEFAULT.failuresInFlight() / 10);
+
+  /** The defaults are for a heap of 2,300 MiB, so they shrink with the heap. */
+  static final IngestLimits LIMITS =
+      IngestLimits.DEFAULT
+          .with(Limit.MAX_EPOCH_EVENTS, IngestLimits.DEFAULT.maxEpochEvents() * 36 / 2300)
+          .with(Limit.MAX_EPOCH_INSTANCES, IngestLimits.DEFAULT.maxEpochInstances() * 36 / 2300);
+
+  private static final int EVENTS_A_BATCH = 1_000;
 
   /** A process gives its monitor a third of its heap, and needs the last third for itself. */
   private static final long MOST_HEAP_BYTES = 2 * (12L << 20);
@@ -82,6 +100,7 @@ final class HostileRun {
   private final VirtualTime time = new VirtualTime();
   private final VirtualCluster cluster;
   private final RuleSet rules;
+  private final List<Quota> quotas = new ArrayList<>();
   private final int asker;
   private final int answerer;
   private final Map<Invariant, Violation> violations = new EnumMap<>(Invariant.class);
@@ -96,11 +115,11 @@ final class HostileRun {
   private boolean refused;
 
   HostileRun(long seed) {
-    this(seed, BUDGET);
+    this(seed, BUDGET, LIMITS);
   }
 
   /** The seed chooses the attack, the sites and the partitions. */
-  HostileRun(long seed, Budget budget) {
+  HostileRun(long seed, Budget budget, IngestLimits limits) {
     var dice = new Dice(seed);
     attack = Attack.of(seed);
     asker = NODES.indexOf(attack.asker);
@@ -111,6 +130,12 @@ final class HostileRun {
     List<Integer> sites = new ArrayList<>(NODES.stream().map(_ -> dice.below(4)).toList());
     var layout = new Layout(sites.stream().map(site -> site % partitions).toList(), partitions);
     IntStream.range(0, partitions).forEach(sites::add);
+    Rulebook first = Rulebook.of(rules);
+    for (int node = 0; node < NODES.size(); node++) {
+      var triggers = new Triggers(layout, node, first, first.version(1));
+      quotas.add(
+          new IngestQuota(limits, () -> (time.nowMs() - START_MS) / EPOCH_MS, _ -> triggers));
+    }
     cluster =
         new VirtualCluster(
             new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, seed, /* parallel= */ false),
@@ -161,7 +186,9 @@ final class HostileRun {
         Invariant.COSTLY_RULES_ARE_NAMED,
         "it was never named");
     require(
-        refused || attack.harm != Harm.FULLNESS || !violations.isEmpty(),
+        refused
+            || (attack.harm != Harm.FULLNESS && attack.harm != Harm.EXCESS)
+            || !violations.isEmpty(),
         Invariant.HEAPS_ARE_BOUNDED,
         "it was never refused");
   }
@@ -208,20 +235,40 @@ final class HostileRun {
 
   private void sendThrough(int node, long last) {
     for (long epoch = cluster.journal(node).position().epoch(); epoch <= last; epoch++) {
-      Batch batch = Batch.sealed(epoch, epoch < epochs ? eventsOf(node, epoch) : List.of());
-      if (!((NodeMonitor) monitorOf(node)).pressure().admits(batch)) {
-        refused = true;
-        require(
-            attack.harm == Harm.FULLNESS && node == asker,
-            Invariant.REFUSALS_ARE_NEEDED,
-            NODES.get(node) + " was refused");
-        batch = Batch.sealed(epoch, List.of());
+      List<Event> events = epoch < epochs ? eventsOf(node, epoch) : List.of();
+      int saved = 0;
+      while (saved < events.size()) {
+        List<Event> some = events.subList(saved, Math.min(events.size(), saved + EVENTS_A_BATCH));
+        if (!offer(node, new Batch(epoch, saved, some, Batch.End.MORE, epoch, false, false))) {
+          break;
+        }
+        saved += some.size();
       }
+      require(
+          offer(node, new Batch(epoch, saved, List.of(), Batch.End.SEAL, epoch, false, false)),
+          Invariant.REFUSALS_ARE_NEEDED,
+          NODES.get(node) + " could not end its epoch");
       if (node == asker) {
-        requests.add((int) batch.events().stream().filter(event -> event.type() == 0).count());
+        requests.add(Math.min(saved, epoch < epochs ? attack.requests : 0));
       }
-      cluster.save(node, batch);
     }
+  }
+
+  /** Does what a process's ingest does with a batch. Returns whether it was saved. */
+  private boolean offer(int node, Batch batch) {
+    NodeMonitor.Pressure pressure = ((NodeMonitor) monitorOf(node)).pressure();
+    boolean isSaved =
+        pressure.hasRoomForInstances(batch)
+            && pressure.hasRoomForStates(batch)
+            && cluster.offer(node, batch, quotas.get(node)).isEmpty();
+    refused |= !isSaved;
+    require(
+        isSaved
+            || (attack.harm == Harm.FULLNESS && node == asker)
+            || (attack.harm == Harm.EXCESS && (node == asker || node == answerer)),
+        Invariant.REFUSALS_ARE_NEEDED,
+        NODES.get(node) + " was refused");
+    return isSaved;
   }
 
   /**
@@ -234,7 +281,9 @@ final class HostileRun {
       long id = epoch * attack.requests + i;
       events.add(event(0, 1, Integer.MAX_VALUE + id, id, i, epoch));
     }
-    for (int i = 0; node == answerer && i < attack.acknowledgements; i++) {
+    boolean acknowledges =
+        node == answerer && (attack.harm != Harm.FLOOD || epoch == Attack.FLOOD_EPOCH);
+    for (int i = 0; acknowledges && i < attack.acknowledgements; i++) {
       events.add(event(1, 1, epoch * attack.acknowledgements + i));
     }
     if (node <= 1) {
@@ -302,6 +351,9 @@ final class HostileRun {
     if (instance.rule() >= CANARY_RULES && attack.isGlobal() && instance.epoch() >= epochs) {
       boolean readsPastTheClose = instance.epoch() + 2 >= epochs + QUIET_EPOCHS;
       return verdict == (readsPastTheClose ? Verdict.UNDECIDED : Verdict.BROKEN);
+    }
+    if (instance.rule() >= CANARY_RULES && attack.harm == Harm.FLOOD) {
+      return verdict == (instance.epoch() <= Attack.FLOOD_EPOCH ? Verdict.BROKEN : Verdict.MET);
     }
     return verdict == Verdict.MET
         || (verdict == Verdict.UNDECIDED && removed && instance.rule() >= CANARY_RULES);

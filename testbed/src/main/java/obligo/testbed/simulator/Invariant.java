@@ -39,7 +39,7 @@ public enum Invariant {
   COSTLY_RULES_ARE_NAMED,
   /** No monitor's heap grows beyond its budget, however long a node or its ledger is away. */
   HEAPS_ARE_BOUNDED,
-  /** A ledger is refused only when instances that wait for nobody fill its node's room. */
+  /** A ledger is refused only when it is over a limit, or has filled its own node's room. */
   REFUSALS_ARE_NEEDED,
   /** After every node has closed, every monitor reports that it is done. */
   MONITORS_COME_TO_REST

@@ -42,6 +42,12 @@ final class Network implements Conditions {
     return budget;
   }
 
+  /** A failure takes a partition about as long as three units of work take a monitor. */
+  @Override
+  public long nanosPerFailure() {
+    return (long) (3 * capacity.nanosPerWork());
+  }
+
   @Override
   public Capacity capacityOf(Address seat) {
     return capacity;

@@ -94,7 +94,8 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     return new Budget(
         dice.oneOf(3_000L, 30_000L, plenty),
         dice.oneOf(4L, 60L, 2_000L),
-        dice.oneOf(5_000L, 1_000_000L));
+        dice.oneOf(5_000L, 1_000_000L),
+        dice.oneOf(16L, Budget.DEFAULT.failuresInFlight()));
   }
 
   private static Weather weather(Dice dice) {

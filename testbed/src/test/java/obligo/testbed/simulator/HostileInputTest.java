@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import obligo.monitor.Budget;
+import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
 
 /** Legal rules and ledgers that do harm, and monitors that have little to spend. */
@@ -15,17 +16,36 @@ class HostileInputTest {
   private final long firstSeed = ThreadLocalRandom.current().nextLong(1L << 40);
 
   /**
-   * All of them take minutes on two cores: run {@code ./obligo simulate --mode hostile --seeds 11}.
+   * All of them take minutes on two cores: run {@code ./obligo simulate --mode hostile --seeds 14}.
    */
   @Test
   void hotKeysAndSilentLedgersDelayNoCanaryAndFillNoHeap() {
-    Stream.of(Attack.HOT_KEY, Attack.SILENT_LEDGER)
-        .parallel()
-        .forEach(
-            attack -> {
-              long seed = firstSeed * Attack.values().length + attack.ordinal();
-              assertThat(new HostileRun(seed).run().violations()).as("seed %d", seed).isEmpty();
-            });
+    assertAttacksFail(Attack.HOT_KEY, Attack.SILENT_LEDGER);
+  }
+
+  @Test
+  void floodsOfEventsKeysAndFailuresDelayNoCanaryAndFillNoHeap() {
+    assertAttacksFail(Attack.ENDLESS_EPOCHS, Attack.EVER_MORE_KEYS, Attack.FLOOD_OF_FAILURES);
+  }
+
+  @Test
+  void withNoLimitOnAnEpochItFillsTheHeap() {
+    var run =
+        new HostileRun(Attack.ENDLESS_EPOCHS.ordinal(), HostileRun.BUDGET, IngestLimits.DEFAULT);
+
+    assertThat(run.run().violations()).anyMatch(each -> each.toString().contains(" holds "));
+  }
+
+  @Test
+  void withNoLimitOnFailuresInFlightTheyDelayTheCanary() {
+    Budget usual = HostileRun.BUDGET;
+    var unpaced =
+        new Budget(usual.heapBytes(), usual.workAStep(), usual.workAnEpoch(), Long.MAX_VALUE);
+    var run = new HostileRun(Attack.FLOOD_OF_FAILURES.ordinal(), unpaced, HostileRun.LIMITS);
+
+    assertThat(run.run().violations())
+        .extracting(Violation::invariant)
+        .contains(Invariant.VERDICTS_ARE_ON_TIME);
   }
 
   /** With this seed the owner learns from a settler's answer that the rule was given up. */
@@ -41,14 +61,28 @@ class HostileInputTest {
 
   @Test
   void withTooLargeABudgetTheAttacksSucceed() {
-    var lavish = new Budget(1L << 50, 10_000_000, 10_000_000);
+    var lavish = new Budget(1L << 50, 10_000_000, 10_000_000, Long.MAX_VALUE);
 
-    assertThat(new HostileRun(Attack.HOT_KEY.ordinal(), lavish).run().violations())
+    assertThat(
+            new HostileRun(Attack.HOT_KEY.ordinal(), lavish, HostileRun.LIMITS).run().violations())
         .extracting(Violation::invariant)
         .contains(Invariant.VERDICTS_ARE_ON_TIME);
-    assertThat(new HostileRun(Attack.SILENT_LEDGER.ordinal(), lavish).run().violations())
+    assertThat(
+            new HostileRun(Attack.SILENT_LEDGER.ordinal(), lavish, HostileRun.LIMITS)
+                .run()
+                .violations())
         .extracting(Violation::invariant)
         .contains(Invariant.HEAPS_ARE_BOUNDED);
+  }
+
+  private void assertAttacksFail(Attack... attacks) {
+    Stream.of(attacks)
+        .parallel()
+        .forEach(
+            attack -> {
+              long seed = firstSeed * Attack.values().length + attack.ordinal();
+              assertThat(new HostileRun(seed).run().violations()).as("seed %d", seed).isEmpty();
+            });
   }
 
   private void assertEveryInvariantHolds(Mode mode, int seeds) {
