@@ -52,6 +52,14 @@ public record Budget(
     return Math.clamp(workAStep / 50, 1, 20_000);
   }
 
+  /**
+   * What a hub spends on messages in one step, in the units of {@link Monitor#workDone}. It is more
+   * than an epoch brings to a hub that keeps up, and little enough for probes to be answered.
+   */
+  long routingAStep() {
+    return Math.clamp(workAStep / 10, 1, 100_000);
+  }
+
   /** Ingest stops here, so that the batches which are already saved still find room. */
   long ingestLimitBytes() {
     return heapBytes / 4 * 3;

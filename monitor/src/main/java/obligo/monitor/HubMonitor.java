@@ -131,7 +131,8 @@ public final class HubMonitor implements Monitor {
     if (owner == null && producer.leased()) {
       owner = recover();
     }
-    transport.deliver(nowMs);
+    long enoughWork = workDone() + context.budget().routingAStep();
+    boolean isBehind = transport.deliver(nowMs, () -> workDone() < enoughWork);
     long nextMs = owner == null ? Long.MAX_VALUE : work(owner);
     if (producer.hasNews() && nowMs < recordedMs + RECORD_EVERY_MS) {
       nextMs = Math.min(nextMs, recordedMs + RECORD_EVERY_MS);
@@ -144,7 +145,9 @@ public final class HubMonitor implements Monitor {
     }
     nextMs = Math.min(nextMs, Math.min(logServer.step(nowMs), producer.retryAtMs()));
     nextMs = Math.min(nextMs, transport.flush(nowMs, nowMs));
-    return fromLogServer.isEmpty() ? Math.min(nextMs, nowMs + 10L * policy.epochMs()) : nowMs;
+    return fromLogServer.isEmpty() && !isBehind
+        ? Math.min(nextMs, nowMs + 10L * policy.epochMs())
+        : nowMs;
   }
 
   @Override

@@ -35,7 +35,6 @@ import obligo.monitor.settler.Settler;
 import obligo.monitor.time.FlushPolicy;
 import obligo.monitor.transport.Transport;
 import obligo.verdicts.VerdictProducer;
-import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +68,7 @@ public final class NodeMonitor implements Monitor {
   private final Plans plans;
   private final VerdictProducer producer;
   private final Settler settler;
+  private final SettledEpochs settled;
   private final LocalSource local;
   private final Sessions sessions;
   private final Transport transport;
@@ -79,7 +79,6 @@ public final class NodeMonitor implements Monitor {
   private final @Nullable ByteReader checkpoint;
   private final @Nullable LoggedInstances loggedInstances;
   private @Nullable EventOwner owner;
-  private @Nullable Batch lastRead;
   private long eventsDeclared;
   private long reviewAtMs = Long.MIN_VALUE;
   private long costlyAtMs = Long.MAX_VALUE;
@@ -106,6 +105,7 @@ public final class NodeMonitor implements Monitor {
     plans = new Plans(context.rulebook(), context.planCache(), context.spare());
     producer = Reports.open(context);
     settler = new Settler(self, journal, plans, tuning, this::judge);
+    settled = new SettledEpochs(journal, budget.heapBytes() / 16);
     local = new LocalSource(settler, gaps);
     sessions =
         new Sessions(
@@ -194,7 +194,10 @@ public final class NodeMonitor implements Monitor {
 
   @Override
   public long workDone() {
-    return eventsDeclared / 2 + settler.work() + evaluator.work() + sessions.work();
+    return (eventsDeclared + settled.eventsReadAgain()) / 2
+        + settler.work()
+        + evaluator.work()
+        + sessions.work();
   }
 
   @Override
@@ -315,27 +318,23 @@ public final class NodeMonitor implements Monitor {
 
   /**
    * Takes one step forward through the journal. Returns its work, or 0 if there is none to take.
+   *
+   * <p>The settler goes first. Its work is the smaller part, and other nodes wait for it. So a node
+   * that falls behind makes only its own instances late.
    */
   private long takeEpoch(EventOwner owner) {
-    PendingInstances pending = producer.pending();
-    long end = context.throttle().allow(pending.next(), journal.next());
-    boolean isLive = journal.next() - pending.next() <= context.tuning().lagEpochs();
-    boolean mayDeclare =
-        pending.next() < end
-            && owner.spilledBytes() <= spillStoreBytes
-            && hasRoom()
-            && (isLive || mayAskAboutThePast());
-    long work = 0;
-    if (!(mayDeclare && pending.next() < settler.next())) {
-      work = settleNext();
-    }
-    if (mayDeclare && pending.next() < settler.next()) {
-      Batch epoch = read(pending.next());
-      policy.setOrigin(policy.endOf(epoch.epoch()));
+    long next = producer.pending().next();
+    long end = context.throttle().allow(next, journal.next());
+    boolean mayDeclare = next < Math.min(end, settler.next()) && mayDeclare(owner);
+    long work = mayDeclare && isSettlerFarAhead() ? 0 : settleNext();
+    if (work == 0 && mayDeclare) {
+      Batch epoch = settled.take(next);
+      policy.setOriginOf(epoch.epoch());
       long instances = owner.declare(epoch, end);
       routes.measure(epoch.epoch());
+      routes.backpressure().countEpoch();
       eventsDeclared += epoch.events().size();
-      work += 1 + Math.max(epoch.events().size(), instances / INSTANCES_AN_EVENT);
+      work = 1 + Math.max(epoch.events().size(), instances / INSTANCES_AN_EVENT);
     }
     if (work > 0) {
       progress();
@@ -343,14 +342,33 @@ public final class NodeMonitor implements Monitor {
     return work;
   }
 
+  private boolean mayDeclare(EventOwner owner) {
+    boolean isLive = journal.next() - producer.pending().next() <= context.tuning().lagEpochs();
+    return owner.spilledBytes() <= spillStoreBytes
+        && hasRoom()
+        && (isLive || mayAskAboutThePast())
+        && routes.backpressure().allowsAnEpoch();
+  }
+
+  /** Whether the past that the owner needs would leave memory if the settler went on. */
+  private boolean isSettlerFarAhead() {
+    long lead = settler.next() - producer.pending().next();
+    return lead >= context.tuning().longestServedLag() - context.tuning().lagEpochs()
+        || lead * settler.eventsAnEpoch() >= context.tuning().historyEvents();
+  }
+
   private long settleNext() {
     boolean closing = journal.closed();
     long work = 1;
     if (settler.next() < journal.next()) {
-      Batch epoch = read(settler.next());
+      Batch epoch = journal.read(settler.next());
       policy.epochEnded(epoch.end() == Batch.End.MORE ? epoch.epoch() - 1 : epoch.through());
       policy.setOrigin(policy.endOf(epoch.through()));
+      settler.retainFor(producer.pending().next());
       settler.take(epoch);
+      if (epoch.epoch() >= producer.pending().next()) {
+        settled.add(epoch);
+      }
       work += epoch.events().size();
     } else if (closing && !settler.closed() && !closeCanWait()) {
       policy.setUrgent();
@@ -363,14 +381,6 @@ public final class NodeMonitor implements Monitor {
       session.answerer().review();
     }
     return work;
-  }
-
-  /** The settler and the owner mostly want the same epoch, one after the other. */
-  private Batch read(long epoch) {
-    if (lastRead == null || lastRead.epoch() != epoch) {
-      lastRead = journal.read(epoch);
-    }
-    return lastRead;
   }
 
   /**

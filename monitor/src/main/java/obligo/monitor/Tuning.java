@@ -45,4 +45,9 @@ public record Tuning(
   public int historyEpochs() {
     return 5 * lagEpochs / 2;
   }
+
+  /** They keep more than that for an owner that is behind, but not if it is further than this. */
+  public int longestServedLag() {
+    return 7 * lagEpochs;
+  }
 }

@@ -123,7 +123,9 @@ final class LaggingNodes {
    */
   void review(Stream<WatermarkWaiters.ForNodes> queues, long now) {
     long overdue = now - lagEpochs;
+    boolean blamesHubs = routes.backpressure().wasAHubBehind();
     queues
+        .filter(queue -> !(blamesHubs && queue.isOfRouter()))
         .filter(queue -> !routes.isLocal(queue.nodes) && queue.isOwedBefore(overdue))
         .forEach(
             queue -> {

@@ -39,6 +39,7 @@ public final class Routes {
   private final boolean[] direct;
   private final boolean[] unreachable;
   private final FailureDetector detector;
+  private final Backpressure backpressure;
   private final Map<NodeSet, List<NodeSet>> byPartition = new HashMap<>();
   private long measuredFrom = -1;
   private int measurements;
@@ -55,6 +56,7 @@ public final class Routes {
     rates = new float[layout.nodes()];
     direct = new boolean[layout.nodes()];
     unreachable = new boolean[layout.partitions()];
+    backpressure = new Backpressure(layout, sessions.transport(), sessions.policy());
     detector = new FailureDetector(layout.partitions());
   }
 
@@ -117,6 +119,10 @@ public final class Routes {
       }
       measuredFrom = epoch;
     }
+  }
+
+  public Backpressure backpressure() {
+    return backpressure;
   }
 
   /** Goes round the hubs that cannot be reached, as long as some other can. */

@@ -38,6 +38,10 @@ final class WatermarkWaiters {
       return source.watermarks();
     }
 
+    boolean isOfRouter() {
+      return source.isRouter();
+    }
+
     /** Whether the nodes should have sent a watermark before this epoch, and perhaps have not. */
     boolean isOwedBefore(long epoch) {
       return owed < epoch;

@@ -152,7 +152,7 @@ public final class Sessions {
     return !layout.isHub(participant);
   }
 
-  FlushPolicy policy() {
+  public FlushPolicy policy() {
     return policy;
   }
 

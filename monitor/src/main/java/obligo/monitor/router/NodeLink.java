@@ -109,6 +109,10 @@ final class NodeLink {
     return fetches;
   }
 
+  boolean hasFeeds() {
+    return !feeds.isEmpty();
+  }
+
   /** A number for a new feed. */
   int nextFeed() {
     return feedsBegun++;

@@ -55,6 +55,17 @@ final class RendezvousPlanner {
 
   private static final long LONGEST_COUNTED_WINDOW = 256;
 
+  /**
+   * How a window ended.
+   *
+   * @param epoch the one that most nodes have reached
+   * @param keptEpochs see {@link obligo.monitor.obligation.Retention}
+   * @param keptUp false if the router, a node or an owner was behind. Then less was asked than the
+   *     events call for, so the window is no reason to close a rendezvous or to shorten its keys
+   * @param servesNodes whether obligations about single nodes may come to a rendezvous
+   */
+  record Window(long epoch, long keptEpochs, boolean keptUp, boolean servesNodes) {}
+
   private Feed.Terms terms;
   private final Index index;
   private final Tuning tuning;
@@ -64,6 +75,7 @@ final class RendezvousPlanner {
   private @Nullable Rendezvous rendezvous;
   private double measuredKeys = -1;
   private int eventBits = FIRST_EVENT_BITS;
+  private double rivals = 1;
   private double savedBefore;
   private boolean wantsWholeKeys;
   private int windowsOpen;
@@ -132,14 +144,9 @@ final class RendezvousPlanner {
     return rendezvous;
   }
 
-  /**
-   * Ends a window.
-   *
-   * @param epoch the one that most nodes have reached
-   * @param servesNodes whether obligations about single nodes may come to it
-   */
-  void review(long epoch, boolean servesNodes) {
-    savedAtNodes = servesNodes ? savedAtNodes : 0;
+  void review(Window window) {
+    long epoch = window.epoch;
+    savedAtNodes = window.servesNodes ? savedAtNodes : 0;
     Rendezvous open = rendezvous;
     double saved = savedAtGroups + savedAtNodes;
     if (open == null) {
@@ -150,10 +157,13 @@ final class RendezvousPlanner {
     } else {
       Rendezvous.Usage usage = open.takeUsage();
       if (usage != null) {
-        measure(usage, Math.max(saved, savedBefore));
-        adjustBits(open, usage.fetchedShare() >= GUESSING_PAYS_FROM);
+        measure(usage, window.keptUp);
+        adjustBits(open, usage.fetchedShare() >= GUESSING_PAYS_FROM, window.keptUp);
+        if (window.keptUp) {
+          judge(Math.max(saved, savedBefore));
+        }
       }
-      open.forgetBefore(epoch < FOREVER ? epoch - index.lookBack() - tuning.historyEpochs() : 0);
+      open.forgetBefore(epoch < FOREVER ? epoch - index.lookBack() - window.keptEpochs : 0);
       if (windowsWasted >= WINDOWS_TO_CLOSE && tuning.rendezvous() != Tuning.Choice.ALWAYS) {
         open.close();
         rendezvous = null;
@@ -187,13 +197,17 @@ final class RendezvousPlanner {
     }
   }
 
-  private void measure(Rendezvous.Usage usage, double saved) {
+  private void measure(Rendezvous.Usage usage, boolean keptUp) {
     measuredKeys = usage.keysAnEpoch() * WINDOW_EPOCHS;
     double exactBits = log2(Math.max(1, usage.keysAnEpoch()));
     eventBits = Math.abs(exactBits - eventBits) < 0.8 ? eventBits : (int) Math.round(exactBits);
     // Every event that a new key meets at once must spell that key out, unless the obligation has.
     double spelled = measuredKeys * usage.fetchedShare() * newKeys / Math.max(1, obligations);
-    wantsWholeKeys = spelled > obligations * (wantsWholeKeys ? 1 : MARGIN);
+    wantsWholeKeys =
+        keptUp ? spelled > obligations * (wantsWholeKeys ? 1 : MARGIN) : wantsWholeKeys;
+  }
+
+  private void judge(double saved) {
     // The first guess may have been far out, but later a lull must last before it counts.
     int weight = windowsOpen++ < 2 ? WINDOWS_TO_CLOSE : 1;
     windowsWasted = feedBytes(0) <= MARGIN * Math.max(1, saved) ? 0 : windowsWasted + weight;
@@ -215,9 +229,9 @@ final class RendezvousPlanner {
   }
 
   /** A fed key must be told apart from all the obligations whose windows hold its epoch. */
-  private void adjustBits(Rendezvous open, boolean forGuessing) {
+  private void adjustBits(Rendezvous open, boolean forGuessing, boolean keptUp) {
     if (!index.ofState() && tuning.fingerprintBits() <= 0 && epochsAsked > 0) {
-      double rivals = Math.max(1, epochsAsked / (double) WINDOW_EPOCHS);
+      rivals = Math.max(keptUp ? 1 : rivals, epochsAsked / (double) WINDOW_EPOCHS);
       open.reviseBits(log2(rivals) + SPARE_BITS, forGuessing);
     }
   }

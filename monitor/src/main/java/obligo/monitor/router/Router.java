@@ -1,5 +1,7 @@
 package obligo.monitor.router;
 
+import static obligo.model.Epochs.FOREVER;
+
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -20,6 +22,7 @@ import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.obligation.Retention;
 import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.Digests;
@@ -51,6 +54,9 @@ public final class Router {
    */
   private static final double DENSE_FROM = 3;
 
+  /** A window of time may see so many epochs too few, although nothing is late. */
+  private static final int UNEVEN_EPOCHS = 3;
+
   private record Deadline(long tick, long originMs) {}
 
   private final Layout layout;
@@ -67,6 +73,7 @@ public final class Router {
   /** By {@link #plannerKey}. */
   private final Long2ObjectMap<RendezvousPlanner> planners = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final Retention retention;
   private final KnownDigests known = new KnownDigests();
   private final Rendezvous.Findings findings = new Rendezvous.Findings();
   private final List<Deadline> deadlines = new ArrayList<>();
@@ -79,6 +86,7 @@ public final class Router {
 
   private long mergeAtMs = Long.MAX_VALUE;
   private long reviewAtMs = Long.MIN_VALUE;
+  private long epochAtReview = -1;
   private long work;
   private long groupAsks;
   private boolean isDense;
@@ -107,6 +115,7 @@ public final class Router {
 
     served = new ServedIndexes(partition, layout.partitions(), Int2IntMaps.EMPTY_MAP);
     singletons = plans.singletons(layout.nodes());
+    retention = new Retention(tuning);
     byNode = new NodeLink[layout.nodes()];
     merged = new WatermarkMerger.Merged(Watermarks.NONE, -1, new long[layout.nodes()]);
   }
@@ -140,17 +149,7 @@ public final class Router {
     if (nowMs >= reviewAtMs) {
       reviewAtMs = nowMs + (long) RendezvousPlanner.WINDOW_EPOCHS * policy.epochMs();
       policy.setOrigin(nowMs);
-      double asksANode = (double) groupAsks / RendezvousPlanner.WINDOW_EPOCHS / layout.nodes();
-      isDense =
-          asksANode >= (isDense ? DENSE_FROM / 2 : DENSE_FROM)
-              || tuning.rendezvous() == Tuning.Choice.ALWAYS;
-      groupAsks = 0;
-      known.review();
-      links.forEach(NodeLink::review);
-      planners.values().forEach(planner -> planner.review(merged.watermarks().epoch(), isDense));
-      reviseServed();
-
-      mergeSoon();
+      review();
     }
     if (nowMs >= mergeAtMs) {
       merge();
@@ -198,6 +197,32 @@ public final class Router {
     return tick;
   }
 
+  /** Ends a window of measurements, and revises the plans. */
+  private void review() {
+    long epoch = merged.watermarks().epoch();
+    for (NodeLink link : links) {
+      link.review();
+      if (link.hasFeeds()) {
+        retention.ownerIsAt(link.watermark());
+      }
+    }
+    boolean keptUp =
+        epoch - epochAtReview >= RendezvousPlanner.WINDOW_EPOCHS - UNEVEN_EPOCHS
+            && retention.lag() <= Retention.USUAL_LAG_EPOCHS;
+    epochAtReview = epoch;
+    double asksANode = (double) groupAsks / RendezvousPlanner.WINDOW_EPOCHS / layout.nodes();
+    isDense =
+        asksANode >= (isDense ? DENSE_FROM / 2 : DENSE_FROM)
+            || (isDense && !keptUp)
+            || tuning.rendezvous() == Tuning.Choice.ALWAYS;
+    groupAsks = 0;
+    known.review();
+    var window = new RendezvousPlanner.Window(epoch, retention.epochs(), keptUp, isDense);
+    planners.values().forEach(planner -> planner.review(window));
+    reviseServed();
+    mergeSoon();
+  }
+
   private void prefetch(List<IncomingObligation> obligations) {
     long read = 0;
     for (IncomingObligation each : obligations) {
@@ -214,6 +239,7 @@ public final class Router {
   private void route(RoutedObligation routed) {
     IncomingObligation asked = routed.asked;
     boolean isWhole = asked.keyBits() == Digests.KEY_BITS;
+    retention.asked(asked);
     findings.toAsk.clear();
     findings.candidates.clear();
     if (chooseRendezvous(asked, isWhole)) {
@@ -351,6 +377,9 @@ public final class Router {
         WatermarkMerger.merge(
             links, layout.nodes(), merged, tick, requiredTick, dueByMs, policy.epochMs());
     work += (links.size() + askers.size()) / 8;
+    if (merged.watermarks().epoch() < FOREVER) {
+      retention.advanceTo(merged.watermarks().epoch());
+    }
 
     long nextOriginMs = Long.MAX_VALUE;
     policy.setUrgent();

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import obligo.model.SavedEpochs;
 import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.Retention;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.Template;
@@ -18,12 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Histories {
   private static final long IDLE_EPOCHS = 1_200;
 
-  /** Obligations arrive up to so many epochs after their own even when nothing is wrong. */
-  private static final long USUAL_DELAY_EPOCHS = 16;
-
   private final SavedEpochs journal;
   private final Digests digests;
-  private final long spareEpochs;
+  private final Retention retention;
   private final int mostEntries;
   private final List<History> active = new ArrayList<>();
   private @Nullable History[] byIndex = new History[0];
@@ -31,13 +29,12 @@ final class Histories {
   /**
    * Makes none yet.
    *
-   * @param spareEpochs how late an obligation can be and still find its past in memory
    * @param mostEntries for each index; what does not fit is read from the journal when asked for
    */
-  Histories(SavedEpochs journal, Digests digests, long spareEpochs, int mostEntries) {
+  Histories(SavedEpochs journal, Digests digests, Retention retention, int mostEntries) {
     this.journal = journal;
     this.digests = digests;
-    this.spareEpochs = spareEpochs;
+    this.retention = retention;
     this.mostEntries = mostEntries;
   }
 
@@ -47,7 +44,7 @@ final class Histories {
 
   /** The first epoch that is worth keeping in memory, once the settler is at {@code next}. */
   long horizon(Index index, long next) {
-    return Math.max(0, next - index.lookBack() - spareEpochs);
+    return Math.max(0, next - index.lookBack() - retention.epochs());
   }
 
   /** The history of an index, which is begun if need be. These epochs are wanted from it. */
@@ -57,9 +54,11 @@ final class Histories {
     }
     History history = byIndex[index.id()];
     if (history == null) {
+      long readFrom = next - index.lookBack();
       long first =
           Math.max(
-              horizon(index, next), Math.min(from, next - index.lookBack() - USUAL_DELAY_EPOCHS));
+              readFrom - retention.usualEpochs(),
+              Math.min(from, readFrom - Retention.USUAL_LAG_EPOCHS));
       history = new History(index, digests, Math.min(next, Math.max(first, journal.first())));
       byIndex[index.id()] = history;
       active.add(history);
@@ -110,7 +109,7 @@ final class Histories {
   /** Forgets what has become too old now that the settler is at {@code next}. */
   void trim(long next) {
     for (History each : active) {
-      long needed = next - each.index().lookBack() - USUAL_DELAY_EPOCHS;
+      long needed = next - each.index().lookBack() - retention.lag() - Retention.USUAL_LAG_EPOCHS;
       long spare =
           Math.max(
               horizon(each.index(), next), Math.min(needed, each.firstWithin(mostEntries / 4)));

@@ -24,6 +24,7 @@ import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.KeyDensity;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.obligation.Retention;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.Index;
@@ -40,6 +41,7 @@ public final class Settler implements ObligationHandler {
   private final int node;
   private final SavedEpochs journal;
   private final Consumer<IncomingObligation> subformulas;
+  private final Retention retention;
   private final Histories histories;
   private final Backfill backfill;
   private final WatchTable watches = new WatchTable();
@@ -69,8 +71,8 @@ public final class Settler implements ObligationHandler {
     this.node = node;
     this.journal = journal;
     this.subformulas = subformulas;
-    histories =
-        new Histories(journal, plans.digests(), tuning.historyEpochs(), tuning.historyEvents());
+    retention = new Retention(tuning);
+    histories = new Histories(journal, plans.digests(), retention, tuning.historyEvents());
     backfill = new Backfill(journal, plans.digests(), tuning.historyEvents() / 4);
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
   }
@@ -113,6 +115,11 @@ public final class Settler implements ObligationHandler {
     return (work + matches / 4) / 2;
   }
 
+  /** Keeps the past that this node's own owner will ask about, which is at this epoch. */
+  public void retainFor(long epoch) {
+    retention.ownerIsAt(epoch);
+  }
+
   /** Takes the next epoch of the journal, which the caller has read. */
   public void take(Batch epoch) {
     work += 1 + epoch.events().size();
@@ -128,6 +135,7 @@ public final class Settler implements ObligationHandler {
     }
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
+    retention.advanceTo(next);
     histories.trim(next);
     backfill.trim(next);
     density.add(events, states.mostKeys());
@@ -160,6 +168,7 @@ public final class Settler implements ObligationHandler {
     if (asked.isFormula()) {
       subformulas.accept(asked);
     } else if (!asked.isOver() && asked.template().selectors() > 0) {
+      retention.asked(asked);
       var watch = new Watch(asked, node);
       if (readiness(watch) == Readiness.READY) {
         activate(watch);

@@ -91,6 +91,15 @@ public final class FlushPolicy {
     originMs = timeMs;
   }
 
+  /**
+   * Takes the end of an epoch for the origin. If no haste could get its news there in time, that
+   * travels like the latest epoch's. Hurrying would only multiply packets while somebody is behind.
+   */
+  public void setOriginOf(long some) {
+    long endMs = endOf(some);
+    originMs = ageOf(endMs) < OLDEST_AGE ? endMs : Math.max(epochEndMs, nowMs - epochMs);
+  }
+
   /** At a hub, makes whatever is caused from now on leave in this slot or the next round. */
   public void setDueNextRound() {
     originMs = isSlot() ? originAt(OLDEST_AGE) : dueOriginMs(Leg.ANSWER) + 1;

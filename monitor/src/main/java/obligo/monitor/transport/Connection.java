@@ -66,6 +66,10 @@ final class Connection {
     return blocked;
   }
 
+  long unreadMs(long nowMs) {
+    return nowMs - Math.min(nowMs, stream.oldestWrittenMs());
+  }
+
   void sendBy(long timeMs) {
     sendAtMs = Math.min(sendAtMs, timeMs);
     transport.wakeBy(timeMs);
@@ -127,9 +131,9 @@ final class Connection {
     }
   }
 
-  /** Returns whether a message is left that its receiver was not ready for. */
-  boolean deliver(Predicate<byte[]> receiver, long nowMs) {
-    stream.deliver(receiver);
+  /** Returns whether a message is left, beyond the most or because its receiver was not ready. */
+  boolean deliver(Predicate<byte[]> receiver, int mostMessages, long nowMs) {
+    stream.deliver(receiver, mostMessages);
     if (stream.owesAcknowledgement()) {
       sendBy(stream.owesMuch() ? nowMs : nowMs + ACKNOWLEDGE_MS);
     }
@@ -182,7 +186,7 @@ final class Connection {
     transport.listener().enclose(peer, logMessages::add);
     blocked = !(isOpen && stream.hasRoom()) && transport.listener().hasMessage(peer);
     if (isOpen && stream.hasRoom() && transport.listener().hasMessage(peer)) {
-      stream.write(transport.listener().takeMessage(peer));
+      stream.write(transport.listener().takeMessage(peer), nowMs);
     } else if (blocked && fencingToken == 0 && transport.fencingToken() != 0) {
       probeAtMs = Math.min(probeAtMs, nowMs);
     }

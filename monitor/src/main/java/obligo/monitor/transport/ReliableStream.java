@@ -1,5 +1,6 @@
 package obligo.monitor.transport;
 
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -29,6 +30,10 @@ final class ReliableStream {
   private final ArrayDeque<Packet.Segment> unsent = new ArrayDeque<>();
   private final NavigableMap<Long, Packet.Segment> arrived = new TreeMap<>();
   private final ByteWriter partial = new ByteWriter(0);
+
+  /** When each segment that is unacknowledged or unsent was written. */
+  private final LongArrayFIFOQueue writtenMs = new LongArrayFIFOQueue();
+
   private long written;
   private long bytesInFlight;
   private long taken;
@@ -40,13 +45,14 @@ final class ReliableStream {
     return unsent.isEmpty() && windowIsOpen();
   }
 
-  void write(byte[] message) {
+  void write(byte[] message, long nowMs) {
     int from = 0;
     do {
       int to = Math.min(message.length, from + SEGMENT_BYTES);
       byte[] payload =
           to - from == message.length ? message : Arrays.copyOfRange(message, from, to);
       unsent.add(new Packet.Segment(written++, to == message.length, payload));
+      writtenMs.enqueue(nowMs);
       from = to;
     } while (from < message.length);
   }
@@ -79,7 +85,15 @@ final class ReliableStream {
     while (!unsent.isEmpty() && unsent.element().number() < count) {
       unsent.remove(); // It was about to be sent again.
     }
+    while (writtenMs.size() > unacknowledged.size() + unsent.size()) {
+      writtenMs.dequeueLong();
+    }
     return news;
+  }
+
+  /** When the first message that is not acknowledged was written, or {@code Long.MAX_VALUE}. */
+  long oldestWrittenMs() {
+    return writtenMs.isEmpty() ? Long.MAX_VALUE : writtenMs.firstLong();
   }
 
   /** Sends all that is not acknowledged again. */
@@ -107,8 +121,11 @@ final class ReliableStream {
   }
 
   /** Offers each whole message in turn, until one is declined. That one is offered again later. */
-  void deliver(Predicate<byte[]> receiver) {
-    for (Packet.Segment next = arrived.get(taken); next != null; next = arrived.get(taken)) {
+  void deliver(Predicate<byte[]> receiver, int mostMessages) {
+    int left = mostMessages;
+    for (Packet.Segment next = arrived.get(taken);
+        next != null && left > 0;
+        next = arrived.get(taken)) {
       byte[] payload = next.payload();
       if (partial.size() + (long) payload.length > LONGEST_MESSAGE) {
         throw new BadInput("A message is too long");
@@ -117,6 +134,7 @@ final class ReliableStream {
         partial.writeRaw(payload, 0, payload.length);
       } else if (receiver.test(partial.size() == 0 ? payload : joined(payload))) {
         partial.clear();
+        left--;
       } else {
         return;
       }

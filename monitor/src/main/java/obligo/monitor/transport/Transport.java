@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
@@ -51,6 +52,10 @@ public final class Transport {
   private final List<Connection> connections = new ArrayList<>();
   private final Queue<Arrival> arrivals = new ArrayDeque<>();
   private final List<Arrival> early = new ArrayList<>();
+
+  /** The sender of each segment that has come and has not had its turn. */
+  private final Queue<Connection> senders = new ArrayDeque<>();
+
   private final Set<Connection> undelivered = new LinkedHashSet<>();
   private final Map<Integer, String> spoiled = new TreeMap<>();
   private final Map<Integer, String> malformedLogMessages = new TreeMap<>();
@@ -88,13 +93,30 @@ public final class Transport {
 
   /** Hands the listener all that has arrived. */
   public void deliver(long nowMs) {
+    deliver(nowMs, () -> true);
+  }
+
+  /**
+   * Hands the listener messages in the order of their arrival, for as long as it wants more. Probes
+   * are answered in any case, so a monitor that is behind is not taken for dead.
+   *
+   * @return whether it wanted no more before all were delivered
+   */
+  public boolean deliver(long nowMs, BooleanSupplier wantsMore) {
     for (Arrival next = arrivals.poll(); next != null; next = arrivals.poll()) {
       accept(next, nowMs);
     }
-    undelivered.removeIf(each -> !deliverFrom(each, nowMs));
+    while (!senders.isEmpty()) {
+      if (!wantsMore.getAsBoolean()) {
+        return true;
+      }
+      deliverFrom(senders.remove(), 1, nowMs);
+    }
+    undelivered.removeIf(each -> !deliverFrom(each, Integer.MAX_VALUE, nowMs));
     if (!undelivered.isEmpty()) {
       wakeBy(nowMs + RETRY_MS);
     }
+    return false;
   }
 
   /** Notes which monitor serves a participant, so that a restart is noticed without a packet. */
@@ -141,6 +163,12 @@ public final class Transport {
       }
     }
     return false;
+  }
+
+  /** For how long the oldest message that a peer has not acknowledged has been on its way. */
+  public long unreadMs(int peer, long nowMs) {
+    Connection connection = byPeer[peer];
+    return connection == null ? 0 : connection.unreadMs(nowMs);
   }
 
   /** Makes both ends forget their stream, as if one had restarted. */
@@ -208,16 +236,19 @@ public final class Transport {
     if (header != null && fencingToken != 0) {
       to(peer).receive(arrival.from.replica(), header, packet.segment(), nowMs);
       undelivered.add(to(peer));
+      if (packet.segment() != null) {
+        senders.add(to(peer));
+      }
     } else if (header != null && early.size() < MOST_EARLY_PACKETS) {
       early.add(new Arrival(arrival.from, new Packet(List.of(), header, packet.segment())));
     }
   }
 
-  private boolean deliverFrom(Connection connection, long nowMs) {
+  private boolean deliverFrom(Connection connection, int mostMessages, long nowMs) {
     int peer = connection.peer();
     try {
       return !spoiled.containsKey(peer)
-          && connection.deliver(message -> listener.deliver(peer, message), nowMs);
+          && connection.deliver(message -> listener.deliver(peer, message), mostMessages, nowMs);
     } catch (BadInput malformed) {
       spoiled.put(peer, String.valueOf(malformed.getMessage()));
       return false;
