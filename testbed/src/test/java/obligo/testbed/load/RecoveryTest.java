@@ -16,7 +16,6 @@ import obligo.backtest.Capacity;
 import obligo.language.WorkloadFolder;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
  * Parcels are sent at one node and arrive at any other, so a rule must search the whole group. Work
  * is made so dear that a few events keep a node a fifth busy.
  */
-@Disabled("All three fail, and the engine must change: see journal/obligations-and-routers.md")
 class RecoveryTest {
   private static final int NODES = 24;
   private static final int EPOCHS = 700;
