@@ -16,9 +16,13 @@ public final class SamplePlans {
               event hold(id: int, amount: int, channel: text)
               event capture(id: int, amount: int)
 
+              event refund(id: int, amount: int)
               rule captured "A wire is captured for less than was held"
                 on h: hold(channel == "wire") at a
                 expect eventually[0,30] capture(id == h.id, amount < h.amount) at b
+              rule refunded
+                on h: hold at a
+                expect eventually[0,30] refund(id == h.id, amount < h.amount) at b
               """,
               new Topology(List.of("a", "b"), Map.of())));
 
@@ -27,10 +31,17 @@ public final class SamplePlans {
   /** Captures, with the id as their key and the amount as their row. */
   public static final Index CAPTURES = PLANS.version(1).indexes().getFirst();
 
+  /** The same for refunds. */
+  public static final Index REFUNDS = PLANS.version(1).indexes().getLast();
+
   private SamplePlans() {}
 
   public static Event capture(long id, long amount) {
-    return new Event(CAPTURES.type().id(), new long[] {id, amount}, Event.NO_TEXTS);
+    return event(CAPTURES, id, amount);
+  }
+
+  public static Event event(Index index, long id, long amount) {
+    return new Event(index.type().id(), new long[] {id, amount}, Event.NO_TEXTS);
   }
 
   public static long keyHigh(long id) {

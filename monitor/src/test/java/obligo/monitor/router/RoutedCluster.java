@@ -23,14 +23,16 @@ import obligo.monitor.protocol.Sessions;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.time.FlushPolicy;
 
-/** An asker, a router and some settlers, joined by real sessions. The test moves time by hand. */
+/**
+ * Some settlers, a node that only asks, and routers, joined by real sessions. The test moves time
+ * by hand.
+ */
 final class RoutedCluster {
   static final int SETTLERS = 3;
   static final int STEP_MS = 10;
 
   static final int ASKER = SETTLERS;
-  private static final int HUB = ASKER + 1;
-  private static final Layout LAYOUT = new Layout(Collections.nCopies(HUB, 0), 1);
+  static final int NODES = ASKER + 1;
 
   private record InFlight(int from, int to, byte[] packet) {}
 
@@ -46,6 +48,12 @@ final class RoutedCluster {
 
     /** While this is set, packets to and from it wait. */
     boolean isCutOff;
+
+    void heal() {
+      stallsAt = Long.MAX_VALUE;
+      hasSlowDisk = false;
+      isCutOff = false;
+    }
 
     @Override
     public long first() {
@@ -85,10 +93,10 @@ final class RoutedCluster {
     final Sessions sessions;
 
     Participant(int self) {
-      policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), self == HUB);
+      policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), layout.isHub(self));
       sessions =
           new Sessions(
-              LAYOUT,
+              layout,
               self,
               PLANS,
               policy,
@@ -162,9 +170,9 @@ final class RoutedCluster {
   private final class Hub extends Participant {
     private final Router router;
 
-    Hub() {
-      super(HUB);
-      router = new Router(LAYOUT, 0, PLANS, tuning, policy, gaps, sessions::with, _ -> {});
+    Hub(int partition) {
+      super(layout.hub(partition));
+      router = new Router(layout, partition, PLANS, tuning, policy, gaps, sessions::with, _ -> {});
     }
 
     @Override
@@ -187,38 +195,51 @@ final class RoutedCluster {
   }
 
   private final Tuning tuning;
+  private final Layout layout;
   private final List<Journal> journals = new ArrayList<>();
   private final List<Participant> participants = new ArrayList<>();
   private final List<InFlight> inFlight = new ArrayList<>();
   private int fencingTokens;
   private long nowMs;
 
-  RoutedCluster(Tuning tuning) {
+  RoutedCluster(Tuning tuning, int hubs) {
     this.tuning = tuning;
-    for (int node = 0; node < HUB; node++) {
+    layout = new Layout(Collections.nCopies(NODES, 0), hubs);
+    for (int node = 0; node < NODES; node++) {
       journals.add(new Journal());
       participants.add(new Node(node));
     }
-    participants.add(new Hub());
+    for (int partition = 0; partition < hubs; partition++) {
+      participants.add(new Hub(partition));
+    }
   }
 
   Journal journal(int node) {
     return journals.get(node);
   }
 
-  void ask(OutgoingObligation obligation) {
-    participants.get(ASKER).sessions.with(HUB).asker().ask(obligation);
+  void ask(int node, int partition, OutgoingObligation obligation) {
+    participants.get(node).sessions.with(layout.hub(partition)).asker().ask(obligation);
   }
 
   /** The new settler must read its journal again, and answers while it does. */
   void restart(int node) {
     participants.set(node, new Node(node));
-    participants.get(HUB).sessions.transport().meet(node, fencingTokens, 0, nowMs);
+    introduce(node, participants.subList(NODES, participants.size()));
   }
 
-  /** How many messages to the router have had a fingerprint that met the wrong key. */
+  void restartHub(int partition) {
+    participants.set(layout.hub(partition), new Hub(partition));
+    introduce(layout.hub(partition), participants.subList(0, NODES));
+  }
+
+  private void introduce(int restarted, List<Participant> peers) {
+    peers.forEach(peer -> peer.sessions.transport().meet(restarted, fencingTokens, 0, nowMs));
+  }
+
+  /** How many messages to the first router have had a fingerprint that met the wrong key. */
   long falseMatches() {
-    return participants.get(HUB).sessions.falseMatches();
+    return participants.get(layout.hub(0)).sessions.falseMatches();
   }
 
   void step() {
