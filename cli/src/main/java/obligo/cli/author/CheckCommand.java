@@ -86,13 +86,15 @@ public final class CheckCommand implements Subcommand {
   }
 
   private TrafficPrediction predict(WorkloadFolder workload) throws IOException {
-    Floorplan floorplan = Floorplan.of(workload.topology());
+    Floorplan floorplan;
     Settings settings = Settings.DEFAULT;
     if (deploymentFile != null) {
       Deployment deployment = DeploymentFile.read(deploymentFile);
       deployment.requireNodesOf(workload);
       floorplan = Floorplan.of(deployment);
       settings = deployment.settings();
+    } else {
+      floorplan = Floorplan.of(workload);
     }
     return TrafficPrediction.of(
         workload,

@@ -9,6 +9,7 @@ import java.util.Map;
 import obligo.cli.ClusterOptions;
 import obligo.cli.Subcommand;
 import obligo.cli.cluster.DataFolder;
+import obligo.cli.traffic.SampleRates;
 import obligo.formats.PrivateFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
@@ -55,6 +56,12 @@ public final class PlaceCommand implements Subcommand {
   @Option(names = "--insecure", description = "Serve clients without TLS, even beyond loopback.")
   boolean insecure;
 
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "At least so many partitions of the log. Default: as many as the sample needs.")
+  int partitions;
+
   @Mixin ClusterOptions options = new ClusterOptions();
 
   @Override
@@ -66,7 +73,9 @@ public final class PlaceCommand implements Subcommand {
       throw new BadInput(data + " holds a cluster already; use another --data");
     }
     var topology = workload.topology();
-    Map<String, Double> rates = new HashMap<>(SampleRates.of(workload));
+    SampleRates sample = SampleRates.of(workload);
+    int least = partitions > 0 ? partitions : sample.partitions();
+    Map<String, Double> rates = new HashMap<>(sample.eventsPerSecond());
     for (String node : options.busyNodes(topology)) {
       rates.merge(node, Placement.BUSY_EVENTS_PER_SECOND, Math::max);
     }
@@ -75,8 +84,10 @@ public final class PlaceCommand implements Subcommand {
             workload,
             Placement.plan(
                 DataFolder.WORKLOAD,
-                Placement.spread(topology.nodes(), node -> rates.getOrDefault(node, 0.0), parsed),
+                Placement.spread(
+                    topology.nodes(), node -> rates.getOrDefault(node, 0.0), parsed, least),
                 parsed,
+                least,
                 options.settings(Settings.DEFAULT).withClientTls(!insecure).withInsecure(insecure),
                 PortPlan.counting()));
     target.writeToken(target.operatorToken(deployment));

@@ -1,8 +1,9 @@
 package obligo.cli.traffic;
 
+import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
+import obligo.language.WorkloadFolder;
 import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.node.deployment.Deployment;
@@ -17,10 +18,20 @@ public record Floorplan(Layout layout, Sites sites) {
   private static final int SITES = 4;
   private static final int NODES_PER_MACHINE = 4;
 
-  /** For four sites, with four nodes on each machine. */
-  public static Floorplan of(Topology topology) {
-    List<Machine> machines = machinesFor(topology);
-    return of(Placement.spread(topology.nodes(), Set.of(), machines), machines);
+  /** For four sites, with four nodes on each machine, and the folder's trace as the sample. */
+  public static Floorplan of(WorkloadFolder folder) throws IOException {
+    List<Machine> machines = machinesFor(folder.topology());
+    SampleRates sample = SampleRates.of(folder);
+    int partitions = sample.partitions();
+    List<Placement.Home> homes =
+        Placement.spread(
+            folder.topology().nodes(),
+            node -> sample.eventsPerSecond().getOrDefault(node, 0.0),
+            machines,
+            partitions);
+    return of(
+        Placement.plan(
+            "rules", homes, machines, partitions, Settings.DEFAULT, PortPlan.counting()));
   }
 
   public static List<Machine> machinesFor(Topology topology) {

@@ -53,7 +53,11 @@ public final class Answerer implements IncomingObligation.Outbox {
   public void reviewFeeds() {
     if (publisher.feeds() > 0) {
       feedOriginMs = Math.min(feedOriginMs, policy.originMs());
-      session.sendBy(policy.askOfHubDeadlineMs(policy.originMs()));
+      // A hub that is busy trades a packet with each node in every epoch anyway.
+      session.sendBy(
+          session.asker().served().eventBits().isEmpty()
+              ? policy.askOfHubDeadlineMs(policy.originMs())
+              : policy.soonMs());
     }
   }
 
@@ -124,7 +128,7 @@ public final class Answerer implements IncomingObligation.Outbox {
       }
       schedule();
       // Replies go with the next epoch's keys, which leaves a round to spare for a wrong guess.
-      session.sendBy(policy.nowMs() + policy.epochMs());
+      session.sendBy(policy.nowMs() + policy.epochMs() * 5L / 4);
     }
     handler.admit(asked, consumed);
     if (open.hasGrown()) {
@@ -226,11 +230,14 @@ public final class Answerer implements IncomingObligation.Outbox {
     for (IncomingObligation each : answered) {
       out.model.charge(Content.ANSWER, each.template());
       id = out.answers.id(id, each.id());
+    }
+    for (IncomingObligation each : answered) {
+      out.model.charge(Content.ANSWER, each.template());
       Matches matches = each.takeMatches();
       work += Work.ANSWER + (matches == null ? 0 : matches.size() * Work.SMALL_ITEM);
       out.answers.write(each, matches, each.takeStatus(), now);
       if (each.isOver()) {
-        open.put(id, null);
+        open.put(each.id(), null);
       }
       if (matches != null && each.takeUnchecked()) {
         check = AnswerCodec.check(check, each.keyHigh(), each.keyLow());

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import obligo.model.BadInput;
+import obligo.model.Prefetch;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.KeyDensity;
@@ -281,6 +282,12 @@ public final class Asker extends ObligationSource {
     schedule();
   }
 
+  /** The same at a hub, for what may need a second try and so must not use up its time. */
+  void scheduleForComingRound() {
+    schedule();
+    session.sendBy(policy.comingRoundMs());
+  }
+
   private void number(OutgoingObligation obligation) {
     obligation.setId(nextId);
     open.add(nextId++, obligation);
@@ -337,8 +344,9 @@ public final class Asker extends ObligationSource {
     }
   }
 
-  private List<Answer> readAnswers(MessageCodec in, long now) {
-    List<Answer> answers = new ArrayList<>();
+  /** The ids come before the answers, so that their obligations can be loaded side by side. */
+  private List<OutgoingObligation> readAnswered(MessageCodec in) {
+    List<OutgoingObligation> answered = new ArrayList<>();
     long id = -1;
     for (long left = in.model.number(Field.ANSWERS, 0); left > 0; left--) {
       id = in.answers.id(id, 0);
@@ -346,12 +354,26 @@ public final class Asker extends ObligationSource {
       if (asked == null) {
         throw new BadInput("In a message, an answer has no obligation");
       }
+      answered.add(asked);
+    }
+    long read = 0;
+    for (int i = 0; i < answered.size(); i++) {
+      read += answered.get(i).template().selectors() + answered.get(i).id();
+    }
+    Prefetch.keep(read);
+    return answered;
+  }
+
+  private List<Answer> readAnswers(MessageCodec in, long now) {
+    List<OutgoingObligation> answered = readAnswered(in);
+    List<Answer> answers = new ArrayList<>(answered.size());
+    for (OutgoingObligation asked : answered) {
       Matches matches = in.answers.readMatches(asked, now);
       Status status = in.answers.readStatus(asked, matches != null);
       in.model.require(
           status != Status.REPEAT || !session.peerIsNode(), "an answer is of the wrong kind");
       if (status.isFinal()) {
-        open.put(id, null);
+        open.put(asked.id(), null);
       }
       answers.add(new Answer(asked, matches, status, matches != null && asked.takeUnchecked()));
     }

@@ -1,6 +1,8 @@
 package obligo.monitor.protocol;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,6 @@ final class DictionaryCoder<T> {
     int note;
     int hint = -1;
     private int rank;
-    private int uses;
 
     private Entry(T value) {
       this.value = value;
@@ -41,6 +42,7 @@ final class DictionaryCoder<T> {
   private final int capacity;
   private final Consumer<Entry<T>> onEvict;
   private final List<Entry<T>> byRank = new ArrayList<>();
+  private final IntArrayList usesByRank = new IntArrayList(0);
   private final Map<T, Entry<T>> byValue = new HashMap<>();
 
   DictionaryCoder(MessageModel model, MessageModel.Field field, int capacity) {
@@ -66,12 +68,14 @@ final class DictionaryCoder<T> {
   private Entry<T> add(T value) {
     if (byRank.size() == capacity) {
       Entry<T> rarest = byRank.removeLast();
+      usesByRank.popInt();
       byValue.remove(rarest.value);
       onEvict.accept(rarest);
     }
     Entry<T> entry = new Entry<>(value);
     entry.rank = byRank.size();
     byRank.add(entry);
+    usesByRank.add(0);
     if (!model.reading()) {
       byValue.put(value, entry);
     }
@@ -80,24 +84,25 @@ final class DictionaryCoder<T> {
 
   /** Swaps it with the first of those that have been used less, which keeps the order by use. */
   private void promote(Entry<T> entry) {
-    int low = entry.rank;
-    if (low > 0 && byRank.get(low - 1).uses <= entry.uses) {
-      low = 0;
-      for (int high = entry.rank; low < high; ) {
+    int[] uses = usesByRank.elements();
+    int rank = entry.rank;
+    if (rank > 0 && uses[rank - 1] == uses[rank]) {
+      int low = 0;
+      for (int high = rank; low < high; ) {
         int middle = (low + high) >>> 1;
-        if (byRank.get(middle).uses > entry.uses) {
+        if (uses[middle] > uses[rank]) {
           low = middle + 1;
         } else {
           high = middle;
         }
       }
       Entry<T> passed = byRank.set(low, entry);
-      byRank.set(entry.rank, passed);
-      passed.rank = entry.rank;
+      byRank.set(rank, passed);
+      passed.rank = rank;
       entry.rank = low;
     }
-    if (++entry.uses == MOST_USES) {
-      byRank.forEach(each -> each.uses /= 2);
+    if (++uses[entry.rank] == MOST_USES) {
+      Arrays.setAll(uses, each -> uses[each] / 2);
     }
   }
 }

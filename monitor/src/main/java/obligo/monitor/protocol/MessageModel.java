@@ -4,6 +4,7 @@ import static obligo.model.Epochs.FOREVER;
 
 import obligo.formats.Zigzag;
 import obligo.model.BadInput;
+import obligo.model.Prefetch;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.metrics.TrafficListener.Content;
 import obligo.verdicts.coding.BitModel;
@@ -96,7 +97,16 @@ final class MessageModel {
   }
 
   private final int nodes;
-  private final @Nullable BitModel[] numbers = new BitModel[Field.values().length * CONTEXTS];
+
+  /** For each field and context that has been used, one more than its place in the odds. */
+  private final short[] places = new short[Field.values().length * CONTEXTS];
+
+  /**
+   * Of all numbers, in one array, since a hub has hundreds of sessions and few are in its cache.
+   */
+  private BitModel odds = new BitModel(0);
+
+  private int placesUsed;
   private final BitModel flags = new BitModel(Flag.values().length * CONTEXTS);
   private final @Nullable BitModel[] nodeOdds = new BitModel[2];
   private Coder coder = Coder.writer();
@@ -113,6 +123,11 @@ final class MessageModel {
 
   void begin(Coder next) {
     coder = next;
+    long read = 0;
+    for (int place = 0; place < placesUsed; place++) {
+      read += Coder.prefetchNumber(odds, place);
+    }
+    Prefetch.keep(read);
   }
 
   /** Has this listener told what the bits of messages are spent on. */
@@ -151,16 +166,19 @@ final class MessageModel {
   }
 
   long number(Field field, int context, long value) {
-    return coder.number(oddsOf(field, context), 0, 4 * FOREVER, value);
+    int place = placeOf(field, context);
+    return coder.number(odds, place, 4 * FOREVER, value);
   }
 
   int atMost(Field field, int context, int max, int value) {
-    return (int) coder.number(oddsOf(field, context), 0, max, value);
+    int place = placeOf(field, context);
+    return (int) coder.number(odds, place, max, value);
   }
 
   /** Any 64 bits. It is short if the number is near zero. */
   long signed(Field field, int context, long value) {
-    return Zigzag.decode(coder.number(oddsOf(field, context), 0, Zigzag.encode(value)));
+    int place = placeOf(field, context);
+    return Zigzag.decode(coder.number(odds, place, Zigzag.encode(value)));
   }
 
   /** An epoch from -1 to {@code FOREVER}, as a step from one that both ends know. */
@@ -176,12 +194,12 @@ final class MessageModel {
 
   /** The number of a node. {@code kind} is 0 or 1, and keeps two uses apart. */
   int node(int kind, int node) {
-    BitModel odds = nodeOdds[kind];
-    if (odds == null) {
-      odds = new BitModel(Coder.symbolContexts(nodes));
-      nodeOdds[kind] = odds;
+    BitModel ofKind = nodeOdds[kind];
+    if (ofKind == null) {
+      ofKind = new BitModel(Coder.symbolContexts(nodes));
+      nodeOdds[kind] = ofKind;
     }
-    return coder.symbol(odds, 0, nodes, node);
+    return coder.symbol(ofKind, 0, nodes, node);
   }
 
   long raw(int bits, long value) {
@@ -199,13 +217,14 @@ final class MessageModel {
     return Long.SIZE - Long.numberOfLeadingZeros(Math.max(count, 1) - 1);
   }
 
-  private BitModel oddsOf(Field field, int context) {
+  private int placeOf(Field field, int context) {
     int at = field.ordinal() * CONTEXTS + Math.min(context, CONTEXTS - 1);
-    BitModel odds = numbers[at];
-    if (odds == null) {
-      odds = new BitModel(Coder.NUMBER_CONTEXTS);
-      numbers[at] = odds;
+    if (places[at] == 0) {
+      places[at] = (short) ++placesUsed;
+      if (odds.contexts() < placesUsed * Coder.NUMBER_CONTEXTS) {
+        odds = odds.resized((placesUsed + placesUsed / 4 + 4) * Coder.NUMBER_CONTEXTS);
+      }
     }
-    return odds;
+    return places[at] - 1;
   }
 }

@@ -36,13 +36,13 @@ final class ObligationTable<T extends Obligation> {
   }
 
   @Nullable T get(long id) {
-    int at = Arrays.binarySearch(ids, head, size, id);
+    int at = placeOf(id);
     return at < 0 ? null : items[at];
   }
 
   /** Replaces an obligation, or with null removes it. */
   void put(long id, @Nullable T obligation) {
-    int at = Arrays.binarySearch(ids, head, size, id);
+    int at = placeOf(id);
     if (at >= 0) {
       items[at] = obligation;
     }
@@ -105,6 +105,15 @@ final class ObligationTable<T extends Obligation> {
         visitor.accept(each);
       }
     }
+  }
+
+  /** Recent ids have no holes between them, so most are found at the first look. */
+  private int placeOf(long id) {
+    if (head == size) {
+      return -1;
+    }
+    int earliest = Math.clamp(size - 1 - (ids[size - 1] - id), head, size - 1);
+    return ids[earliest] == id ? earliest : Arrays.binarySearch(ids, earliest, size, id);
   }
 
   @SuppressWarnings(

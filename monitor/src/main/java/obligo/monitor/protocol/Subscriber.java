@@ -63,7 +63,7 @@ public final class Subscriber {
   /** Has the next message leave in time, with whatever the fetcher then wants. */
   public void fetchFor(Fetcher wanting) {
     fetcher = wanting;
-    asker.schedule();
+    asker.scheduleForComingRound();
   }
 
   /** Returns its work. */

@@ -26,6 +26,8 @@ final class AskerLink implements ObligationHandler {
   /** Of a node that has been silent for longer than so many messages, nothing new is said. */
   private static final int REMEMBERED_MESSAGES = 256;
 
+  private static final long FORGOTTEN = -1;
+
   private record Deadline(long message, long originMs) {}
 
   private final Router router;
@@ -64,12 +66,24 @@ final class AskerLink implements ObligationHandler {
     Watermarks merged = router.merged().watermarks();
     Watermarks told = session.answerer().told();
     long common = messagesBy(merged.messages(), 0);
-    if (merged.nodes().length == 0) {
-      return Watermarks.of(merged.epoch(), common);
+    int[] nodes = new int[merged.nodes().length];
+    long[] epochs = new long[nodes.length];
+    long[] counts = new long[nodes.length];
+    int listed = 0;
+    for (int i = 0; i < nodes.length; i++) {
+      nodes[listed] = merged.nodes()[i];
+      epochs[listed] = merged.epochs()[i];
+      long count = messagesBy(merged.counts()[i], FORGOTTEN);
+      counts[listed] = count == FORGOTTEN ? told.messagesOf(nodes[listed]) : count;
+      // Ticks are finer than one session's messages, so many an exception is none here.
+      listed += epochs[listed] != merged.epoch() || counts[listed] != common ? 1 : 0;
     }
-    long[] counts = new long[merged.nodes().length];
-    Arrays.setAll(counts, i -> messagesBy(merged.counts()[i], told.messagesOf(merged.nodes()[i])));
-    return new Watermarks(merged.epoch(), common, merged.nodes(), merged.epochs(), counts);
+    return new Watermarks(
+        merged.epoch(),
+        common,
+        Arrays.copyOf(nodes, listed),
+        Arrays.copyOf(epochs, listed),
+        Arrays.copyOf(counts, listed));
   }
 
   @Override

@@ -176,8 +176,7 @@ public final class Router {
     }
     tick++;
     work += obligations.size();
-    long latestOriginMs =
-        policy.nowMs() + ROUND_TRIP_MS - policy.allowanceMs(FlushPolicy.Leg.ANSWER);
+    long latestOriginMs = policy.dueOriginMs(policy.nowMs() + ROUND_TRIP_MS) + 1;
     deadlines.add(new Deadline(tick, Math.max(policy.originMs(), latestOriginMs)));
     for (int i = 0; i < obligations.size(); i++) {
       if (isDense && i % Prefetch.BUNCH == 0) {
@@ -368,7 +367,7 @@ public final class Router {
   }
 
   private void merge() {
-    long dueByMs = policy.dueOriginMs(FlushPolicy.Leg.ANSWER);
+    long dueByMs = policy.dueOriginMs(policy.nowMs());
     for (Deadline each : deadlines) {
       requiredTick = each.originMs <= dueByMs ? each.tick : requiredTick;
     }

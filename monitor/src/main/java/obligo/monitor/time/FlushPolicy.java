@@ -102,7 +102,7 @@ public final class FlushPolicy {
 
   /** At a hub, makes whatever is caused from now on leave in this slot or the next round. */
   public void setDueNextRound() {
-    originMs = isSlot() ? originAt(OLDEST_AGE) : dueOriginMs(Leg.ANSWER) + 1;
+    originMs = isSlot() ? originAt(OLDEST_AGE) : dueOriginMs(nowMs) + 1;
   }
 
   /** Whether a hub may send in this step. */
@@ -157,9 +157,22 @@ public final class FlushPolicy {
     return isOwnEven ? soonMs() : deadlineMs(Leg.ASK, origin);
   }
 
-  /** At a hub, news with an origin up to this time cannot wait for the next round. */
-  public long dueOriginMs(Leg leg) {
-    return requireNonNull(rounds).atOrBefore(nowMs) + epochMs - allowanceMs(leg) - 1;
+  /** At a hub at this time, answers with an origin up to the result cannot wait for a round. */
+  public long dueOriginMs(long timeMs) {
+    return nextRoundMs(timeMs) - allowanceMs(Leg.ANSWER) - 1;
+  }
+
+  /** When a hub's message must leave that has no reason to wait beyond the coming round. */
+  public long comingRoundMs() {
+    return Math.max(soonMs(), isSlot() && isInRound() ? nowMs : nextRoundMs(nowMs));
+  }
+
+  private boolean isInRound() {
+    return requireNonNull(rounds).isInRound(nowMs);
+  }
+
+  private long nextRoundMs(long timeMs) {
+    return requireNonNull(rounds).atOrBefore(timeMs) + epochMs;
   }
 
   /** Notes that a message has come from a node. A hub times its rounds by these. */

@@ -36,7 +36,7 @@ final class Rounds {
       soonestMs = nextSlotMs;
       return;
     }
-    if (nowMs >= reviewAtMs && nowMs - atOrBefore(nowMs) < slotMs) {
+    if (nowMs >= reviewAtMs && isInRound(nowMs)) {
       reviewAtMs = nowMs + (long) REVIEW_EVERY_EPOCHS * epochMs;
       review();
     }
@@ -53,6 +53,11 @@ final class Rounds {
   /** This step, if it is in a slot, and otherwise the next slot. */
   long soonestMs() {
     return soonestMs;
+  }
+
+  /** Whether this time is in the first slot of a round. */
+  boolean isInRound(long timeMs) {
+    return timeMs - atOrBefore(timeMs) < slotMs;
   }
 
   /** The time of the last round that is not after this time. */

@@ -30,6 +30,18 @@ import obligo.node.deployment.Deployment.Role;
 public final class Placement {
   private static final int NODES_PER_PARTITION = 50;
 
+  /** A hub takes about half a core to be the rendezvous of so many searches a second. */
+  private static final double SEARCHES_PER_PARTITION = 90_000;
+
+  /** A hub that is a busy rendezvous trades about so many packets a second with each node. */
+  private static final double PACKETS_PER_NODE = 24;
+
+  /** The share of central forwarding's messages that those packets may come to. */
+  private static final double MOST_MESSAGE_SHARE = 0.085;
+
+  /** As a number of partitions: no more than the number of nodes calls for. */
+  public static final int USUAL_PARTITIONS = 0;
+
   /** From this rate on, a node's process deserves a large heap and the optimising compiler. */
   public static final double BUSY_EVENTS_PER_SECOND = 10_000;
 
@@ -70,7 +82,11 @@ public final class Placement {
 
   /** For nodes of which it is known only whether they are busy. */
   public static List<Home> spread(List<String> nodes, Set<String> busy, List<Machine> machines) {
-    return spread(nodes, node -> busy.contains(node) ? BUSY_EVENTS_PER_SECOND : 0, machines);
+    return spread(
+        nodes,
+        node -> busy.contains(node) ? BUSY_EVENTS_PER_SECOND : 0,
+        machines,
+        USUAL_PARTITIONS);
   }
 
   /**
@@ -78,7 +94,10 @@ public final class Placement {
    * Room is kept for the log's processes.
    */
   public static List<Home> spread(
-      List<String> nodes, ToDoubleFunction<String> eventsPerSecond, List<Machine> machines) {
+      List<String> nodes,
+      ToDoubleFunction<String> eventsPerSecond,
+      List<Machine> machines,
+      int leastPartitions) {
     ToDoubleFunction<String> cost = node -> cost(eventsPerSecond.applyAsDouble(node));
     List<String> order = nodes.stream().sorted(comparingDouble(cost).reversed()).toList();
     Map<String, List<Machine>> sites =
@@ -97,7 +116,11 @@ public final class Placement {
         (site, ofSite) -> {
           List<Machine> here = sites.getOrDefault(site, machines);
           double[] costs = ofSite.stream().mapToDouble(cost).toArray();
-          int[] chosen = deal(costs, here.size(), partitionsFor(ofSite.size(), members.size()));
+          int[] chosen =
+              deal(
+                  costs,
+                  here.size(),
+                  partitionsFor(ofSite.size(), nodes.size(), members.size(), leastPartitions));
           for (int i = 0; i < chosen.length; i++) {
             String node = ofSite.get(i);
             homes.put(
@@ -132,8 +155,25 @@ public final class Placement {
     return IDLE_EVENTS_PER_SECOND + eventsPerSecond;
   }
 
-  private static int partitionsFor(int nodesOfSite, int sites) {
-    return Math.max(sites == 1 ? 2 : 1, Math.round(nodesOfSite / (float) NODES_PER_PARTITION));
+  /**
+   * How many partitions it takes to spread the searches of groups, which pass through their hubs.
+   * Each hub costs packets, so there are never so many that messages would pass a tenth.
+   */
+  public static int partitionsForSearches(int nodes, double eventsPerSecond, double searches) {
+    double most = MOST_MESSAGE_SHARE * eventsPerSecond / (PACKETS_PER_NODE * nodes);
+    return (int) Math.min(Math.ceil(searches / SEARCHES_PER_PARTITION), most);
+  }
+
+  private static int partitionsFor(int nodesOfSite, int nodes, int sites, int least) {
+    float share =
+        Math.max(nodesOfSite / (float) NODES_PER_PARTITION, least * nodesOfSite / (float) nodes);
+    return Math.max(sites == 1 ? 2 : 1, Math.round(share));
+  }
+
+  /** The same as the next, with the usual number of partitions. */
+  public static Deployment plan(
+      String rules, List<Home> homes, List<Machine> machines, Settings settings, PortPlan ports) {
+    return plan(rules, homes, machines, USUAL_PARTITIONS, settings, ports);
   }
 
   /**
@@ -141,9 +181,15 @@ public final class Placement {
    * data in {@code data/NAME}, beside the deployment file.
    *
    * @param homes in the order of the topology
+   * @param leastPartitions shared among the sites, each of which rounds its share
    */
   public static Deployment plan(
-      String rules, List<Home> homes, List<Machine> machines, Settings settings, PortPlan ports) {
+      String rules,
+      List<Home> homes,
+      List<Machine> machines,
+      int leastPartitions,
+      Settings settings,
+      PortPlan ports) {
     if (homes.isEmpty() || machines.isEmpty()) {
       throw new BadInput("a deployment needs a node and a machine");
     }
@@ -157,7 +203,10 @@ public final class Placement {
             .collect(groupingBy(home -> home.machine().site(), LinkedHashMap::new, toList()));
     sites.forEach(
         (site, members) ->
-            placement.addLog(site, members, partitionsFor(members.size(), sites.size())));
+            placement.addLog(
+                site,
+                members,
+                partitionsFor(members.size(), homes.size(), sites.size(), leastPartitions)));
     Journals journals = new Journals(placement.processes, settings.journal().seats());
     List<Deployment.Node> nodes =
         homes.stream()

@@ -82,10 +82,27 @@ class PlacementTest {
         .allMatch(machine -> deployment.processesOn(machine).size() == 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000000,0,8", "2000000,1000000,12", "2000000,2000000,16", "400000,400000,8"})
+  void searchesGetMoreHubsAsFarAsTheirPacketsAllow(double events, double searches, int hubs) {
+    int least = Placement.partitionsForSearches(400, events, searches);
+    List<String> names = IntStream.range(0, 400).mapToObj(String::valueOf).toList();
+    var homes = Placement.spread(names, _ -> events / 400, SITE_BY_SITE, least);
+
+    assertThat(
+            Placement.plan(
+                    "rules", homes, SITE_BY_SITE, least, Settings.DEFAULT, PortPlan.counting())
+                .partitions())
+        .hasSize(hubs);
+  }
+
   private static List<Placement.Home> skewedHomes() {
     List<String> names = IntStream.rangeClosed(1, 400).mapToObj(String::valueOf).toList();
     return Placement.spread(
-        names, rank -> 100_000 / Math.pow(Double.parseDouble(rank), 0.6), SITE_BY_SITE);
+        names,
+        rank -> 100_000 / Math.pow(Double.parseDouble(rank), 0.6),
+        SITE_BY_SITE,
+        Placement.USUAL_PARTITIONS);
   }
 
   @Test

@@ -31,6 +31,7 @@ final class FolderLoad implements Load {
   private final Surge surge;
   private final Optional<String> expectedChecksum;
   private final FolderTrace trace;
+  private final Floorplan floorplan;
   private final Phases phases;
   private final TraceFiles files;
   private final EpochReader reader;
@@ -45,6 +46,7 @@ final class FolderLoad implements Load {
     trace = FolderTrace.weigh(folder, _ -> true);
     phases =
         Phases.ofTrace((int) surge.epochOf(trace.epochs() - 1L) + 1, Phases.DEFINED_WARMUP_EPOCHS);
+    floorplan = Floorplan.of(folder);
     files = FolderTrace.open(folder);
     reader = new EpochReader(files.ledgers().stream().map(surge::apply).toList());
     verdicts = new VerdictRecord(folder.ruleSet());
@@ -57,7 +59,7 @@ final class FolderLoad implements Load {
 
   @Override
   public Floorplan floorplan() {
-    return Floorplan.of(folder.topology());
+    return floorplan;
   }
 
   @Override

@@ -101,7 +101,7 @@ class TrafficPredictionTest {
   }
 
   private static TrafficPrediction predict(WorkloadFolder folder) throws IOException {
-    return TrafficPrediction.of(folder, Floorplan.of(folder.topology()), Settings.DEFAULT, _ -> {});
+    return TrafficPrediction.of(folder, Floorplan.of(folder), Settings.DEFAULT, _ -> {});
   }
 
   private WorkloadFolder meridian(String name, int seconds) throws IOException {

@@ -26,9 +26,23 @@ public final class BitModel {
   }
 
   public BitModel copy() {
-    var copy = new BitModel(states.length);
+    return resized(states.length);
+  }
+
+  /** A copy with so many contexts, which must be no fewer. */
+  public BitModel resized(int contexts) {
+    var copy = new BitModel(contexts);
     System.arraycopy(states, 0, copy.states, 0, states.length);
     return copy;
+  }
+
+  public int contexts() {
+    return states.length;
+  }
+
+  /** Reads one context's state: see {@link obligo.model.Prefetch}. */
+  public int prefetch(int context) {
+    return states[context];
   }
 
   int chance(int context) {
