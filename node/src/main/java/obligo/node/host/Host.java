@@ -43,11 +43,18 @@ public final class Host implements AutoCloseable {
   /** How long a first seat that follows is expected to get its lead back. */
   private static final Duration HANDOVER = Duration.ofSeconds(5);
 
+  /** With more hubs, a node is likely to need only some, and connects to each when it does. */
+  private static final int MOST_HUBS_DIALLED_AHEAD = 32;
+
   private final String name;
   private final Cluster cluster;
   private final Directory directory;
   private final Links monitoring;
   private final Links copy;
+
+  /** Thousands of handshakes in the first seconds of load would make those seconds late. */
+  private final List<String> hubsDialledAhead;
+
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
   private volatile @Nullable Store store;
@@ -63,6 +70,10 @@ public final class Host implements AutoCloseable {
     monitoring =
         new Links(credentials, process -> directory.process(process).monitoringPort(), datagrams);
     copy = new Links(credentials, process -> directory.process(process).copyPort(), false);
+    List<String> hubs =
+        directory.deployment().partitions().stream().map(it -> it.seats().getFirst()).toList();
+    hubsDialledAhead = hubs.size() > MOST_HUBS_DIALLED_AHEAD ? List.of() : hubs;
+    monitoring.expectTrafficWith(peer -> hubs.contains(peer) || hubs.contains(name));
   }
 
   /** Listens, and starts the replicas. It does not wait for other processes. */
@@ -199,6 +210,9 @@ public final class Host implements AutoCloseable {
       LOG.warn("Keeping the deployment as it was. {}", unusable.getMessage());
     }
     replicas.values().forEach(Replica::tend);
+    if (replicas.values().stream().anyMatch(Replica::leading)) {
+      hubsDialledAhead.stream().filter(hub -> !hub.equals(name)).forEach(monitoring::prepare);
+    }
   }
 
   public ProcessReport report(Depth depth) {

@@ -114,6 +114,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         links.unauthenticated().remove(channel);
         handshake = links.hasDatagrams() ? new DtlsHandshake(links, this, link.peer()) : null;
         link.established(this);
+        if (handshake != null && links.expectsTraffic(link.peer())) {
+          handshake.beginAtOnce();
+        }
       }
     } else if (frame.tag() >= ControlFrame.TAGS) {
       countFrame();

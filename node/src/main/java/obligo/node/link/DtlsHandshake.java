@@ -52,6 +52,13 @@ final class DtlsHandshake {
     }
   }
 
+  /** Begins without waiting for frames, if this is the end that dialled. */
+  void beginAtOnce() {
+    if (flights == 0 && connection.dialled()) {
+      receive(new byte[0]);
+    }
+  }
+
   void receive(byte[] flight) {
     if (++flights > MAX_FLIGHTS) {
       throw new BadInput("the handshake for datagrams does not end");

@@ -21,6 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import obligo.node.deployment.Port;
 import obligo.node.net.ConnectionLimit;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class Links implements AutoCloseable {
   private final TrafficMeter meter = new TrafficMeter();
   private @Nullable Protocol protocol;
   private @Nullable InetSocketAddress listenAddress;
+  private volatile Predicate<String> expected = _ -> false;
   private long complainedNanos = System.nanoTime() - QUIET_NANOS;
 
   /**
@@ -126,8 +128,17 @@ public final class Links implements AutoCloseable {
     }
   }
 
+  /** Connections with these peers agree on keys for datagrams as soon as they are made. */
+  public void expectTrafficWith(Predicate<String> peers) {
+    expected = peers;
+  }
+
+  boolean expectsTraffic(String peer) {
+    return expected.test(peer);
+  }
+
   /** Whether there is a connection to the peer. If not, one is begun. Any thread may ask. */
-  boolean prepare(String peer) {
+  public boolean prepare(String peer) {
     if (connected.contains(peer)) {
       return true;
     }

@@ -55,6 +55,17 @@ class DatagramsTest {
   }
 
   @Test
+  void aLinkThatExpectsTrafficAgreesOnKeysBeforeItCarriesAnything() {
+    a.expectTrafficWith("b"::equals);
+    listen(network.links("b"));
+
+    Await.until("a has dialled b", () -> wire.prepare(B));
+
+    // The greeting, two flights of the handshake, and the receipt that opens the session.
+    Await.until("a has its keys", () -> a.traffic().messages() >= 4);
+  }
+
+  @Test
   void packetsOfEverySizeKeepTheirOrder() {
     listen(network.links("b"));
     sendUntil("datagrams flow", () -> a.traffic().datagrams() > 5);
