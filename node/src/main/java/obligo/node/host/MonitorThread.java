@@ -29,6 +29,13 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private static final long INBOX_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20);
   private static final long INSPECT_MS = 1000;
+
+  /**
+   * A hub gets thousands of packets a second. Waking for each would cost more than reading it, so
+   * those that come this soon after a step began wait for each other, unless something is due.
+   */
+  private static final long BETWEEN_STEPS_MS = 5;
+
   private static final long MIN_PAUSE_MS = 100;
   private static final long MAX_PAUSE_MS = 5000;
   private static final long ORIGIN_NANOS = System.nanoTime();
@@ -252,6 +259,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
       noteSpoiled(monitor.spoiled());
     }
     inbox.runBurst(dueMs - nowMs());
+    long restMs = Math.min(dueMs, startMs + BETWEEN_STEPS_MS) - nowMs();
+    if (restMs > 0) {
+      Thread.sleep(restMs);
+      inbox.runBurst(0);
+    }
   }
 
   private void noteSpoiled(Map<Integer, String> now) {
