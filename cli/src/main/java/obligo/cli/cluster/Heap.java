@@ -1,27 +1,25 @@
 package obligo.cli.cluster;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
 
-/**
- * Chooses a process's collector and the size of its heap, from what its machine has.
- *
- * @param hasShenandoah not every build of Java does
- */
-record Heap(int cores, long memoryMib, boolean hasShenandoah, boolean hasHugePages) {
+/** Chooses the size of a process's heap, and how it is collected, from what its machine has. */
+record Heap(long memoryMib, boolean hasHugePages) {
   private static final long LEAST_LIMIT_MIB = 3 * 1024;
   private static final long MOST_LIMIT_MIB = 8 * 1024;
-  private static final long ROOMY_MACHINE_MIB = 6 * 1024;
 
-  /** With more, G1 has threads enough to keep its pauses short. */
-  private static final int FEW_CORES = 4;
+  /** The least that is worth taking at the start, and what an ordinary process takes at most. */
+  private static final long LEAST_RESERVED_MIB = 400;
+
+  private static final long MOST_RESERVED_MIB = 800;
+
+  /** A busy process takes this many times as much. */
+  private static final int BUSY_WEIGHT = 3;
 
   /**
    * Events live for seconds, so nearly all are promoted and then die. Left to itself, any collector
@@ -29,7 +27,7 @@ record Heap(int cores, long memoryMib, boolean hasShenandoah, boolean hasHugePag
    * must begin below the share that is kept in use (35% against 45%), or a heap that has once grown
    * never shrinks.
    */
-  private static final List<String> ELASTIC =
+  private static final List<String> COLLECTOR =
       List.of(
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=30",
@@ -37,19 +35,23 @@ record Heap(int cores, long memoryMib, boolean hasShenandoah, boolean hasHugePag
           "-XX:-G1UseAdaptiveIHOP",
           "-XX:InitiatingHeapOccupancyPercent=35",
           "-XX:MinHeapFreeRatio=20",
-          "-XX:MaxHeapFreeRatio=55");
+          "-XX:MaxHeapFreeRatio=55",
+          "-XX:MaxTenuringThreshold=1");
 
-  /** It does not pause, but it uses all the heap that it may, so that is fixed. */
-  private static final List<String> PAUSELESS =
+  /**
+   * Fresh memory can cost milliseconds a megabyte on a virtual machine, and a heap grows during a
+   * pause. So it is touched at the start, and a few slow pauses are no reason to grow it.
+   */
+  private static final List<String> RESERVED =
       List.of(
-          "-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational", "-Xms2300m", "-Xmx2300m");
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1ExpandByPercentOfAvailable=0");
 
   static Heap here() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new Heap(
-        Runtime.getRuntime().availableProcessors(),
         system.getTotalMemorySize() >> 20,
-        hasOption("ShenandoahGCMode"),
         Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage")));
   }
 
@@ -59,42 +61,29 @@ record Heap(int cores, long memoryMib, boolean hasShenandoah, boolean hasHugePag
   }
 
   /**
-   * Most processes begin small and may grow large, since any replica may take over from a busy
-   * node. A busy node that has no busy neighbour gets its memory at the start: a burst leaves no
-   * time to fetch it.
+   * Any heap may grow to the limit, since any replica may take over from a busy node. Where load is
+   * expected, a machine's processes share out up to half its memory at the start: a burst leaves no
+   * time to fetch it. Elsewhere they begin small.
    */
-  List<String> optionsFor(ProcessSpec process, List<ProcessSpec> onMachine) {
-    boolean hasRoom =
-        process.role() == Deployment.Role.NODE
-            && memoryMib >= ROOMY_MACHINE_MIB
-            && onMachine.stream().filter(ProcessSpec::busy).toList().equals(List.of(process));
-    List<String> options = new ArrayList<>();
-    if (!hasRoom) {
-      options.addAll(ELASTIC);
-      options.add("-XX:MaxTenuringThreshold=1");
+  List<String> optionsFor(ProcessSpec process, List<ProcessSpec> onMachine, boolean expectsLoad) {
+    List<String> options = new ArrayList<>(COLLECTOR);
+    long shareMib =
+        Math.min(
+            MOST_RESERVED_MIB, memoryMib / 2 / onMachine.stream().mapToInt(Heap::weight).sum());
+    if (!expectsLoad || shareMib < LEAST_RESERVED_MIB) {
       options.add(process.busy() ? "-Xms256m" : "-Xms96m");
       return options;
     }
-    if (hasShenandoah && cores <= FEW_CORES) {
-      options.addAll(PAUSELESS);
-    } else {
-      options.addAll(ELASTIC);
-      options.addAll(List.of("-XX:MaxTenuringThreshold=0", "-Xms2g"));
-    }
-    options.add("-XX:+AlwaysPreTouch");
+    options.addAll(RESERVED);
+    options.add("-Xms" + shareMib * weight(process) + "m");
+    options.add(process.busy() ? "-Xmn200m" : "-Xmn100m");
     if (hasHugePages) {
       options.add("-XX:+UseTransparentHugePages");
     }
     return options;
   }
 
-  private static boolean hasOption(String name) {
-    try {
-      var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
-      return true;
-    } catch (IllegalArgumentException _) {
-      // This is how the JVM says that it has no such option.
-      return false;
-    }
+  private static int weight(ProcessSpec process) {
+    return process.busy() ? BUSY_WEIGHT : 1;
   }
 }

@@ -36,10 +36,23 @@ public final class JavaCommand {
           "-XX:FreqInlineSize=120",
           "-XX:-UseProfiledLoopPredicate");
 
+  /**
+   * Much code runs once for each batch or connection. With the JVM's threshold of 200 calls it
+   * would outlast the rehearsal in the interpreter, and be compiled during the first minute of
+   * load.
+   */
+  private static final List<String> EARLY_COMPILING =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=2",
+          "-XX:Tier0BackedgeNotifyFreqLog=7",
+          "-XX:Tier3InvocationThreshold=12",
+          "-XX:Tier3CompileThreshold=200");
+
   private final Path deploymentFile;
   private final List<ProcessSpec> onMachine;
   private final boolean crowded;
-  private final Class<?> main;
+  private final boolean expectsLoad;
+  private final boolean rehearses;
   private final List<String> cacheOptions;
 
   /** For a machine that runs these processes. */
@@ -49,9 +62,8 @@ public final class JavaCommand {
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
     int cores = Runtime.getRuntime().availableProcessors();
     this.crowded = processes > cores;
-    boolean rehearses =
-        processes <= MOST_REHEARSALS_TO_A_CORE * cores && expectsLoad(deploymentFile);
-    this.main = rehearses ? Rehearsal.class : Main.class;
+    this.expectsLoad = expectsLoad(deploymentFile);
+    this.rehearses = processes <= MOST_REHEARSALS_TO_A_CORE * cores && expectsLoad;
     this.cacheOptions =
         AotCache.options(
             this.deploymentFile, rehearses || processes >= CACHED_FROM_TO_A_CORE * cores);
@@ -64,9 +76,12 @@ public final class JavaCommand {
 
   public List<String> of(ProcessSpec process) {
     List<String> options = new ArrayList<>(cacheOptions);
-    options.addAll(Heap.here().optionsFor(process, onMachine));
+    options.addAll(Heap.here().optionsFor(process, onMachine, expectsLoad));
     options.addAll(List.of("-XX:MetaspaceSize=96m", "-XX:TrimNativeHeapInterval=20000"));
     options.addAll(COMPILERS);
+    if (rehearses) {
+      options.addAll(EARLY_COMPILING);
+    }
     if (!process.busy()) {
       options.add("-XX:ActiveProcessorCount=2");
       if (crowded) {
@@ -74,6 +89,7 @@ public final class JavaCommand {
         options.add("-XX:TieredStopAtLevel=1");
       }
     }
+    Class<?> main = rehearses ? Rehearsal.class : Main.class;
     return java(options, main, deploymentFile.toString(), process.name());
   }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Formula.Always;
@@ -38,6 +39,9 @@ import obligo.model.Topology;
 
 /** Moves rules onto a <b>cast</b> of a few nodes, which stand in for all the others. */
 public final class Miniature {
+  /** A group keeps this many members if it can, so that hubs rehearse serving groups. */
+  private static final int LEAST_GROUP = 3;
+
   /** The nodes of the cast, by their numbers in the whole topology. One may come more than once. */
   private final List<Integer> cast;
 
@@ -130,13 +134,19 @@ public final class Miniature {
   }
 
   private List<Integer> members(Place.Named whole) {
+    List<Integer> members = whole.members();
     List<Integer> parts =
         IntStream.range(0, cast.size())
-            .filter(part -> whole.members().contains(cast.get(part)))
+            .filter(part -> members.contains(cast.get(part)))
             .boxed()
-            .limit(whole.members().size() == 1 ? 1 : cast.size())
             .toList();
-    return parts.isEmpty() ? List.of(whole.members().getFirst() % cast.size()) : parts;
+    IntStream others =
+        IntStream.range(0, cast.size()).map(step -> (members.getFirst() + step) % cast.size());
+    return Stream.concat(parts.stream(), others.boxed())
+        .distinct()
+        .limit(Math.min(members.size(), Math.max(parts.size(), LEAST_GROUP)))
+        .sorted()
+        .toList();
   }
 
   private List<FieldTest> tests(List<FieldTest> tests) {

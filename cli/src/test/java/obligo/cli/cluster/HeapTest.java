@@ -11,33 +11,37 @@ import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 
 class HeapTest {
-  private static final Heap SMALL_MACHINE = new Heap(2, 8000, true, true);
-  private static final String PAUSELESS = "-XX:+UseShenandoahGC";
+  private static final Heap SMALL_MACHINE = new Heap(4000, true);
   private static final String TOUCHED = "-XX:+AlwaysPreTouch";
+  private static final String HUGE_PAGES = "-XX:+UseTransparentHugePages";
 
   private final Deployment deployment =
-      Placement.onThisMachine(
-          "rules", List.of("busy", "busier", "quiet"), Set.of("busy", "busier"), Settings.DEFAULT);
+      Placement.onThisMachine("rules", List.of("busy", "quiet"), Set.of("busy"), Settings.DEFAULT);
   private final ProcessSpec busy = deployment.process("busy");
   private final ProcessSpec quiet = deployment.process("quiet");
+  private final List<ProcessSpec> both = List.of(busy, quiet);
 
   @Test
-  void aBusyNodeWithASmallMachineToItselfDoesNotPause() {
-    assertThat(SMALL_MACHINE.optionsFor(busy, List.of(busy, quiet))).contains(PAUSELESS, TOUCHED);
-    assertThat(SMALL_MACHINE.optionsFor(quiet, List.of(busy, quiet))).doesNotContain(TOUCHED);
+  void processesThatExpectLoadShareOutHalfTheMemoryAtTheStart() {
+    assertThat(SMALL_MACHINE.optionsFor(busy, both, true))
+        .contains("-Xms1500m", TOUCHED, HUGE_PAGES);
+    assertThat(SMALL_MACHINE.optionsFor(quiet, both, true)).contains("-Xms500m", TOUCHED);
   }
 
   @Test
-  void nobodyTakesMemoryAheadWhereItIsScarceOrShared() {
-    assertThat(new Heap(1, 4000, true, true).optionsFor(busy, List.of(busy)))
+  void aLargeMachineIsNotFilled() {
+    assertThat(new Heap(256_000, true).optionsFor(quiet, both, true)).contains("-Xms800m");
+  }
+
+  @Test
+  void nobodyTakesMemoryAheadWhereItIsScarceOrNoLoadIsExpected() {
+    assertThat(SMALL_MACHINE.optionsFor(busy, deployment.processes(), true))
         .doesNotContain(TOUCHED);
-    assertThat(SMALL_MACHINE.optionsFor(busy, deployment.processes())).doesNotContain(TOUCHED);
+    assertThat(SMALL_MACHINE.optionsFor(quiet, both, false)).doesNotContain(TOUCHED);
   }
 
   @Test
-  void nothingIsAskedForThatThisJavaOrSystemLacks() {
-    assertThat(new Heap(2, 8000, false, false).optionsFor(busy, List.of(busy)))
-        .contains("-XX:+UseG1GC")
-        .doesNotContain(PAUSELESS, "-XX:+UseTransparentHugePages");
+  void hugePagesAreNotAskedForWhereTheSystemLacksThem() {
+    assertThat(new Heap(4000, false).optionsFor(busy, both, true)).doesNotContain(HUGE_PAGES);
   }
 }

@@ -22,7 +22,7 @@ public final class ThreadTimes {
     LINKS("monitoring-.*|handshakes"),
     STORAGE("\\d+@group.*|\\d+-server.*|(copy|writer|receiver|keeper)-.*|JvmPause.*"),
     CLIENTS("http.*|ForkJoinPool.*"),
-    COLLECTOR("GC Thread.*|G1 .*|Shenandoah.*|VM Thread"),
+    COLLECTOR("GC Thread.*|G1 .*|VM Thread"),
     COMPILER("C[12] Compiler.*"),
     OTHER(".*");
 
