@@ -59,3 +59,4 @@ the processor did not repeat it in 112 runs. Stalling every sync for up to 0.7 s
 A longer wait would only move the threshold. Wrapping Ratis's storage would see the failure itself, but needs reflection, and a lone replica's first election
 can come before the wrapper. So the check now asks whether anybody is still writing: it waits for the division's lock, and looks for the election's thread.
 While the term is unsaved the replica also takes no entries and gives no votes, since Ratis would otherwise write the same file from two threads.
+Under the same stalls, the failing seed then passed 40 runs of 40, and about 200 fresh seeds passed too.
