@@ -14,12 +14,12 @@ public final class BitModel {
   static final int CHANCE_BITS = 16;
 
   private static final int MAX_COUNT = 255;
-  private static final int SUREST = (32_768 - 24) << 8;
+  static final int SUREST = (32_768 - 24) << 8;
   private static final int[] STEPS =
       IntStream.rangeClosed(0, MAX_COUNT).map(count -> 131_072 / (2 * count + 3)).toArray();
 
   /** The probability less one half, in 24 bits, and then how many bits it was learnt from, in 8. */
-  private final int[] states;
+  final int[] states;
 
   public BitModel(int contexts) {
     states = new int[contexts];
@@ -45,17 +45,22 @@ public final class BitModel {
     return states[context];
   }
 
-  int chance(int context) {
-    return (states[context] >> 16) + 32_768;
+  // These are kept short enough for even the quick compiler to inline them into the coder's loops.
+
+  static int chance(int state) {
+    return (state >> 16) + 32_768;
   }
 
-  void learn(int context, int bit) {
-    int state = states[context];
-    int count = state & MAX_COUNT;
-    int lean = state >> 8;
-    long miss = (2L * bit - 1) * SUREST - lean;
-    lean += (int) ((miss * STEPS[count]) >> 16);
-    states[context] = lean << 8 | Math.min(count + 1, MAX_COUNT);
+  /**
+   * What a bit adds to the probability in a state. {@code goal} is {@link #SUREST} or its negative.
+   */
+  static int learnt(int state, int goal) {
+    return (int) (((long) (goal - (state >> 8)) * STEPS[state & MAX_COUNT]) >> 16) << 8;
+  }
+
+  /** What it adds to the count. */
+  static int counted(int state) {
+    return ((state & MAX_COUNT) - MAX_COUNT) >>> 31;
   }
 
   public void save(ByteWriter out) {

@@ -56,8 +56,15 @@ public final class Coder {
   }
 
   public int bit(BitModel model, int context, int bit) {
-    int coded = code(model.chance(context), bit);
-    model.learn(context, coded);
+    int[] states = model.states;
+    int state = states[context];
+    long lower = (range >>> BitModel.CHANCE_BITS) * BitModel.chance(state);
+    int coded = reading ? (int) ((offset - lower) >>> 63) : bit;
+    // A one takes the lower part. Masks choose it, because a branch here could not be predicted.
+    long zero = coded - 1L;
+    narrow(lower & zero, lower + ((range - 2 * lower) & zero));
+    states[context] =
+        state + BitModel.learnt(state, (2 * coded - 1) * BitModel.SUREST) + BitModel.counted(state);
     return coded;
   }
 
@@ -119,11 +126,7 @@ public final class Coder {
    */
   public long number(BitModel model, int kind, long value) {
     int base = kind * NUMBER_CONTEXTS;
-    int wanted = Long.SIZE - Long.numberOfLeadingZeros(value);
-    int length = 0;
-    while (length < Long.SIZE && flag(model, base + length, length < wanted)) {
-      length++;
-    }
+    int length = unary(model.states, base, Long.SIZE - Long.numberOfLeadingZeros(value));
     long coded = Math.min(length, 1);
     int left = length - 1;
     for (; left > 0 && coded < 4; left--) {
@@ -171,13 +174,28 @@ public final class Coder {
     return (unit - 1 - offset) & -unit;
   }
 
-  private int code(int chance, int given) {
-    long lower = (range >>> BitModel.CHANCE_BITS) * chance;
-    int bit = reading ? (int) ((offset - lower) >>> 63) : given;
-    // A one takes the lower part. Masks choose it, because a branch here could not be predicted.
-    long zero = bit - 1L;
-    narrow(lower & zero, lower + ((range - 2 * lower) & zero));
-    return bit;
+  /**
+   * Codes a number up to 64 as so many ones and a zero, as {@link #bit} would. Most of all the bits
+   * that are coded are these, so they have a loop of their own.
+   */
+  private int unary(int[] states, int base, int given) {
+    for (int ones = 0; ones < Long.SIZE; ones++) {
+      int state = states[base + ones];
+      long lower = (range >>> BitModel.CHANCE_BITS) * BitModel.chance(state);
+      if (reading ? offset >= lower : ones == given) {
+        states[base + ones] =
+            state + BitModel.learnt(state, -BitModel.SUREST) + BitModel.counted(state);
+        narrow(lower, range - lower);
+        return ones;
+      }
+      states[base + ones] =
+          state + BitModel.learnt(state, BitModel.SUREST) + BitModel.counted(state);
+      range = lower;
+      if (lower < LEAST_RANGE) {
+        shift();
+      }
+    }
+    return Long.SIZE;
   }
 
   private void narrow(long start, long length) {
