@@ -10,6 +10,7 @@ import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.model.FieldType;
 import obligo.model.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary form of a batch, for journals and for requests. It holds declared fields only. An
@@ -31,6 +32,7 @@ public final class BatchBytes {
   private static final int END_BITS = 3;
   private static final int RESTATE = 4;
   private static final int CLOSE = 8;
+  private static final int MOST_RECENT_TEXTS = 2048;
   private static final int USUAL_EVENT_BYTES = 28;
 
   private final EventType[] types;
@@ -104,8 +106,10 @@ public final class BatchBytes {
     int count = in.readCount();
     memory.accept(DecodedSize.BATCH + DecodedSize.EVENT * count);
     Event[] events = new Event[count];
+    @Nullable String[] recentTexts =
+        new String[Integer.highestOneBit(Math.clamp(count, 1, MOST_RECENT_TEXTS))];
     for (int i = 0; i < events.length; i++) {
-      events[i] = readEvent(in);
+      events[i] = readEvent(in, recentTexts);
       memory.accept(DecodedSize.ofFields(events[i]));
     }
     return BatchLimits.check(
@@ -184,6 +188,10 @@ public final class BatchBytes {
   }
 
   public Event readEvent(ByteReader in) {
+    return readEvent(in, new String[1]);
+  }
+
+  private Event readEvent(ByteReader in, @Nullable String[] recentTexts) {
     int id = in.readBelow(takesLaterTypes ? Integer.MAX_VALUE : types.length + 1) - 1;
     if (id < 0) {
       return Event.UNDECLARED;
@@ -199,7 +207,7 @@ public final class BatchBytes {
         case INT -> words[slot] = in.readZigzag();
         case BOOL -> words[slot] = in.readBelow(2);
         case NODE -> words[slot] = in.readBelow(nodes);
-        case TEXT -> event.texts()[slot] = BatchLimits.checkText(in.readText());
+        case TEXT -> event.texts()[slot] = BatchLimits.checkText(in.readText(recentTexts));
         case UUID -> {
           words[slot] = in.readLong();
           words[slot + 1] = in.readLong();

@@ -4,11 +4,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import obligo.model.BadInput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what a {@link ByteWriter} wrote. Anything else, a truncation too, is a {@link BadInput}.
  */
 public final class ByteReader {
+  /** Texts mostly differ at their ends. */
+  private static final int HASHED_CHARS = 4;
+
   private final byte[] bytes;
   private final int end;
   private int position;
@@ -107,6 +111,39 @@ public final class ByteReader {
       units[i] = (char) readAtMost(Character.MAX_VALUE);
     }
     return new String(units);
+  }
+
+  /**
+   * The same, but gives the object of an equal text among {@code recent}, whose length is a power
+   * of two. Most fields have a few values, and whoever reads the events then finds those in the
+   * processor's cache.
+   */
+  String readText(@Nullable String[] recent) {
+    int start = position;
+    int length = readCount();
+    int hash = length;
+    for (int i = Math.max(0, length - HASHED_CHARS); i < length; i++) {
+      hash = 37 * hash + bytes[position + i];
+    }
+    String known = recent[hash & (recent.length - 1)];
+    if (known != null && known.length() == length && isNext(known)) {
+      position += length;
+      return known;
+    }
+    position = start;
+    String text = readText();
+    recent[hash & (recent.length - 1)] = text;
+    return text;
+  }
+
+  /** Never true of a text beyond ASCII, whose bytes are negative. */
+  private boolean isNext(String text) {
+    for (int i = text.length() - 1; i >= 0; i--) {
+      if (bytes[position + i] != text.charAt(i)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean hasMore() {
