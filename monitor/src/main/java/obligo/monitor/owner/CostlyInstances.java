@@ -30,6 +30,10 @@ final class CostlyInstances {
   private record Numbered(Plan plan, int rule) {}
 
   private static final long ORDINARY_WORK = 64;
+
+  /** A long rule is not costly merely because a busy node starts many of its instances. */
+  private static final long ORDINARY_WORK_A_WORD_OF_CODE = 3;
+
   private static final int SUSPICION_MS = 2_000;
   private static final int LONGEST_PAUSE_EPOCHS = 100;
 
@@ -73,7 +77,9 @@ final class CostlyInstances {
 
   /** Counts the work of one instance's turn against its rule. An ordinary turn is free. */
   void charge(RulePlan rule, long work, long nowMs) {
-    if (work <= ORDINARY_WORK) {
+    int[] code = rule.flat();
+    if (work <= ORDINARY_WORK
+        || (code != null && work <= ORDINARY_WORK_A_WORD_OF_CODE * code.length)) {
       return;
     }
     if (nowMs >= chargedUntilMs) {
