@@ -73,6 +73,11 @@ public final class Progression {
   /** Turns to the instances that are judged at {@code anchor}, and forgets what was awaited. */
   public void begin(Knowledge knowledge, long anchor) {
     this.knowledge = knowledge;
+    begin(anchor);
+  }
+
+  /** The same with the same source of knowledge, which may now say other things. */
+  public void begin(long anchor) {
     this.anchor = anchor;
     awaited.forgetFrom(0);
     if (timeline != null) {

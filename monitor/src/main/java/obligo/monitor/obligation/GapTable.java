@@ -20,6 +20,7 @@ public final class GapTable {
   /** The same as {@link #byNode}, for lookups. */
   private Gaps[] indexed = {};
 
+  private int[] nodes = {};
   private IntConsumer onRestate = _ -> {};
 
   /** Says whom to tell when a node's states have become known again after a gap. */
@@ -34,6 +35,11 @@ public final class GapTable {
   /** The nodes that have any, in ascending order. The map is replaced whenever they change. */
   public Map<Integer, Gaps> all() {
     return byNode;
+  }
+
+  /** The keys of {@link #all}. */
+  public int[] nodes() {
+    return nodes;
   }
 
   /** The epochs that may hide events at any of these nodes. */
@@ -56,8 +62,11 @@ public final class GapTable {
       var changed = new TreeMap<>(byNode);
       changed.put(node, all);
       byNode = changed;
-      indexed = new Gaps[changed.lastKey() + 1];
-      Arrays.setAll(indexed, each -> changed.getOrDefault(each, Gaps.NONE));
+      nodes = changed.keySet().stream().mapToInt(Integer::intValue).toArray();
+      int known = indexed.length;
+      indexed = Arrays.copyOf(indexed, changed.lastKey() + 1);
+      Arrays.fill(indexed, known, indexed.length, Gaps.NONE);
+      indexed[node] = all;
       byGroup.clear();
       if (hasRestated) {
         onRestate.accept(node);

@@ -24,6 +24,10 @@ public abstract class ObligationSource {
     onAdvance = listener;
   }
 
+  public final Runnable listener() {
+    return onAdvance;
+  }
+
   protected final void forgetWatermarks() {
     watermarks = Watermarks.NONE;
   }

@@ -2,6 +2,7 @@ package obligo.monitor.obligation;
 
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.StructuredKey;
 import obligo.monitor.plan.Template;
@@ -177,9 +178,24 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     return throughAt(source == null ? Watermarks.UNCOVERED : source.watermarks().at(node, message));
   }
 
-  /** The same for any of its nodes that the watermarks do not list as an exception. */
-  public final long throughOfMost() {
-    return throughAt(source == null ? Watermarks.UNCOVERED : source.watermarks().ofMost(message));
+  /**
+   * The same for each of its slowest nodes, in ascending order. It takes so many, if it has them.
+   */
+  public final void listSlowest(long most, LongArrayList through) {
+    through.clear();
+    Watermarks.Spread spread =
+        (source == null ? Watermarks.NONE : source.watermarks()).spreadOf(nodes());
+    for (int pair = 0; pair < spread.size(); pair++) {
+      long epoch = throughAt(spread.at(pair, message));
+      int at = through.size();
+      while (at > 0 && through.getLong(at - 1) > epoch) {
+        at--;
+      }
+      for (long left = Math.min(spread.nodes(pair), most - at); left > 0; left--) {
+        through.add(at, epoch);
+      }
+    }
+    through.size((int) Math.min(through.size(), most));
   }
 
   private long throughAt(long watermark) {

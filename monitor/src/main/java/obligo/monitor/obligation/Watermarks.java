@@ -17,8 +17,48 @@ import org.jspecify.annotations.Nullable;
  * That is why a router can speak for hundreds of nodes in a few bits.
  */
 public final class Watermarks {
-  /** The least pair of some nodes, and their highest epoch. */
-  private record Range(long lowest, long messages, long highest) {}
+  /** The distinct pairs of a set of nodes, each with how many of them have it. They are few. */
+  public static final class Spread {
+    private static final int WORDS = 3;
+
+    /** For each pair its epoch, its count of messages, and its number of nodes. */
+    private long[] words = new long[4 * WORDS];
+
+    private int size;
+    private long lowest = FOREVER;
+    private long highest = -1;
+    private long leastMessages = Long.MAX_VALUE;
+
+    public int size() {
+      return size;
+    }
+
+    /** The watermark that a pair gives the obligations of one message. */
+    public long at(int pair, long message) {
+      return message <= words[WORDS * pair + 1] ? words[WORDS * pair] : UNCOVERED;
+    }
+
+    public int nodes(int pair) {
+      return (int) words[WORDS * pair + 2];
+    }
+
+    private void add(long epoch, long messages, int nodes) {
+      int at = 0;
+      while (at < WORDS * size && (words[at] != epoch || words[at + 1] != messages)) {
+        at += WORDS;
+      }
+      if (at == WORDS * size) {
+        words = at < words.length ? words : Arrays.copyOf(words, 2 * at);
+        words[at] = epoch;
+        words[at + 1] = messages;
+        size++;
+        lowest = Math.min(lowest, epoch);
+        highest = Math.max(highest, epoch);
+        leastMessages = Math.min(leastMessages, messages);
+      }
+      words[at + 2] += nodes;
+    }
+  }
 
   /** In place of an epoch, for an obligation that was sent too late to be covered. */
   public static final long UNCOVERED = -FOREVER;
@@ -34,8 +74,13 @@ public final class Watermarks {
   private final long[] epochs;
   private final long[] counts;
 
-  /** Each group's range is asked for by thousands of obligations, and worked out once. */
-  private @Nullable Map<NodeSet, Range> ranges;
+  /** Each group's is asked for by thousands of obligations, and worked out once. */
+  private @Nullable Map<NodeSet, Spread> spreads;
+
+  /**
+   * Made when first needed: for each 32 nodes, how many exceptions come before, and a bit for each.
+   */
+  private long[] places = NO_VALUES;
 
   /** Takes the exceptions in ascending order, each with its pair in the two other arrays. */
   public Watermarks(long epoch, long messages, int[] nodes, long[] epochs, long[] counts) {
@@ -74,37 +119,32 @@ public final class Watermarks {
   }
 
   public long epochOf(int node) {
-    int at = Arrays.binarySearch(nodes, node);
+    int at = placeOf(node);
     return at < 0 ? epoch : epochs[at];
   }
 
   public long messagesOf(int node) {
-    int at = Arrays.binarySearch(nodes, node);
+    int at = placeOf(node);
     return at < 0 ? messages : counts[at];
   }
 
   /** A node's watermark for the obligations of one message, counted from 1. */
   public long at(int node, long message) {
-    return pair(Arrays.binarySearch(nodes, node), message);
-  }
-
-  /** The same for a node that is no exception. */
-  public long ofMost(long message) {
-    return pair(-1, message);
+    return pair(placeOf(node), message);
   }
 
   public long lowest(NodeSet among, long message) {
     if (nodes.length == 0) {
-      return ofMost(message);
+      return pair(-1, message);
     } else if (among.size() == 1) {
       return at(among.get(0), message);
     }
-    Range range = rangeOf(among);
-    return message <= range.messages ? range.lowest : UNCOVERED;
+    Spread spread = spreadOf(among);
+    return message <= spread.leastMessages ? spread.lowest : UNCOVERED;
   }
 
   public long highest(NodeSet among) {
-    return nodes.length == 0 || among.size() == 1 ? epochOf(among.get(0)) : rangeOf(among).highest;
+    return nodes.length == 0 || among.size() == 1 ? epochOf(among.get(0)) : spreadOf(among).highest;
   }
 
   /** The highest epoch of any node. */
@@ -127,27 +167,41 @@ public final class Watermarks {
     return epoch == other.epoch && messages == other.messages && hasExceptionsOf(other);
   }
 
-  private Range rangeOf(NodeSet among) {
-    ranges = ranges == null ? new HashMap<>() : ranges;
-    Range known = ranges.get(among);
+  public Spread spreadOf(NodeSet among) {
+    spreads = spreads == null ? new HashMap<>() : spreads;
+    Spread known = spreads.get(among);
     if (known == null) {
-      long lowest = FOREVER;
-      long covered = Long.MAX_VALUE;
-      long highest = -1;
-      int listed = 0;
-      // The common pair comes last, and counts only if some node is no exception.
-      for (int at = nodes.length - 1; at >= -1; at--) {
-        if (at >= 0 ? among.contains(nodes[at]) : listed < among.size()) {
-          listed++;
-          lowest = Math.min(lowest, pair(at, 0));
-          highest = Math.max(highest, pair(at, 0));
-          covered = Math.min(covered, at < 0 ? messages : counts[at]);
+      known = new Spread();
+      int inStep = among.size();
+      for (int at = 0; at < nodes.length; at++) {
+        if (among.contains(nodes[at])) {
+          known.add(epochs[at], counts[at], 1);
+          inStep--;
         }
       }
-      known = new Range(lowest, covered, highest);
-      ranges.put(among, known);
+      if (inStep > 0) {
+        known.add(epoch, messages, inStep);
+      }
+      spreads.put(among, known);
     }
     return known;
+  }
+
+  /** Where a node is among the exceptions, or -1. */
+  private int placeOf(int node) {
+    if (places.length == 0 && nodes.length > 0) {
+      places = new long[nodes[nodes.length - 1] / Integer.SIZE + 1];
+      for (int at = nodes.length - 1; at >= 0; at--) {
+        int word = nodes[at] / Integer.SIZE;
+        places[word] =
+            (long) at << Integer.SIZE | Integer.toUnsignedLong((int) places[word] | 1 << nodes[at]);
+      }
+    }
+    long word = node >>> 5 < places.length ? places[node >>> 5] : 0;
+    int bit = 1 << node;
+    return ((int) word & bit) == 0
+        ? -1
+        : (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & (bit - 1));
   }
 
   private long pair(int at, long message) {

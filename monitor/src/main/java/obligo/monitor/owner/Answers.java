@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Knowledge;
@@ -16,7 +16,6 @@ import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.StateValues;
 import obligo.monitor.obligation.Status;
-import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
@@ -62,10 +61,16 @@ final class Answers implements Knowledge {
   // by node the answers to one obligation.
   private final List<AnswerView> gathered = new ArrayList<>();
   private final LongArrayList quietThrough = new LongArrayList();
+  private final LongArrayList slowest = new LongArrayList();
   private final @Nullable AnswerView[] byNode;
 
-  private NodeAnswer[] @Nullable [] byQuery = new NodeAnswer[0][];
-  private final IntArrayList shown = new IntArrayList();
+  // The queries that have been read, and their answers. A query's place is stale unless it is
+  // there.
+  private int[] placeByQuery = {};
+  private int[] shownQueries = new int[8];
+  private NodeAnswer[][] shownAnswers = new NodeAnswer[8][];
+  private int shown;
+
   private int used;
   private @Nullable InstanceGroup group;
   private long firstRead;
@@ -79,15 +84,12 @@ final class Answers implements Knowledge {
 
   /** Turns to a group. Its matches before this epoch are left out. */
   void show(InstanceGroup next, long first) {
-    for (int i = 0; i < shown.size(); i++) {
-      byQuery[shown.getInt(i)] = null;
-    }
-    shown.clear();
+    shown = 0;
     used = 0;
     group = next;
     firstRead = first;
-    if (byQuery.length < next.plan.queries()) {
-      byQuery = new NodeAnswer[next.plan.queries()][];
+    if (placeByQuery.length < next.plan.queries()) {
+      placeByQuery = new int[next.plan.queries()];
     }
   }
 
@@ -97,26 +99,38 @@ final class Answers implements Knowledge {
   }
 
   @Override
+  @SuppressWarnings(
+      "ReferenceEquality") // It is mostly there already, and to store it costs the collector's
+  // barrier.
   public NodeAnswer[] nodeAnswers(int query) {
-    NodeAnswer[] known = byQuery[query];
-    if (known == null) {
-      InstanceGroup of = requireNonNull(group);
-      if (of.plan.query(query) instanceof AtomQuery atom) {
-        known = atom.countsNodes() ? nodeByNode(of, atom) : together(of, atom);
-      } else {
-        known = truthOf(of, (Subformula) of.plan.query(query));
-      }
-      byQuery[query] = known;
-      shown.add(query);
+    int place = placeByQuery[query];
+    if (place < shown && shownQueries[place] == query) {
+      return shownAnswers[place];
     }
-    return known;
+    InstanceGroup of = group();
+    NodeAnswer[] answers;
+    if (of.plan.query(query) instanceof AtomQuery atom) {
+      answers = atom.countsNodes() ? nodeByNode(of, atom) : together(of, atom);
+    } else {
+      answers = truthOf(of, (Subformula) of.plan.query(query));
+    }
+    if (shown == shownQueries.length) {
+      shownQueries = Arrays.copyOf(shownQueries, 2 * shown);
+      shownAnswers = Arrays.copyOf(shownAnswers, 2 * shown);
+    }
+    if (shownAnswers[shown] != answers) {
+      shownAnswers[shown] = answers;
+    }
+    shownQueries[shown] = query;
+    placeByQuery[query] = shown++;
+    return answers;
   }
 
   /** The epochs of which the group has all the matches of a join, from all its nodes. */
   EpochSet answeredEpochs(Join join) {
     long first = firstRead;
-    long last = byJoin.first(join) == null ? -1 : FOREVER;
-    for (Dependency each = byJoin.first(join); each != null; each = each.nextOfJoin) {
+    long last = byJoin.first(group(), join) == null ? -1 : FOREVER;
+    for (Dependency each = byJoin.first(group(), join); each != null; each = byJoin.next(each)) {
       first = Math.max(first, each.obligation.keptFrom);
       last = Math.min(last, Math.min(each.answeredAtRelease, each.obligation.through()));
     }
@@ -125,7 +139,9 @@ final class Answers implements Knowledge {
 
   /** How a subformula that travelled has ended, or {@code UNCHANGED} if no answer says so. */
   Status statusOf(Subformula part) {
-    for (Dependency each = byJoin.first(part.join()); each != null; each = each.nextOfJoin) {
+    for (Dependency each = byJoin.first(group(), part.join());
+        each != null;
+        each = byJoin.next(each)) {
       if (each.obligation.truth.isTruth()) {
         return each.obligation.truth;
       }
@@ -133,18 +149,24 @@ final class Answers implements Knowledge {
     return Status.UNCHANGED;
   }
 
+  private InstanceGroup group() {
+    return requireNonNull(group);
+  }
+
   /** A count of events does not care which node had them, and needs the silence of all. */
   private NodeAnswer[] together(InstanceGroup of, AtomQuery query) {
     AnswerView all = take(AnswerView.SEVERAL, FOREVER, EpochSet.NONE);
     int obligations = 0;
-    for (Dependency each = byJoin.first(query.join()); each != null; each = each.nextOfJoin) {
+    for (Dependency each = byJoin.first(of, query.join()); each != null; each = byJoin.next(each)) {
       OwnedObligation asked = each.obligation;
       all.node =
           ++obligations == 1 && asked.nodes().size() == 1
               ? asked.nodes().get(0)
               : AnswerView.SEVERAL;
       all.through = Math.min(all.through, asked.through());
-      all.gaps = all.gaps.union(gaps.unknownEvents(asked.nodes()));
+      if (gaps.nodes().length > 0) {
+        all.gaps = all.gaps.union(gaps.unknownEvents(asked.nodes()));
+      }
       addEvents(of, query, asked, all);
     }
     if (obligations == 0) {
@@ -158,13 +180,19 @@ final class Answers implements Knowledge {
    * nodes, so the n slowest of those stand for them all.
    */
   private NodeAnswer[] nodeByNode(InstanceGroup of, AtomQuery query) {
+    Dependency only = byJoin.first(of, query.join());
+    if (only != null && only.obligation.nodes().size() == 1 && byJoin.next(only) == null) {
+      return atOneNode(of, query, only.obligation);
+    }
     gathered.clear();
     quietThrough.clear();
-    for (Dependency each = byJoin.first(query.join()); each != null; each = each.nextOfJoin) {
+    for (Dependency each = byJoin.first(of, query.join()); each != null; each = byJoin.next(each)) {
       gather(of, query, each.obligation);
     }
-    quietThrough.unstableSort(null);
-    for (int i = 0; i < Math.min(quietThrough.size(), query.use().mostNodes()); i++) {
+    if (quietThrough.size() > 1) {
+      quietThrough.unstableSort(null);
+    }
+    for (int i = 0; i < Math.min(quietThrough.size(), query.mostNodes()); i++) {
       gathered.add(take(AnswerView.SEVERAL, quietThrough.getLong(i), EpochSet.NONE));
     }
     work += gathered.size();
@@ -175,44 +203,54 @@ final class Answers implements Knowledge {
         .alone;
   }
 
+  private NodeAnswer[] atOneNode(InstanceGroup of, AtomQuery query, OwnedObligation asked) {
+    int node = asked.nodes().get(0);
+    AnswerView answer = take(node, asked.through(node), gaps.of(node).unknownEvents());
+    if (query.index().ofState()) {
+      addStates(query, asked, answer);
+      fillInDefaults(query, asked, answer);
+    } else {
+      addEvents(of, query, asked, answer);
+    }
+    work++;
+    return answer.alone;
+  }
+
   private void gather(InstanceGroup of, AtomQuery query, OwnedObligation asked) {
     NodeSet nodes = asked.nodes();
     int first = gathered.size();
     if (nodes.size() == 1) {
       viewOf(asked, nodes.get(0));
     } else {
-      for (int node : gaps.all().keySet()) {
+      for (int node : gaps.nodes()) {
         if (nodes.contains(node)) {
           viewOf(asked, node);
         }
       }
     }
     if (query.index().ofState()) {
-      addStates(query, asked, first);
+      addStates(query, asked, null);
+      for (int i = first; i < gathered.size(); i++) {
+        fillInDefaults(query, asked, gathered.get(i));
+      }
     } else {
       addEvents(of, query, asked, null);
     }
-    int quiet = nodes.size() - (gathered.size() - first);
-    if (quiet > 0) {
-      addQuietNodes(asked, quiet, query.use().mostNodes());
+    if (gathered.size() - first < nodes.size()) {
+      addQuietNodes(asked, first, Math.min(query.mostNodes(), nodes.size()));
     }
     for (int i = first; i < gathered.size(); i++) {
       byNode[gathered.get(i).node] = null;
     }
   }
 
-  private void addQuietNodes(OwnedObligation asked, int quiet, long mostNodes) {
-    Watermarks told = asked.source() == null ? Watermarks.NONE : asked.source().watermarks();
-    int inStep = quiet;
-    for (int node : told.nodes()) {
-      if (asked.nodes().contains(node) && byNode[node] == null) {
-        quietThrough.add(asked.through(node));
-        inStep--;
-      }
+  /** The slowest of an obligation's nodes, less those that are gathered from {@code first} on. */
+  private void addQuietNodes(OwnedObligation asked, int first, long mostNodes) {
+    asked.listSlowest(mostNodes + gathered.size() - first, slowest);
+    for (int i = first; i < gathered.size(); i++) {
+      slowest.rem(gathered.get(i).through);
     }
-    for (long left = Math.min(inStep, mostNodes); left > 0; left--) {
-      quietThrough.add(asked.throughOfMost());
-    }
+    quietThrough.addAll(slowest);
   }
 
   /** See {@link Subformula} for how a truth is given. */
@@ -237,8 +275,8 @@ final class Answers implements Knowledge {
       return;
     }
     int slot = asked.template().slotOf(query.index());
-    long first = Math.max(firstRead, of.anchor + query.use().first());
-    long last = plus(of.anchor + of.span(), query.use().last());
+    long first = Math.max(firstRead, of.anchor + query.first());
+    long last = plus(of.anchor + of.span(), query.last());
     work += matches.size();
     for (int i = 0; i < matches.size(); i++) {
       long epoch = matches.epoch(i);
@@ -252,24 +290,21 @@ final class Answers implements Knowledge {
     }
   }
 
-  /** The obligation's answers begin at {@code first} among those that are gathered. */
-  private void addStates(AtomQuery query, OwnedObligation asked, int first) {
+  /** Adds each change of the query's state to one node answer, or else to its node's. */
+  private void addStates(AtomQuery query, OwnedObligation asked, @Nullable AnswerView all) {
     Matches matches = asked.matches;
-    int slot = asked.template().slotOf(query.index());
+    int slot = matches == null ? -1 : asked.template().slotOf(query.index());
     for (int i = 0; matches != null && i < matches.size(); i++, work++) {
       if (matches.slot(i) == slot) {
-        StateValues.gather(
-            viewOf(asked, nodeOf(asked, i)).series,
-            matches.epoch(i),
-            query.id(),
-            matches.amount(i));
+        AnswerView nodeAnswer = all != null ? all : viewOf(asked, nodeOf(asked, i));
+        StateValues.gather(nodeAnswer.series, matches.epoch(i), query.id(), matches.amount(i));
       }
     }
-    for (int i = first; i < gathered.size(); i++) {
-      AnswerView each = gathered.get(i);
-      StateValues.fillInDefaults(
-          each.series, query.id(), gaps.of(each.node).unknownStates(), asked.keptFrom);
-    }
+  }
+
+  private void fillInDefaults(AtomQuery query, OwnedObligation asked, AnswerView answer) {
+    StateValues.fillInDefaults(
+        answer.series, query.id(), gaps.of(answer.node).unknownStates(), asked.keptFrom);
   }
 
   private static int nodeOf(OwnedObligation asked, int match) {
@@ -288,6 +323,7 @@ final class Answers implements Knowledge {
     return known;
   }
 
+  @SuppressWarnings("ReferenceEquality") // As in nodeAnswers.
   private AnswerView take(int node, long through, EpochSet unknown) {
     if (used == pool.size()) {
       pool.add(new AnswerView());
@@ -295,7 +331,9 @@ final class Answers implements Knowledge {
     AnswerView view = pool.get(used++);
     view.node = node;
     view.through = through;
-    view.gaps = unknown;
+    if (view.gaps != unknown) {
+      view.gaps = unknown;
+    }
     view.series.clear();
     return view;
   }

@@ -36,12 +36,13 @@ final class GroupProgression {
     this.obligations = obligations;
     answers = new Answers(nodes, gaps, byJoin);
     progression = new Progression(stride);
+    progression.begin(answers, 0);
   }
 
   void begin(InstanceGroup group) {
     byJoin.index(group);
     answers.show(group, group.isGlobal() && group.span() > 0 ? group.firstRead() : 0);
-    progression.begin(answers, group.anchor);
+    progression.begin(group.anchor);
 
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       each.awaited = Dependency.NOT_AWAITED;
@@ -139,9 +140,11 @@ final class GroupProgression {
   }
 
   /** Whether one of the group's rules reads such an obligation. */
-  boolean readsAny(RulePlan rule, Predicate<OwnedObligation> test) {
+  boolean readsAny(InstanceGroup group, RulePlan rule, Predicate<OwnedObligation> test) {
     for (RulePlan.Request request : rule.requests()) {
-      for (Dependency each = byJoin.first(request.join()); each != null; each = each.nextOfJoin) {
+      for (Dependency each = byJoin.first(group, request.join());
+          each != null;
+          each = byJoin.next(each)) {
         if (test.test(each.obligation)) {
           return true;
         }
@@ -202,7 +205,7 @@ final class GroupProgression {
 
   private void await(InstanceGroup group, int query, long epoch) {
     Join join = group.plan.query(query).join();
-    for (Dependency each = byJoin.first(join); each != null; each = each.nextOfJoin) {
+    for (Dependency each = byJoin.first(group, join); each != null; each = byJoin.next(each)) {
       each.awaited = Math.min(each.awaited, epoch);
     }
   }

@@ -75,7 +75,15 @@ public final class InstanceEvaluator {
     sent = new SentSubformulas(budget);
     obligations =
         new Obligations(
-            routes, plans.digests(), templates, subformulas, policy, traffic, sent, woken::add);
+            routes,
+            gaps,
+            plans.digests(),
+            templates,
+            subformulas,
+            policy,
+            traffic,
+            sent,
+            woken::add);
     laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
     spillStore = new SpillStore(laggingNodes);
     requester =
@@ -274,7 +282,8 @@ public final class InstanceEvaluator {
     begin(group);
     for (int slot = 0; slot < group.rules.length; slot++) {
       RulePlan rule = group.rules[slot];
-      if (rule != null && (costly.isAbandoned(group, slot) || (mayBeCostly && isCostly(rule)))) {
+      if (rule != null
+          && (costly.isAbandoned(group, slot) || (mayBeCostly && isCostly(group, rule)))) {
         costly.add(group, slot, policy.nowMs());
         isWhole = false;
       } else if (rule != null) {
@@ -286,9 +295,9 @@ public final class InstanceEvaluator {
     finish(group, isWhole);
   }
 
-  private boolean isCostly(RulePlan rule) {
+  private boolean isCostly(InstanceGroup group, RulePlan rule) {
     return costly.isBehind(rule, policy.nowMs())
-        || progression.readsAny(rule, each -> each.matchCount() > COSTLY_MATCHES);
+        || progression.readsAny(group, rule, each -> each.matchCount() > COSTLY_MATCHES);
   }
 
   /** Returns its work, in progression's units. */
@@ -318,7 +327,7 @@ public final class InstanceEvaluator {
     // A rule may be late only where its subformulas are judged. This is how its owner finds out.
     if (plans.latestVersion() > group.plan.version().number()
         && progression.readsAny(
-            requireNonNull(group.rules[slot]), each -> each.truth == Status.ABANDONED)) {
+            group, requireNonNull(group.rules[slot]), each -> each.truth == Status.ABANDONED)) {
       costly.noteLate(group, slot, policy.nowMs());
     }
     if (costly.isAbandoned(group, slot)) {

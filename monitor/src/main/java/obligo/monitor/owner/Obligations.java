@@ -5,13 +5,12 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import obligo.model.Prefetch;
 import obligo.monitor.metrics.TrafficListener;
+import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.ObligationSource;
 import obligo.monitor.plan.DigestTable;
@@ -44,7 +43,8 @@ final class Obligations {
       NodeSet nodes,
       long from,
       long high,
-      int low) {
+      int low,
+      boolean mayShare) {
     /** What it is found by among the obligations that may be shared. */
     private long name() {
       return high + HashCommon.mix((long) join.id() << Integer.SIZE ^ nodes.hashCode());
@@ -52,6 +52,7 @@ final class Obligations {
   }
 
   private final Routes routes;
+  private final GapTable gaps;
   private final Digests digests;
   private final TemplateCache templates;
   private final SubformulaPolicy costs;
@@ -59,13 +60,14 @@ final class Obligations {
   private final FlushPolicy policy;
   private final TrafficListener traffic;
   private final SentSubformulas sent;
+  private final SharingPolicy sharing = new SharingPolicy();
   private final KeyShapes shapes = new KeyShapes();
 
   /** The latest obligation for each key of each join. */
   private final DigestTable<OwnedObligation> shared = new DigestTable<>();
 
-  private final Map<ObligationSource, WatermarkWaiters> bySource = new LinkedHashMap<>();
-  private final List<OwnedObligation> withNews = new ArrayList<>();
+  private final List<WatermarkWaiters> waiters = new ArrayList<>();
+  private List<OwnedObligation> withNews = new ArrayList<>();
   private final LongArrayList newsOrigins = new LongArrayList();
 
   /** Those with no readers that later epochs may still use. */
@@ -80,6 +82,7 @@ final class Obligations {
 
   Obligations(
       Routes routes,
+      GapTable gaps,
       Digests digests,
       TemplateCache templates,
       SubformulaPolicy costs,
@@ -88,6 +91,7 @@ final class Obligations {
       SentSubformulas sent,
       Consumer<InstanceGroup> wake) {
     this.routes = routes;
+    this.gaps = gaps;
     this.digests = digests;
     this.templates = templates;
     this.costs = costs;
@@ -123,14 +127,15 @@ final class Obligations {
         nodes,
         from,
         digests.high(key, join.keyWidth()),
-        digests.low(key, join.keyWidth()));
+        digests.low(key, join.keyWidth()),
+        template.formula() == null && (group.isGlobal() || sharing.isWorthTrying(join)));
   }
 
   /** Makes each group depend on an obligation, which is sent unless one is open that will do. */
   void requestAll(List<Request> requests) {
     long read = 0;
     for (Request each : requests) {
-      read += shared.prefetch(each.name()) + each.template.due();
+      read += (each.mayShare ? shared.prefetch(each.name()) : 0) + each.template.due();
     }
     Prefetch.keep(read);
     for (Request each : requests) {
@@ -236,8 +241,11 @@ final class Obligations {
         wake.accept(reader.group);
       }
     }
-    withNews.clear();
-    newsOrigins.clear();
+    if (!withNews.isEmpty()) {
+      withNews =
+          new ArrayList<>(withNews.size()); // A store in a new list is cheaper for the collector.
+      newsOrigins.clear();
+    }
   }
 
   /** A restate turns every key off that was unknown by default, and no answer says so. */
@@ -252,22 +260,21 @@ final class Obligations {
 
   /** Visits the dependencies that wait for a watermark. */
   void forEachWaiting(Consumer<Dependency> visitor) {
-    bySource.values().forEach(each -> each.forEach(visitor));
+    waiters.forEach(each -> each.forEach(visitor));
   }
 
   /** Queues that between them hold all that has waited since before this epoch, and some more. */
   Stream<WatermarkWaiters.ForNodes> overdue(long late) {
-    bySource.values().forEach(each -> each.separateOverdue(late));
-    return bySource.values().stream().flatMap(WatermarkWaiters::byNodes);
+    waiters.forEach(each -> each.separateOverdue(late));
+    return waiters.stream().flatMap(WatermarkWaiters::byNodes);
   }
 
   private WatermarkWaiters waitersOf(ObligationSource source) {
-    WatermarkWaiters known = bySource.get(source);
-    if (known == null) {
-      known = new WatermarkWaiters(source, wake, more -> looks += more);
-      bySource.put(source, known);
+    if (source.listener() instanceof WatermarkWaiters known) {
+      return known;
     }
-    return known;
+    waiters.add(new WatermarkWaiters(source, gaps, wake, more -> looks += more));
+    return waiters.getLast();
   }
 
   private void request(Request request) {
@@ -275,10 +282,11 @@ final class Obligations {
     Join join = request.join;
     Template template = request.template;
     long from = request.from;
-    OwnedObligation last = template.formula() == null ? findShared(request) : null;
+    OwnedObligation last = request.mayShare ? findShared(request) : null;
     int span = group.span();
     int repeats = 0;
     if (last != null) {
+      sharing.found(join);
       Template both = templates.merge(last.template(), template, group.plan);
       long sinceLast = group.anchor + span - (last.anchor() + last.span());
       if (sinceLast <= 0
@@ -305,7 +313,7 @@ final class Obligations {
     asked.repeats = repeats;
     if (template.formula() != null) {
       asked.setBindings(group.bindings);
-    } else if (last == null || last.anchor() <= group.anchor) {
+    } else if (request.mayShare && (last == null || last.anchor() <= group.anchor)) {
       if (last != null) {
         unshare(last);
       }

@@ -29,11 +29,13 @@ final class Requester {
   private final LaggingNodes laggingNodes;
   private final SpillStore spillStore;
 
-  private final List<Obligations.Request> prepared = new ArrayList<>();
+  // These three are made afresh for each bunch of groups: a store in a new list is cheaper for the
+  // collector.
+  private List<Obligations.Request> prepared = new ArrayList<>();
 
   // The joins of the group that is asking, and what it wants of each.
-  private final List<Join> joins = new ArrayList<>();
-  private final List<Template> wanted = new ArrayList<>();
+  private List<Join> joins = new ArrayList<>();
+  private List<Template> wanted = new ArrayList<>();
 
   /** By a join's id, where it is in {@link #joins}. An entry is stale unless the join is there. */
   private int[] positions = new int[0];
@@ -116,7 +118,9 @@ final class Requester {
 
   private void flush() {
     obligations.requestAll(prepared);
-    prepared.clear();
+    prepared = new ArrayList<>(prepared.size());
+    joins = new ArrayList<>();
+    wanted = new ArrayList<>();
   }
 
   private boolean travels(Subformula part, InstanceGroup group) {

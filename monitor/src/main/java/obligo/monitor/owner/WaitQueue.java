@@ -49,7 +49,7 @@ final class WaitQueue {
       dependency.bucket = null;
       if (--size == 0) {
         queue.byDue.remove(number);
-        queue.latest = null;
+        queue.recent[(int) number & (RECENT - 1)] = null;
       } else if (size < end / MOST_PLACES_EACH) {
         closeHoles();
       }
@@ -71,13 +71,17 @@ final class WaitQueue {
 
   private static final int LEAST_CAPACITY = 4;
   private static final int MOST_PLACES_EACH = 32;
+  private static final int RECENT = 8;
   private static final int EPOCHS_A_BUCKET = 8;
 
   /** Whose watermarks they wait for. Null for a queue of dependencies that are parked. */
   final @Nullable ObligationSource source;
 
   private final Long2ObjectSortedMap<Bucket> byDue = new Long2ObjectRBTreeMap<>();
-  private @Nullable Bucket latest;
+
+  /** By the low bits of their numbers, the buckets that were used last. */
+  private final @Nullable Bucket[] recent = new Bucket[RECENT];
+
   private int size;
   private long firstDue = Long.MAX_VALUE;
 
@@ -109,14 +113,7 @@ final class WaitQueue {
       return;
     }
     remove(dependency);
-    if (latest == null || latest.number != numberOf(due)) {
-      latest = byDue.get(numberOf(due));
-    }
-    if (latest == null) {
-      latest = new Bucket(this, numberOf(due));
-      byDue.put(latest.number, latest);
-    }
-    latest.add(dependency);
+    bucketOf(numberOf(due)).add(dependency);
     size++;
   }
 
@@ -172,6 +169,20 @@ final class WaitQueue {
       }
     }
     return due;
+  }
+
+  private Bucket bucketOf(long number) {
+    int place = (int) number & (RECENT - 1);
+    Bucket bucket = recent[place];
+    if (bucket == null || bucket.number != number) {
+      bucket = byDue.get(number);
+      if (bucket == null) {
+        bucket = new Bucket(this, number);
+        byDue.put(number, bucket);
+      }
+      recent[place] = bucket;
+    }
+    return bucket;
   }
 
   private static long numberOf(long due) {

@@ -1,6 +1,8 @@
 package obligo.monitor.owner;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import obligo.model.Epochs;
 import obligo.model.Prefetch;
+import obligo.monitor.obligation.GapTable;
+import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.ObligationSource;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.NodeSet;
@@ -19,14 +23,14 @@ import obligo.monitor.plan.NodeSet;
  * moves to a queue for just its own nodes if those fall out of step or are late. It begins there if
  * it must wait long, or if each node's progress matters to it.
  */
-final class WatermarkWaiters {
+final class WatermarkWaiters implements Runnable {
   /** Those that wait for one set of nodes. */
   final class ForNodes {
     final NodeSet nodes;
     final WaitQueue queue = new WaitQueue(source);
     private final boolean byNode;
 
-    /** A watermark that the nodes owe for these obligations, and have not all sent. */
+    /** The first watermark that the nodes have owed for these obligations. */
     private long owed = Long.MAX_VALUE;
 
     private ForNodes(Name name) {
@@ -44,19 +48,19 @@ final class WatermarkWaiters {
 
     /** Whether the nodes should have sent a watermark before this epoch, and perhaps have not. */
     boolean isOwedBefore(long epoch) {
-      return owed < epoch;
+      return Math.max(owed, advanced.lowest(nodes, 0) + 1) < epoch;
     }
 
     private void add(Dependency dependency, long due) {
       owed = Math.min(queue.isEmpty() ? Long.MAX_VALUE : owed, dependency.obligation.due());
-      dependency.progress = byNode ? progressOf(dependency.obligation, due) : 0;
+      dependency.progress = byNode ? progressOf(dependency, due) : 0;
       queue.add(dependency, due);
     }
 
-    private void advance() {
-      long lowest = watermarks().lowest(nodes, 0);
-      owed = Math.max(owed, lowest + 1);
-      wakeArrived(queue, byNode ? watermarks().highest(nodes) : lowest);
+    private void advance(long highestOfAll) {
+      if (queue.firstDue() <= highestOfAll) {
+        wakeArrived(queue, byNode ? advanced.highest(nodes) : advanced.lowest(nodes, 0));
+      }
     }
   }
 
@@ -81,16 +85,27 @@ final class WatermarkWaiters {
   final ObligationSource source;
   private final Consumer<InstanceGroup> wake;
   private final IntConsumer countLooks;
+  private final GapTable gaps;
+  private final LongArrayList slowest = new LongArrayList();
   private final WaitQueue shared;
   private final Map<Name, ForNodes> separate = new LinkedHashMap<>();
 
+  /** The last that came. The source itself forgets them when its peer restarts. */
+  private Watermarks advanced = Watermarks.NONE;
+
   /** {@code countLooks} is told how many dependencies a watermark made it look at. */
-  WatermarkWaiters(ObligationSource source, Consumer<InstanceGroup> wake, IntConsumer countLooks) {
+  WatermarkWaiters(
+      ObligationSource source,
+      GapTable gaps,
+      Consumer<InstanceGroup> wake,
+      IntConsumer countLooks) {
     this.countLooks = countLooks;
     this.source = source;
     this.wake = wake;
+    this.gaps = gaps;
+    this.advanced = source.watermarks();
     this.shared = new WaitQueue(source);
-    source.onAdvance(this::advance);
+    source.onAdvance(this);
   }
 
   /** Has a dependency wait for an epoch, in place of whatever it waited for. */
@@ -133,11 +148,19 @@ final class WatermarkWaiters {
     return separate.computeIfAbsent(new Name(asked.nodes(), asked.isReadByNode()), ForNodes::new);
   }
 
-  private void advance() {
-    wakeArrived(shared, source.watermarks().highest());
-    if (!separate.isEmpty()) {
-      separate.values().removeIf(each -> each.queue.isEmpty());
-      separate.values().forEach(ForNodes::advance);
+  /** Watermarks have come. */
+  @Override
+  public void run() {
+    advanced = source.watermarks();
+    long highest = advanced.highest();
+    wakeArrived(shared, highest);
+    for (Iterator<ForNodes> all = separate.values().iterator(); all.hasNext(); ) {
+      ForNodes each = all.next();
+      if (each.queue.isEmpty()) {
+        all.remove();
+      } else {
+        each.advance(highest);
+      }
     }
   }
 
@@ -169,21 +192,28 @@ final class WatermarkWaiters {
   private boolean hasArrived(Dependency dependency) {
     OwnedObligation asked = dependency.obligation;
     return asked.isReadByNode()
-        ? progressOf(asked, dependency.due) != dependency.progress
+        ? progressOf(dependency, dependency.due) != dependency.progress
         : asked.through() >= dependency.due;
   }
 
-  /** A sum that changes whenever a node gets to this epoch, or further within the window. */
-  private long progressOf(OwnedObligation asked, long due) {
+  /**
+   * A sum that changes whenever a node that matters gets to this epoch, or further within the
+   * window. Those with matches do. The others matter only by being among the slowest: see {@link
+   * Answers}.
+   */
+  private long progressOf(Dependency dependency, long due) {
+    OwnedObligation asked = dependency.obligation;
+    Matches matches = asked.matches;
+    int matched = asked.matchCount();
+    asked.listSlowest(dependency.join.mostNodes() + matched + gaps.nodes().length, slowest);
     long sum = 0;
-    int others = asked.nodes().size();
-    for (int node : source.watermarks().nodes()) {
-      if (asked.nodes().contains(node)) {
-        sum += beyond(asked.through(node), due);
-        others--;
-      }
+    for (int i = 0; i < slowest.size(); i++) {
+      sum += beyond(slowest.getLong(i), due);
     }
-    return sum + others * beyond(asked.throughOfMost(), due);
+    for (int i = 0; matches != null && slowest.size() < asked.nodes().size() && i < matched; i++) {
+      sum += beyond(asked.through(matches.node(i)), due);
+    }
+    return sum;
   }
 
   private static long beyond(long through, long due) {

@@ -1,7 +1,9 @@
 package obligo.monitor.owner;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import obligo.model.Prefetch;
 import obligo.monitor.plan.AtomQuery;
@@ -17,7 +19,9 @@ final class WokenGroups {
   private static final int BUNCH = Prefetch.BUNCH / 4;
 
   private final FlushPolicy policy;
-  private final Queue<InstanceGroup> queue = new ArrayDeque<>();
+
+  /** In bunches, since a store in a new array is cheaper for the collector than in an old one. */
+  private final Deque<List<InstanceGroup>> queue = new ArrayDeque<>();
 
   WokenGroups(FlushPolicy policy) {
     this.policy = policy;
@@ -34,17 +38,18 @@ final class WokenGroups {
     } else {
       group.originMs = policy.originMs();
       group.isWoken = true;
-      queue.add(group);
+      if (queue.isEmpty() || queue.getLast().size() == BUNCH) {
+        queue.add(new ArrayList<>(BUNCH));
+      }
+      queue.getLast().add(group);
     }
   }
 
-  /** Takes out up to so many, and gives a turn to each that is still live. */
+  /** Takes out about so many, and gives a turn to each that is still live. */
   void drain(long most, Consumer<InstanceGroup> turn) {
-    for (long left = most; left > 0 && !queue.isEmpty(); left -= BUNCH) {
-      var bunch = new InstanceGroup[(int) Math.min(Math.min(left, BUNCH), queue.size())];
-      for (int i = 0; i < bunch.length; i++) {
-        bunch[i] = queue.remove();
-      }
+    for (long left = most; left > 0 && !queue.isEmpty(); ) {
+      InstanceGroup[] bunch = queue.remove().toArray(new InstanceGroup[0]);
+      left -= bunch.length;
       prefetch(bunch);
       for (InstanceGroup group : bunch) {
         group.isWoken = false;

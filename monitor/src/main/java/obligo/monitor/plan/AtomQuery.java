@@ -23,21 +23,24 @@ public final class AtomQuery implements Query {
   private final Formula.Atom atom;
   private final Join join;
   private final Index index;
-  private final RowTest[] tests;
+  private final long[] tests;
   private final long fields;
-  private final Use use;
-  private final boolean countsNodes;
 
-  AtomQuery(
-      int id, Formula.Atom atom, Join join, Index index, RowTest[] tests, long fields, Use use) {
+  // Its use, which as an object would be one more look at memory.
+  private final long first;
+  private final long last;
+  private final long mostNodes;
+
+  AtomQuery(int id, Formula.Atom atom, Join join, Index index, long[] tests, long fields, Use use) {
     this.id = id;
     this.atom = atom;
     this.join = join;
     this.index = index;
     this.tests = tests;
     this.fields = fields;
-    this.use = use;
-    this.countsNodes = use.mostNodes > 0;
+    this.first = use.first;
+    this.last = use.last;
+    this.mostNodes = use.mostNodes;
   }
 
   @Override
@@ -70,25 +73,32 @@ public final class AtomQuery implements Query {
 
   /** Whether the rules count the nodes at which it holds, and not its events. */
   public boolean countsNodes() {
-    return countsNodes;
+    return mostNodes > 0;
   }
 
   public Use use() {
-    return use;
+    return new Use(first, last, mostNodes);
+  }
+
+  public long first() {
+    return first;
+  }
+
+  public long last() {
+    return last;
+  }
+
+  public long mostNodes() {
+    return mostNodes;
   }
 
   /** Reads what judging it will: see {@link obligo.model.Prefetch}. */
   public long prefetch() {
-    return join.id() + index.id() + use.first + (tests.length == 0 ? 0 : tests[0].offset());
+    return first + tests.length;
   }
 
   /** Whether an event with the right key passes the other tests. Its row begins at {@code at}. */
   public boolean accepts(long[] rows, int at, long[] bindings) {
-    for (RowTest test : tests) {
-      if (!test.passes(rows, at, bindings)) {
-        return false;
-      }
-    }
-    return true;
+    return RowTests.pass(tests, rows, at, bindings);
   }
 }

@@ -29,6 +29,8 @@ public final class Join {
   private final int[] sources;
   private final long[] constants;
 
+  private long mostNodes = 1;
+
   /** Each part of the key is a {@link Field} of the trigger or a {@link Literal}. */
   Join(
       int id,
@@ -82,6 +84,16 @@ public final class Join {
   /** Whether some part of the key is not a field of the trigger. */
   public boolean hasConstants() {
     return hasConstants;
+  }
+
+  /** The highest number of nodes that one of its queries counts to, and at least 1. */
+  public long mostNodes() {
+    return mostNodes;
+  }
+
+  /** Only while the plan is being made. */
+  void countsTo(long nodes) {
+    mostNodes = Math.clamp(nodes, mostNodes, Integer.MAX_VALUE);
   }
 
   public int keyWidth() {

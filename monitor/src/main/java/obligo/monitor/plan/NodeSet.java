@@ -1,7 +1,6 @@
 package obligo.monitor.plan;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +15,17 @@ public final class NodeSet {
   private final int first;
 
   /** A bit for each member, if there are several. */
-  private final @Nullable BitSet members;
+  private final long[] members;
 
   private NodeSet(int[] nodes) {
     this.nodes = nodes;
     this.size = nodes.length;
     this.first = nodes[0];
     this.hash = Arrays.hashCode(nodes);
-    this.members =
-        nodes.length == 1 ? null : stream().collect(BitSet::new, BitSet::set, BitSet::or);
+    this.members = new long[size == 1 ? 0 : nodes[size - 1] / Long.SIZE + 1];
+    for (int i = 0; size > 1 && i < size; i++) {
+      members[nodes[i] / Long.SIZE] |= 1L << nodes[i];
+    }
   }
 
   /** Takes the numbers in ascending order. */
@@ -49,7 +50,9 @@ public final class NodeSet {
   }
 
   public boolean contains(int node) {
-    return members == null ? first == node : members.get(node);
+    return size == 1
+        ? first == node
+        : node >>> 6 < members.length && (members[node >>> 6] >>> node & 1) != 0;
   }
 
   public IntStream stream() {

@@ -2,6 +2,8 @@ package obligo.monitor.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import obligo.language.Comparison;
 import obligo.language.FieldTest;
 import obligo.language.Formula;
 import obligo.language.Place;
@@ -99,27 +102,29 @@ final class QueryTable {
     Join join = joins.computeIfAbsent(joinName(identity.trigger, atom), this::newJoin);
     List<FieldTest> others = otherTests(atom);
     long fields = 0;
-    var tests = new RowTest[others.size()];
-    for (int i = 0; i < tests.length; i++) {
+    var tests = new LongArrayList();
+    for (int i = 0; i < others.size(); i++) {
       int position = index.values().indexOf(others.get(i).field());
       fields |= Index.bit(position);
-      tests[i] = compile(others.get(i), index.offset(position), identity.trigger);
+      tests.addAll(compile(others.get(i), index.offset(position), identity.trigger));
     }
-    return new AtomQuery(number, atom, join, index, tests, fields, useOf(number));
+    join.countsTo(useOf(number).mostNodes());
+    return new AtomQuery(number, atom, join, index, tests.toLongArray(), fields, useOf(number));
   }
 
-  private RowTest compile(FieldTest test, int offset, @Nullable EventType trigger) {
+  private LongList compile(FieldTest test, int offset, @Nullable EventType trigger) {
     int width = Digests.width(test.field());
     return switch (test) {
       case FieldTest.Bound(_, var comparison, var other) ->
-          new RowTest.Bound(
+          RowTests.bound(
               offset, width, comparison, Bindings.offset(requireNonNull(trigger), other));
       case FieldTest.Constant(_, var comparison, var value) ->
-          new RowTest.Constant(offset, comparison, digests.wordsOf(value));
+          RowTests.constants(offset, width, comparison, digests.wordsOf(value));
       case FieldTest.OneOf(_, var values) ->
-          new RowTest.OneOf(
+          RowTests.constants(
               offset,
               width,
+              Comparison.EQUAL,
               values.stream().map(digests::wordsOf).flatMapToLong(Arrays::stream).toArray());
     };
   }
