@@ -44,8 +44,9 @@ public final class Asker extends ObligationSource {
 
   /** Holds the place of an obligation that was asked again, whose old answers may still come. */
   private static final class Superseded extends OutgoingObligation {
-    Superseded(Obligation old) {
+    Superseded(OutgoingObligation old) {
       super(old.template(), old.anchor(), old.span(), old.from(), old.nodes());
+      setId(old.id());
       cancel();
     }
 

@@ -14,6 +14,7 @@ import obligo.monitor.Tuning;
 import obligo.monitor.Tuning.Choice;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.SamplePlans;
+import obligo.monitor.plan.Selector;
 import obligo.monitor.plan.Template;
 import obligo.monitor.router.CheckedRun.Asked;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,36 @@ class RouterTest {
 
     assertThat(asked.heard(0, 0, 21)).isEqualTo(1);
     assertThat(asked.needsWholeKey()).isFalse();
+  }
+
+  /** The node goes on answering the false match until it hears that this is cancelled. */
+  @Test
+  void theLastAnswerAfterAFalseMatchEndsNoOtherObligation() {
+    long other = 1;
+    while ((SamplePlans.keyHigh(other) ^ SamplePlans.keyHigh(0)) >= 0) {
+      other++;
+    }
+    var run = new CheckedRun("superseded", FEW_BITS, Choice.NEVER);
+    RoutedCluster.Journal journal = run.cluster.journal(0);
+    Asked oldest = run.ask(other, captures(0, 2, 0, false), 0, NodeSet.of(0));
+    run.pass(10);
+    var firstTwo = new Selector(SamplePlans.CAPTURES, 0, 2, 2, 0, true);
+    run.ask(0, new Template(1, List.of(firstTwo), 0, false), 0, NodeSet.of(0));
+    run.pass(10);
+
+    journal.isCutOff = true;
+    for (int epoch = 0; epoch < 2; epoch++) {
+      journal.epochs.add(List.of(capture(rivalOf(0), 1)));
+      run.pass(4);
+    }
+    journal.heal();
+    run.pass(10);
+    journal.epochs.add(List.of(capture(other, 1)));
+    run.cluster.restart(0);
+    run.pass(20);
+
+    assertThat(oldest.heard(0, 0, 2)).isEqualTo(1);
+    assertThat(run.open).isEmpty();
   }
 
   @Test
