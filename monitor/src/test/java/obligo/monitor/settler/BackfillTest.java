@@ -76,6 +76,18 @@ class BackfillTest {
     assertThat(journal.reads).isLessThanOrEqualTo(2 * (300 + 60));
   }
 
+  @Test
+  void anOwnerThatFallsSlowlyBehindNeverMakesItReadAnEpochTwice() {
+    for (int epoch = 0; epoch < 800; epoch++) {
+      settler.take(journal.read(epoch));
+      if (epoch >= 40) {
+        journal.reads = 0;
+        ask(epoch / 2);
+        assertThat(epoch == 40 ? 0 : journal.reads).as("reads in epoch %d", epoch).isZero();
+      }
+    }
+  }
+
   private void ask(long anchor) {
     var asked =
         new IncomingObligation(

@@ -61,7 +61,7 @@ class TransportTest {
           ends[next.to].transport.receive(new Address(next.from, 0), next.packet);
         }
         for (End end : ends) {
-          end.transport.deliver(nowMs);
+          end.transport.deliver(nowMs, () -> !end.isBehind);
           end.transport.flush(nowMs, nowMs);
         }
       }
@@ -96,6 +96,7 @@ class TransportTest {
     final List<byte[]> logMessages = new ArrayList<>();
     int restarts;
     boolean isBusy;
+    boolean isBehind;
 
     /** It finds every message of this peer malformed. */
     int distrusted = -1;
@@ -212,6 +213,23 @@ class TransportTest {
 
     settle(network);
     network.assertAllHasArrived(0, 1);
+  }
+
+  @Test
+  void aReceiverThatIsBehindStillAnswersProbes() {
+    var network = new Network(0);
+    Transport sender = network.ends[0].transport;
+    network.ends[1].isBehind = true;
+    network.ends[0].send(1, 5);
+    network.pass(10_000);
+
+    assertThat(sender.unreadMs(1, network.nowMs)).isGreaterThan(9_000);
+    assertThat(sender.silenceMs(1, network.nowMs)).isLessThan(200);
+
+    network.ends[1].isBehind = false;
+    settle(network);
+    network.assertAllHasArrived(0, 1);
+    assertThat(sender.unreadMs(1, network.nowMs)).isZero();
   }
 
   @Test
