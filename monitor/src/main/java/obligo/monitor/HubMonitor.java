@@ -133,6 +133,7 @@ public final class HubMonitor implements Monitor {
     }
     long enoughWork = workDone() + context.budget().routingAStep();
     boolean isBehind = transport.deliver(nowMs, () -> workDone() < enoughWork);
+    router.noteBacklog(isBehind);
     long nextMs = owner == null ? Long.MAX_VALUE : work(owner);
     if (producer.hasNews() && nowMs < recordedMs + RECORD_EVERY_MS) {
       nextMs = Math.min(nextMs, recordedMs + RECORD_EVERY_MS);
@@ -275,6 +276,7 @@ public final class HubMonitor implements Monitor {
         notices.leases().forEach(HubMonitor.this::learn);
       }
       membership.noticed(peer, notices);
+      router.noteLag(notices.ownerLag());
     }
 
     @Override

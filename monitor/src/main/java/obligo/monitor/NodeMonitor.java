@@ -278,6 +278,7 @@ public final class NodeMonitor implements Monitor {
                 journal::saveCheckpoint,
                 this::announceLowWatermark);
     report(owner);
+    sessions.setOwnerLag(ownerLag());
     long openBytes = evaluator.bytes();
     boolean full = openBytes > budget.ingestLimitBytes() && !evaluator.awaitsALateNode();
 
@@ -352,9 +353,13 @@ public final class NodeMonitor implements Monitor {
 
   /** Whether the past that the owner needs would leave memory if the settler went on. */
   private boolean isSettlerFarAhead() {
-    long lead = settler.next() - producer.pending().next();
+    long lead = ownerLag();
     return lead >= context.tuning().longestServedLag() - context.tuning().lagEpochs()
         || lead * settler.eventsAnEpoch() >= context.tuning().historyEvents();
+  }
+
+  private long ownerLag() {
+    return settler.next() - producer.pending().next();
   }
 
   private long settleNext() {
@@ -364,7 +369,7 @@ public final class NodeMonitor implements Monitor {
       Batch epoch = journal.read(settler.next());
       policy.epochEnded(epoch.end() == Batch.End.MORE ? epoch.epoch() - 1 : epoch.through());
       policy.setOrigin(policy.endOf(epoch.through()));
-      settler.retainFor(producer.pending().next());
+      settler.noteLag(ownerLag());
       settler.take(epoch);
       if (epoch.epoch() >= producer.pending().next()) {
         settled.add(epoch);
@@ -496,6 +501,7 @@ public final class NodeMonitor implements Monitor {
 
     @Override
     public void noticed(int peer, Notices notices) {
+      settler.noteLag(notices.ownerLag());
       if (peer == hub) {
         for (Notices.Lease lease : notices.leases()) {
           transport.meet(

@@ -37,11 +37,15 @@ public final class Retention {
     }
   }
 
-  /** Notes that some owner is at this epoch. One that is too far behind is not waited for. */
-  public void ownerIsAt(long epoch) {
-    if (now - epoch > lag && now - epoch <= mostLag) {
-      lag = now - epoch;
+  /** Notes that some owner is so many epochs behind. If that is too far, it is not waited for. */
+  public void noteLag(long epochs) {
+    if (epochs > lag && epochs <= mostLag) {
+      lag = epochs;
     }
+  }
+
+  public void ownerIsAt(long epoch) {
+    noteLag(now - epoch);
   }
 
   /** Notes how far its owner has come, by the last instances that an obligation serves. */

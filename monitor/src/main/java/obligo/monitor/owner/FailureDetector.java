@@ -5,7 +5,9 @@ package obligo.monitor.owner;
  * another, which overloads that one too. So each silence that ends makes it wait longer next time.
  */
 final class FailureDetector {
-  private static final int LEAST_PATIENCE_MS = 1_500;
+  /** Longer than another replica takes to lead a lost hub, which makes going round it a waste. */
+  private static final int LEAST_PATIENCE_MS = 4_000;
+
   private static final int MOST_PATIENCE_MS = 20_000;
 
   /** A silence is counted from the first probe, when a reply is already this late. */

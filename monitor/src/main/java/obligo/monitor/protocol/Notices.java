@@ -13,11 +13,13 @@ import obligo.monitor.protocol.MessageModel.Flag;
  *     about, or {@link #NO_LOW_WATERMARK}
  * @param ended the last epoch that any of the sender's nodes has ended, or -1
  * @param anyClosed whether any of them has closed
+ * @param ownerLag about how many epochs the sender's owner is behind its own settler
  */
-public record Notices(List<Lease> leases, long lowWatermark, long ended, boolean anyClosed) {
+public record Notices(
+    List<Lease> leases, long lowWatermark, long ended, boolean anyClosed, int ownerLag) {
   public static final long NO_LOW_WATERMARK = -1;
 
-  static final Notices NONE = new Notices(List.of(), NO_LOW_WATERMARK, -1, false);
+  static final Notices NONE = new Notices(List.of(), NO_LOW_WATERMARK, -1, false, 0);
 
   /** Which monitor serves a participant now. */
   public record Lease(int participant, int fencingToken, int replica) {}
@@ -28,8 +30,11 @@ public record Notices(List<Lease> leases, long lowWatermark, long ended, boolean
     if (!model.flag(
         Flag.HAS_NOTICES,
         0,
-        !leases.isEmpty() || lowWatermark != NO_LOW_WATERMARK || anyClosed != last.anyClosed)) {
-      return new Notices(List.of(), NO_LOW_WATERMARK, nowEnded, last.anyClosed);
+        !leases.isEmpty()
+            || lowWatermark != NO_LOW_WATERMARK
+            || anyClosed != last.anyClosed
+            || ownerLag != last.ownerLag)) {
+      return new Notices(List.of(), NO_LOW_WATERMARK, nowEnded, last.anyClosed, last.ownerLag);
     }
     List<Lease> coded = new ArrayList<>();
     int count = model.atMost(Field.RARE, 0, Integer.MAX_VALUE, leases.size());
@@ -45,6 +50,7 @@ public record Notices(List<Lease> leases, long lowWatermark, long ended, boolean
         coded,
         model.epoch(Field.LOW_WATERMARK, nowEnded, lowWatermark),
         nowEnded,
-        model.flag(Flag.HAS_NOTICES, 1, anyClosed));
+        model.flag(Flag.HAS_NOTICES, 1, anyClosed),
+        model.atMost(Field.RARE, 1, Integer.MAX_VALUE, ownerLag));
   }
 }

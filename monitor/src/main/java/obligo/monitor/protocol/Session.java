@@ -114,7 +114,7 @@ public final class Session {
     }
     out.model.number(Field.CONSUMED, answerer.consumed() - toldConsumed);
     toldConsumed = answerer.consumed();
-    var notices = new Notices(List.copyOf(leases), lowWatermark, ended, anyClosed);
+    var notices = new Notices(List.copyOf(leases), lowWatermark, ended, anyClosed, all.ownerLag());
     Notices before = toldNotices;
     toldNotices = notices.code(out.model, before, all.participants());
     if (toldNotices.ended() != before.ended()) {

@@ -25,6 +25,9 @@ public final class Sessions {
   /** A larger table is swept only when it has grown. */
   private static final int MOST_SWEPT_IN_TIME = 20_000;
 
+  /** A lag is rounded down to this, so that it seldom changes. */
+  private static final int LAG_UNIT_EPOCHS = 10;
+
   /** The monitor around the sessions. */
   public interface Host {
     /** A new handler for the obligations of a session that has begun, or begun again. */
@@ -63,6 +66,7 @@ public final class Sessions {
 
   private final List<Session> begun = new ArrayList<>();
   private long tidyAtMs = Long.MIN_VALUE;
+  private int ownerLag;
   private long work;
 
   public Sessions(
@@ -105,6 +109,11 @@ public final class Sessions {
     return begun;
   }
 
+  /** See {@link Notices#ownerLag}. It goes with the messages that leave anyway. */
+  public void setOwnerLag(long epochs) {
+    ownerLag = Math.clamp(epochs / LAG_UNIT_EPOCHS * LAG_UNIT_EPOCHS, 0, Integer.MAX_VALUE);
+  }
+
   /** Reads the message that this monitor has for itself. Returns whether there was one. */
   public boolean loopBack() {
     Session own = byPeer[self];
@@ -138,6 +147,10 @@ public final class Sessions {
   /** How many messages have had a fingerprint that met the wrong key. */
   public long falseMatches() {
     return begun.stream().mapToLong(session -> session.asker().falseMatches()).sum();
+  }
+
+  int ownerLag() {
+    return ownerLag;
   }
 
   int self() {

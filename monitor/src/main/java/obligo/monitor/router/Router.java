@@ -74,6 +74,7 @@ public final class Router {
   private final Long2ObjectMap<RendezvousPlanner> planners = new Long2ObjectLinkedOpenHashMap<>();
 
   private final Retention retention;
+  private final WatermarkSlack slack = new WatermarkSlack();
   private final KnownDigests known = new KnownDigests();
   private final Rendezvous.Findings findings = new Rendezvous.Findings();
   private final List<Deadline> deadlines = new ArrayList<>();
@@ -125,6 +126,17 @@ public final class Router {
     var link = new AskerLink(this, session, policy);
     askers.put(session.peer(), link);
     return link;
+  }
+
+  /** Keeps the past that an owner will ask about, which is so many epochs behind. */
+  public void noteLag(long epochs) {
+    retention.noteLag(epochs);
+  }
+
+  /** Says, once in each step, whether messages are left unread. */
+  public void noteBacklog(boolean isBehind) {
+    boolean ownersCatchUp = retention.lag() > Retention.USUAL_LAG_EPOCHS;
+    slack.revise(policy.nowMs(), isBehind, ownersCatchUp, merged.watermarks());
   }
 
   /** The session with this participant has started afresh. */
@@ -367,7 +379,7 @@ public final class Router {
   }
 
   private void merge() {
-    long dueByMs = policy.dueOriginMs(policy.nowMs());
+    long dueByMs = policy.dueOriginMs(policy.nowMs()) - slack.ms();
     for (Deadline each : deadlines) {
       requiredTick = each.originMs <= dueByMs ? each.tick : requiredTick;
     }

@@ -115,9 +115,9 @@ public final class Settler implements ObligationHandler {
     return (work + matches / 4) / 2;
   }
 
-  /** Keeps the past that this node's own owner will ask about, which is at this epoch. */
-  public void retainFor(long epoch) {
-    retention.ownerIsAt(epoch);
+  /** Keeps the past that an owner will ask about, which is so many epochs behind. */
+  public void noteLag(long epochs) {
+    retention.noteLag(epochs);
   }
 
   /** Takes the next epoch of the journal, which the caller has read. */
