@@ -82,7 +82,7 @@ class OverloadTest {
                 return obligations;
               }
 
-              /** Steps are as few events long as they would be on a processor this slow. */
+              // The processors are very slow, so a step must take few events.
               @Override
               public Budget budget() {
                 return new Budget(1L << 30, 10_000, 80_000, 32_000);
