@@ -83,6 +83,7 @@ public final class NodeMonitor implements Monitor {
   private long reviewAtMs = Long.MIN_VALUE;
   private long costlyAtMs = Long.MAX_VALUE;
   private boolean hasYielded;
+  private boolean hasNewSubformulas;
   private long ownLowWatermark = Notices.NO_LOW_WATERMARK;
   private long sharedLowWatermark;
   private volatile Pressure pressure;
@@ -219,6 +220,7 @@ public final class NodeMonitor implements Monitor {
 
   private void judge(IncomingObligation subformula) {
     evaluator.admit(subformula);
+    hasNewSubformulas = true;
   }
 
   private EventOwner recover() {
@@ -496,6 +498,11 @@ public final class NodeMonitor implements Monitor {
 
     @Override
     public void admitted(Answerer answerer) {
+      if (hasNewSubformulas) {
+        // What they read here is as old as their message. Later in the step it would be urgent.
+        hasNewSubformulas = false;
+        local.exchange();
+      }
       answerer.review();
     }
 

@@ -32,10 +32,12 @@ final class Attribution {
           Template template = request.template();
           double sent = (double) count;
           add(new Charge(Content.OBLIGATION, template, false), request, sent);
-          add(new Charge(Content.OBLIGATION, template, true), request, sent * request.nodes());
+          if (request.toHub()) {
+            add(new Charge(Content.OBLIGATION, template, true), request, sent * request.nodes());
+          }
           // An answer may bring only a status, so a join with no matches still gets a little.
           addFromBoth(Content.ANSWER, template, request, sent / 1000);
-          for (int slot = 0; slot < template.selectors() && request.nodes() > 1; slot++) {
+          for (int slot = 0; slot < template.selectors() && request.toHub(); slot++) {
             addFromBoth(Content.FEED, template.selector(slot).index(), request, sent);
           }
         });

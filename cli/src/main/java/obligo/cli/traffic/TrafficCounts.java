@@ -9,8 +9,10 @@ import obligo.monitor.plan.Template;
 
 /** Counts what monitors send. It is for one thread at a time. */
 final class TrafficCounts implements TrafficListener {
-  /** What some obligations of one join ask, and of how many nodes each. */
-  record Request(Join join, Template template, int nodes) {}
+  /**
+   * What some obligations of one join ask, of how many nodes each, and whether they go to a hub.
+   */
+  record Request(Join join, Template template, int nodes, boolean toHub) {}
 
   /** What some bits were spent on, and whether a hub sent them. */
   record Charge(Content content, Object subject, boolean byHub) {}
@@ -27,13 +29,13 @@ final class TrafficCounts implements TrafficListener {
   }
 
   @Override
-  public void obligationSent(Join join, Template template, NodeSet nodes) {
-    obligations.mergeLong(new Request(join, template, nodes.size()), 1, Long::sum);
+  public void obligationSent(Join join, Template template, NodeSet nodes, boolean toHub) {
+    obligations.mergeLong(new Request(join, template, nodes.size(), toHub), 1, Long::sum);
   }
 
   @Override
   public void matchesReceived(Join join, Template template, int count) {
-    matches.mergeLong(new Request(join, template, 1), count, Long::sum);
+    matches.mergeLong(new Request(join, template, 1, false), count, Long::sum);
   }
 
   @Override

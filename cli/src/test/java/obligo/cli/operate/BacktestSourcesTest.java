@@ -35,11 +35,11 @@ class BacktestSourcesTest {
     write(
         "trace/a.jsonl",
         """
-        {'node':'a','epoch':1000,'through':1999,'events':[{'type':'ask','id':1},{'type':'poll','id':1},{'type':'tell','id':1}]}
+        {'node':'a','epoch':1000,'through':1999,'events':[{'type':'ask','id':2},{'type':'poll','id':2},{'type':'tell','id':2}]}
         """);
     write(
         "trace/b.jsonl",
-        "{'node':'b','epoch':1000,'through':1999,'events':[{'type':'reply','id':1}]}");
+        "{'node':'b','epoch':1000,'through':1999,'events':[{'type':'reply','id':2}]}");
     write("trace/c.jsonl", "{'node':'c','epoch':1000,'through':1999}");
   }
 
@@ -53,9 +53,9 @@ class BacktestSourcesTest {
 
             Sent to b through partition 0, to be progressed there:
               count[0,5](reply(id == q.id) at b) <= 50
-              with id = 1
+              with id = 2
 
-            Asked b about reply(id == 1) in 1000..1005
+            Asked b about reply(id == 2) in 1000..1005
             """);
   }
 

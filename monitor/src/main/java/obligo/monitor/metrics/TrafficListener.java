@@ -18,8 +18,8 @@ public interface TrafficListener {
     FEED
   }
 
-  /** The owner has sent an obligation about these nodes. */
-  default void obligationSent(Join join, Template template, NodeSet nodes) {}
+  /** The owner has sent an obligation about these nodes, to a hub or straight to the node. */
+  default void obligationSent(Join join, Template template, NodeSet nodes, boolean toHub) {}
 
   /** The owner has had so many matches for such an obligation. A subformula's truth counts as 1. */
   default void matchesReceived(Join join, Template template, int matches) {}

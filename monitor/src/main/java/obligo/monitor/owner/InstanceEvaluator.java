@@ -349,6 +349,9 @@ public final class InstanceEvaluator {
 
   private void begin(InstanceGroup group) {
     policy.setOrigin(group.originMs);
+    if (group.isUrgent()) {
+      policy.setUrgent();
+    }
     progression.begin(group);
   }
 

@@ -82,6 +82,11 @@ abstract class InstanceGroup {
   /** It has left the evaluator, for good or for the spill store. */
   void onClosed() {}
 
+  /** Whether what it decides must leave at once, however fresh its news seems. */
+  boolean isUrgent() {
+    return false;
+  }
+
   /** Whether its owner can put it aside while it waits for a node that is far behind. */
   boolean mayBeSpilled() {
     return true;

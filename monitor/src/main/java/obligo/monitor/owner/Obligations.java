@@ -169,13 +169,16 @@ final class Obligations {
     asked.waiters = waitersOf(source);
     source.ask(asked);
     if (!routes.isLocal(asked.nodes())) {
-      traffic.obligationSent(asked.join, asked.template(), asked.nodes());
+      traffic.obligationSent(asked.join, asked.template(), asked.nodes(), source.isRouter());
     }
   }
 
   void countMatches(OwnedObligation asked, int matches) {
     if (!routes.isLocal(asked.nodes())) {
       traffic.matchesReceived(asked.join, asked.template(), matches);
+      if (!asked.isFormula()) {
+        costs.costOf(asked.join).countMatches(asked.template(), matches);
+      }
     }
   }
 
@@ -378,6 +381,9 @@ final class Obligations {
     dependency.nextOfGroup = group.dependencies;
     group.dependencies = dependency;
     asked.addReader(dependency);
+    if (!asked.isParked && !asked.isFormula() && !routes.isLocal(asked.nodes())) {
+      costs.costOf(join).countReader(asked.keyHigh(), asked.readersSoFar > 1);
+    }
     dependencies++;
     return dependency;
   }
@@ -385,9 +391,6 @@ final class Obligations {
   private void drop(OwnedObligation asked) {
     if (!asked.isParked && !asked.isFormula() && !asked.isDropped) {
       unshare(asked);
-      if (!routes.isLocal(asked.nodes())) {
-        costs.measured(asked.join, asked.matchCount() / (double) asked.readersSoFar);
-      }
     }
     asked.isDropped = true;
     recount(asked);

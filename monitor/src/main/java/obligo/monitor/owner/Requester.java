@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
@@ -60,14 +61,11 @@ final class Requester {
 
   /** Gives each instance of a new group the variant of its rule that is likely to cost least. */
   void chooseSubformulas(InstanceGroup group) {
-    for (int slot = 0; slot < group.rules.length; slot++) {
-      RulePlan rule = group.rules[slot];
-      if (rule != null && subformulas.mayTravel(rule)) {
-        int travelling = 0;
-        for (int i = 0; i < rule.subformulas().length; i++) {
-          travelling |= travels(rule.subformulas()[i], group) ? 1 << i : 0;
-        }
-        group.rules[slot] = travelling == 0 ? rule : group.plan.variant(rule, travelling);
+    if (subformulas.mayChoose(group)) {
+      Set<Subformula> chosen = subformulas.choose(group, part -> canTravel(part, group));
+      for (int slot = 0; slot < group.rules.length; slot++) {
+        RulePlan rule = group.rules[slot];
+        group.rules[slot] = rule == null ? null : group.plan.variant(rule, chosen);
       }
     }
   }
@@ -123,12 +121,11 @@ final class Requester {
     wanted = new ArrayList<>();
   }
 
-  private boolean travels(Subformula part, InstanceGroup group) {
-    if (!subformulas.travels(part) || isCutShort(part, group.anchor)) {
-      return false;
-    }
-    NodeSet nodes = nodesOf(group, part.join());
-    return !routes.isLocal(nodes) && !laggingNodes.containsAny(nodes);
+  private boolean canTravel(Subformula part, InstanceGroup group) {
+    return !isCutShort(part, group.anchor)
+        && !routes.isLocal(nodesOf(group, part.join()))
+        && Arrays.stream(part.body().requests())
+            .noneMatch(each -> laggingNodes.containsAny(nodesOf(group, each.join())));
   }
 
   /**

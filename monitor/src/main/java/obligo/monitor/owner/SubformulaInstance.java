@@ -25,12 +25,11 @@ final class SubformulaInstance extends InstanceGroup {
     this.asked = asked;
   }
 
-  /**
-   * All its atoms have one place. If the rule does not name that, it is the node that was asked.
-   */
   @Override
   int nodeOf(Place place) {
-    return asked.nodes().get(0);
+    return !place.equals(formula.join().place()) && place instanceof Place.Addressed(var field)
+        ? (int) bindings[field.slot()]
+        : asked.nodes().get(0);
   }
 
   @Override
@@ -53,6 +52,15 @@ final class SubformulaInstance extends InstanceGroup {
   @Override
   List<Integer> ruleNumbers(int slot) {
     return formula.rules();
+  }
+
+  /**
+   * Answers from other nodes have used up the time that its own answer has. Their age does not
+   * always show that, since a watermark that only rides along has none.
+   */
+  @Override
+  boolean isUrgent() {
+    return formula.settlerAsksOthers();
   }
 
   /** Its owner sends none to nodes that it knows to be far behind. */

@@ -76,6 +76,10 @@ public final class Join {
     return named;
   }
 
+  public boolean isAtGroup() {
+    return named != null && named.size() > 1;
+  }
+
   /** The fields of the trigger that are part of the key. */
   public List<Field> boundFields() {
     return boundFields;

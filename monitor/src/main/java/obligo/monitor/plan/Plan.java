@@ -3,6 +3,7 @@ package obligo.monitor.plan;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,9 +140,15 @@ public final class Plan {
     return requests.intern(template);
   }
 
-  /** A rule of which some subformulas travel whole: those whose bits are set. */
-  public RulePlan variant(RulePlan rule, int travelling) {
-    return variants.computeIfAbsent(new Variant(rule, travelling), this::compile);
+  /** A rule in which those of these subformulas that it has travel whole. */
+  public RulePlan variant(RulePlan rule, Collection<Subformula> parts) {
+    int travelling = 0;
+    for (int i = 0; i < rule.subformulas().length; i++) {
+      travelling |= parts.contains(rule.subformulas()[i]) ? 1 << i : 0;
+    }
+    return travelling == 0
+        ? rule
+        : variants.computeIfAbsent(new Variant(rule, travelling), this::compile);
   }
 
   /** How many epochs before its own an instance can read. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -136,10 +137,9 @@ final class Planner {
     return requests.compile(core, trigger != null, travelling);
   }
 
-  /** Finds the largest parts that are judged in the instance's epoch and read one other place. */
+  /** Finds the largest parts that are judged in the instance's epoch and have a settler. */
   private void findParts(CoreFormula core, List<CoreFormula> parts) {
-    List<Place> places = atomsOf(core).map(query -> query.atom().place()).distinct().toList();
-    if (places.size() == 1 && !(places.getFirst() instanceof Place.Here)) {
+    if (settlerOf(core).isPresent()) {
       parts.add(core);
     } else if (core instanceof CoreFormula.And(var all)) {
       all.forEach(each -> findParts(each, parts));
@@ -148,21 +148,62 @@ final class Planner {
     }
   }
 
+  /**
+   * An atom at the place where a formula can be progressed. That is the only place that it reads,
+   * or else a node without which it cannot be decided, and which then asks the others. So waiting
+   * for its settler never holds up a verdict that the others' events prove by themselves.
+   */
+  private Optional<Formula.Atom> settlerOf(CoreFormula core) {
+    List<Place> places = placesOf(core).toList();
+    if (places.stream().anyMatch(Place.Here.class::isInstance)) {
+      return Optional.empty();
+    }
+    return places.stream()
+        .filter(place -> places.size() == 1 || (isOneNode(place) && needs(core, place)))
+        .findFirst()
+        .flatMap(
+            place ->
+                atomsOf(core)
+                    .map(AtomQuery::atom)
+                    .filter(it -> it.place().equals(place))
+                    .findFirst());
+  }
+
+  private boolean needs(CoreFormula core, Place place) {
+    return Provable.needs(core, query -> atoms.get(query).atom().place().equals(place));
+  }
+
+  private static boolean isOneNode(Place place) {
+    return !(place instanceof Place.Named named) || named.members().size() == 1;
+  }
+
+  private Stream<Place> placesOf(CoreFormula core) {
+    return atomsOf(core).map(query -> query.atom().place()).distinct();
+  }
+
   private Subformula subformula(EventType trigger, CoreFormula core) {
     Subformula known = subformulas.get(core);
     if (known != null) {
       return known;
     }
-    List<Field> bound =
+    Formula.Atom settler = settlerOf(core).orElseThrow();
+    Stream<Field> compared =
         atomsOf(core)
             .flatMap(query -> query.atom().tests().stream())
             .flatMap(
                 test ->
                     test instanceof FieldTest.Bound it
                         ? Stream.of(it.triggerField())
-                        : Stream.empty())
-            .distinct()
-            .toList();
+                        : Stream.empty());
+    Stream<Field> addresses =
+        placesOf(core)
+            .filter(place -> !place.equals(settler.place()))
+            .flatMap(
+                place ->
+                    place instanceof Place.Addressed(var field)
+                        ? Stream.of(field)
+                        : Stream.empty());
+    List<Field> bound = Stream.concat(compared, addresses).distinct().toList();
     var part =
         new Subformula(
             atoms.size() + subformulas.size(),
@@ -170,7 +211,7 @@ final class Planner {
             requests.compile(core, true, List.of()),
             trigger,
             bound,
-            table.privateJoin(trigger, atomsOf(core).findFirst().orElseThrow().atom()),
+            table.privateJoin(trigger, settler),
             Reads.of(core).stream().anyMatch(read -> read.least() >= HIGH_COUNT));
     subformulas.put(core, part);
     return part;

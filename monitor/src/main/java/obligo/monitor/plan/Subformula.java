@@ -1,15 +1,16 @@
 package obligo.monitor.plan;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import obligo.model.EventType;
 import obligo.model.Field;
 import obligo.monitor.logic.CoreFormula;
 
 /**
- * A part of a rule that reads one place only. It can travel there by its number, with the trigger's
- * values, and be progressed there; what comes back is its truth. That is cheaper than asking for
- * its atoms if they match often.
+ * A part of a rule that one place can settle. It can travel there by its number, with the trigger's
+ * values, and be progressed there; what comes back is its truth. If it is a chain, its settler asks
+ * the next places.
  */
 public final class Subformula implements Query {
   private final int id;
@@ -19,6 +20,7 @@ public final class Subformula implements Query {
   private final Join join;
   private final Template template;
   private final boolean likelyDense;
+  private final boolean settlerAsksOthers;
   private final List<Integer> rules = new ArrayList<>();
 
   Subformula(
@@ -35,6 +37,10 @@ public final class Subformula implements Query {
     this.boundFields = boundFields;
     this.join = join;
     this.likelyDense = likelyDense;
+    this.settlerAsksOthers =
+        join.isAtGroup()
+            || Arrays.stream(body.requests())
+                .anyMatch(each -> !each.join().place().equals(join.place()));
     this.template = new Template(version, this, body.reach());
   }
 
@@ -65,6 +71,11 @@ public final class Subformula implements Query {
 
   public Template template() {
     return template;
+  }
+
+  /** Whether it is a chain, or is about a group, so that its settler must ask other nodes. */
+  public boolean settlerAsksOthers() {
+    return settlerAsksOthers;
   }
 
   /** Whether it counts so high that its atoms must be expected to match often. */

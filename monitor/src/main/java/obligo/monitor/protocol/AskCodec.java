@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import obligo.model.Epochs;
+import obligo.model.FieldType;
 import obligo.monitor.metrics.TrafficListener.Content;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Obligation;
@@ -254,7 +255,11 @@ final class AskCodec {
   private long[] codeBindings(Template of, long[] bindings) {
     Subformula formula = requireNonNull(of.formula());
     for (obligo.model.Field field : formula.boundFields()) {
-      values.code(of.version(), field, bindings, Bindings.offset(formula.trigger(), field));
+      int at = Bindings.offset(formula.trigger(), field);
+      values.code(of.version(), field, bindings, at);
+      model.require(
+          field.type() != FieldType.NODE || (bindings[at] >= 0 && bindings[at] < singletons.length),
+          "a node is unknown");
     }
     return bindings;
   }

@@ -13,7 +13,7 @@ public final class ObligationCounter implements TrafficListener {
   private final LongAdder subformulas = new LongAdder();
 
   @Override
-  public void obligationSent(Join join, Template template, NodeSet nodes) {
+  public void obligationSent(Join join, Template template, NodeSet nodes, boolean toHub) {
     (template.formula() == null ? atoms : subformulas).increment();
   }
 

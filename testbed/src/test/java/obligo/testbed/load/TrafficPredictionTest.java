@@ -22,6 +22,7 @@ import obligo.cli.traffic.TrafficPrediction;
 import obligo.cli.traffic.TrafficPrediction.JoinCost;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
+import obligo.monitor.Tuning;
 import obligo.node.deployment.Settings;
 import obligo.testbed.workload.Folders;
 import obligo.testbed.workload.Meridian;
@@ -90,6 +91,25 @@ class TrafficPredictionTest {
   }
 
   @Test
+  void aFeedThatServesOnlyJoinsAtSingleNodesIsChargedToThem() throws IOException {
+    TrafficPrediction few = predictWithRareOrders("few", PER_EPOCH);
+    TrafficPrediction many = predictWithRareOrders("many", 50 * PER_EPOCH);
+
+    assertThat(many.watermarkBytes() - few.watermarkBytes())
+        .isLessThan((joinBytes(many) - joinBytes(few)) / 20);
+  }
+
+  @Test
+  void aSubformulaThatIsDecidedOnArrivalTakesNoMoreMessagesThanItsAtom() throws IOException {
+    WorkloadFolder folder =
+        shop("back", "rule r on p: paid at bank expect once[0,5] order(id == p.id) at shop", 100);
+    Tuning.Choice usual = Tuning.DEFAULT.rendezvous();
+
+    assertThat(predict(folder, usual, Tuning.Choice.ALWAYS).messages())
+        .isCloseTo(predict(folder, usual, Tuning.Choice.NEVER).messages(), withinPercentage(10));
+  }
+
+  @Test
   void aSampleThatIsTooShortIsRefused() {
     assertThatThrownBy(() -> predict(shop("short", PAID, 19)))
         .isInstanceOf(BadInput.class)
@@ -102,6 +122,37 @@ class TrafficPredictionTest {
 
   private static TrafficPrediction predict(WorkloadFolder folder) throws IOException {
     return TrafficPrediction.of(folder, Floorplan.of(folder), Settings.DEFAULT, _ -> {});
+  }
+
+  /** So few that they go through a hub, to which the bank then feeds all its payments. */
+  private TrafficPrediction predictWithRareOrders(String name, int payments) throws IOException {
+    WorkloadFolder folder = shop(name, PAID, 60, payments);
+    write(
+        folder.path(),
+        "shop",
+        "order",
+        IntStream.range(0, 60),
+        epoch -> IntStream.of(epoch * payments));
+    return predict(folder, Tuning.Choice.ALWAYS, Tuning.Choice.NEVER);
+  }
+
+  private static TrafficPrediction predict(
+      WorkloadFolder folder, Tuning.Choice rendezvous, Tuning.Choice subformulas)
+      throws IOException {
+    Tuning usual = Tuning.DEFAULT;
+    var tuning =
+        new Tuning(
+            usual.epochMs(),
+            usual.patiencePercent(),
+            usual.relay(),
+            usual.fingerprintBits(),
+            rendezvous,
+            subformulas,
+            usual.historyEvents(),
+            usual.lagEpochs(),
+            usual.checkpointEpochs());
+    return TrafficPrediction.of(
+        folder, Floorplan.of(folder), Settings.DEFAULT.withTuning(tuning), _ -> {});
   }
 
   private WorkloadFolder meridian(String name, int seconds) throws IOException {

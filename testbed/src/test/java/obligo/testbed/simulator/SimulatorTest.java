@@ -57,6 +57,16 @@ class SimulatorTest {
     assertThat(campaign.verdicts()).isPositive();
   }
 
+  /** In this run a hub took a subformula's truth for fresh news, and let it wait for too long. */
+  @Test
+  void aSubformulaAboutAGroupIsOnTime() {
+    List<Campaign.Failure> failures = new ArrayList<>();
+
+    new Campaign(Optional.of(Mode.HEALTHY), failures::add).run(405, 1);
+
+    assertThat(failures).isEmpty();
+  }
+
   /** In these runs a router waited for ever for a closed node to answer a message with no asks. */
   @Test
   void aCancelledForwardHoldsNoWatermarkBack() {
