@@ -6,6 +6,7 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import obligo.model.BadInput;
@@ -75,8 +76,8 @@ public final class Credentials {
     return new Dtls(datagrams, dialled);
   }
 
-  SslHandler handler(boolean dialled, ByteBufAllocator allocator) {
-    SslHandler handler = (dialled ? dialling : accepting).newHandler(allocator);
+  SslHandler handler(boolean dialled, ByteBufAllocator allocator, Executor slowSteps) {
+    SslHandler handler = (dialled ? dialling : accepting).newHandler(allocator, slowSteps);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
     return handler;
   }

@@ -54,6 +54,20 @@ public final class Links implements AutoCloseable {
           Thread.ofPlatform().name("handshakes").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  /**
+   * Checking a certificate takes milliseconds, and a node dials dozens of peers when its load
+   * begins. Their packets must not wait for that, nor a new connection for the keys of datagrams.
+   */
+  private final ExecutorService certificates =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          5,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_UNAUTHENTICATED),
+          Thread.ofPlatform().name("handshakes").daemon().factory(),
+          new ThreadPoolExecutor.CallerRunsPolicy());
+
   private final Map<String, Link> links = new HashMap<>();
 
   // Other threads read these two, to know whether a link is up without waiting for ours.
@@ -110,6 +124,7 @@ public final class Links implements AutoCloseable {
   public void close() {
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     aside.shutdownNow();
+    certificates.shutdownNow();
   }
 
   /** Runs a step of a handshake off this port's thread. Each connection has only a few. */
@@ -208,7 +223,7 @@ public final class Links implements AutoCloseable {
             .pipeline()
             .addLast(
                 meter.new Tap(channel),
-                credentials.handler(dialledFor != null, channel.alloc()),
+                credentials.handler(dialledFor != null, channel.alloc(), certificates),
                 new Frames(maxBodyBytes),
                 new Connection(Links.this, channel, dialledFor));
       }
