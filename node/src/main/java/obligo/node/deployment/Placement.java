@@ -46,13 +46,13 @@ public final class Placement {
   public static final double BUSY_EVENTS_PER_SECOND = 10_000;
 
   /** What a process costs when idle, as the rate of events that would cost as much. */
-  private static final double IDLE_EVENTS_PER_SECOND = 5_000;
+  private static final double IDLE_EVENTS_PER_SECOND = 10_000;
 
   /** The room kept for a partition's leader, as a share of what the partition's nodes cost. */
-  private static final double HUB_SHARE = 0.2;
+  private static final double HUB_SHARE = 0.16;
 
   /** The same for a log process that leads no partition until another fails. */
-  private static final double FOLLOWER_SHARE = 0.04;
+  private static final double FOLLOWER_SHARE = 0.03;
 
   /** A node, the machine that its ledger sends to, and its rate, which is 0 if it is not known. */
   public record Home(String node, Machine machine, double eventsPerSecond) {
@@ -138,8 +138,9 @@ public final class Placement {
     }
     double partitionCost = Arrays.stream(costs).sum() / partitions;
     double[] load = new double[machines];
-    for (int log = 0; log < Math.min(machines, Address.REPLICAS * partitions); log++) {
-      load[log] = (log < partitions ? HUB_SHARE : FOLLOWER_SHARE) * partitionCost;
+    int logs = logProcesses(partitions, machines, machines);
+    for (int replica = 0; replica < Address.REPLICAS * partitions; replica++) {
+      load[replica % logs] += (replica < partitions ? HUB_SHARE : FOLLOWER_SHARE) * partitionCost;
     }
     int[] chosen = new int[costs.length];
     for (int node = 0; node < costs.length; node++) {
@@ -229,17 +230,13 @@ public final class Placement {
   }
 
   private void addLog(String site, List<Home> members, int count) {
-    // Every replica applies every record, so each gets a process of its own where there is room.
     long here = machines.stream().filter(machine -> machine.site().equals(site)).count();
-    boolean apart = here >= Address.REPLICAS * (count + 1L);
-    int stride = apart ? count : 1;
     List<String> logs =
         addLogProcesses(
             site,
-            apart
-                ? Address.REPLICAS * count
-                : Math.max(Address.REPLICAS, Math.min(count, machines.size())),
+            logProcesses(count, here, machines.size()),
             members.stream().anyMatch(Home::busy));
+    int stride = logs.size() == Address.REPLICAS * count ? count : 1;
     // Busy nodes are dealt out first, so that the partitions get equal shares of them.
     List<Home> order =
         members.stream().sorted(comparingDouble(Home::eventsPerSecond).reversed()).toList();
@@ -254,6 +251,13 @@ public final class Placement {
                   .mapToObj(seat -> logs.get(seat % logs.size()))
                   .toList()));
     }
+  }
+
+  /** Every replica applies every record, so each gets a process of its own where there is room. */
+  private static int logProcesses(int partitions, long machinesOfSite, int allMachines) {
+    return machinesOfSite >= Address.REPLICAS * (partitions + 1L)
+        ? Address.REPLICAS * partitions
+        : Math.max(Address.REPLICAS, Math.min(partitions, allMachines));
   }
 
   private List<String> addLogProcesses(String site, int count, boolean busy) {
