@@ -13,7 +13,7 @@ import obligo.node.deployment.ProcessSpec;
 
 /** The argument list that starts a process. {@code OBLIGO_PROCESS_OPTS} adds options, which win. */
 public final class JavaCommand {
-  /** A rehearsal takes some ten seconds of a core, and three times that for a busy process. */
+  /** A rehearsal takes some 15 seconds of a core, and four times that for a busy process. */
   private static final int MOST_REHEARSALS_TO_A_CORE = 3;
 
   /**
@@ -39,14 +39,19 @@ public final class JavaCommand {
   /**
    * Much code runs once for each batch or connection. With the JVM's threshold of 200 calls it
    * would outlast the rehearsal in the interpreter, and be compiled during the first minute of
-   * load.
+   * load. Handshakes keep that threshold: the first seconds have just enough of them to reach a
+   * lower one. And all that new code is no reason to collect the whole heap in search of old code.
    */
   private static final List<String> EARLY_COMPILING =
       List.of(
           "-XX:Tier0InvokeNotifyFreqLog=2",
           "-XX:Tier0BackedgeNotifyFreqLog=7",
           "-XX:Tier3InvocationThreshold=12",
-          "-XX:Tier3CompileThreshold=200");
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,*security*::*,16.0",
+          "-XX:ReservedCodeCacheSize=240m",
+          "-XX:SweeperThreshold=50");
 
   private final Path deploymentFile;
   private final List<ProcessSpec> onMachine;
@@ -61,7 +66,7 @@ public final class JavaCommand {
     this.onMachine = onMachine;
     this.deploymentFile = deploymentFile.toAbsolutePath().normalize();
     int cores = Runtime.getRuntime().availableProcessors();
-    this.crowded = processes > cores;
+    this.crowded = 2 * processes > cores;
     this.expectsLoad = expectsLoad(deploymentFile);
     this.rehearses = processes <= MOST_REHEARSALS_TO_A_CORE * cores && expectsLoad;
     this.cacheOptions =
@@ -85,7 +90,7 @@ public final class JavaCommand {
     if (!process.busy()) {
       options.add("-XX:ActiveProcessorCount=2");
       if (crowded) {
-        // Several optimising compilers to a core would starve the work that they are to speed up.
+        // So many optimising compilers would starve the work that they are to speed up.
         options.add("-XX:TieredStopAtLevel=1");
       }
     }

@@ -56,10 +56,10 @@ final class Rehearsal {
   /** How the report of a failed one begins. */
   static final String GOING_ON = "going on without ";
 
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration PATIENCE = Duration.ofSeconds(45);
 
   /** A machine that is too slow for the whole of it must still come to serve. */
-  private static final Duration LIMIT = Duration.ofSeconds(45);
+  private static final Duration LIMIT = Duration.ofSeconds(105);
 
   private static final Duration TIME_TO_END = Duration.ofSeconds(15);
 
@@ -71,8 +71,10 @@ final class Rehearsal {
 
   /** How much is rehearsed. */
   record Size(int nodes, int partitions, int rules, int epochs, int eventsAnEpoch) {
-    /** Enough for the quick compiler. Each replica more would raise the peak of its memory. */
-    static final Size QUIET = new Size(2, 1, 500, 50, 200);
+    /**
+     * Enough for the quick compiler. With a sample of the rules, much of the engine stayed cold.
+     */
+    static final Size QUIET = new Size(3, 1, 10_000, 80, 600);
 
     /**
      * Enough for the optimising compiler. Two kinds of node have three each, as a rendezvous needs.
@@ -201,12 +203,16 @@ final class Rehearsal {
         usual.partitions().subList(0, size.partitions));
   }
 
-  /** Whether a rendezvous pays depends on the real load, so only some hubs open one. */
+  /**
+   * Whether a rendezvous or a travelling subformula pays depends on the real load, so only some
+   * processes use each.
+   */
   private Path fileFor(ProcessSpec process, Deployment deployment, DataFolder folder)
       throws IOException {
     Tuning real = settings.tuning();
-    boolean meets =
-        real.rendezvous() != Choice.NEVER && deployment.processes().indexOf(process) % 3 != 2;
+    int turn = deployment.processes().indexOf(process) % 3;
+    boolean meets = real.rendezvous() != Choice.NEVER && turn != 2;
+    boolean sendsFormulas = real.subformulas() != Choice.NEVER && turn == 1;
     Tuning tuning =
         new Tuning(
             EPOCH_MS,
@@ -214,7 +220,7 @@ final class Rehearsal {
             real.relay(),
             real.fingerprintBits(),
             meets ? Choice.ALWAYS : Choice.NEVER,
-            real.subformulas(),
+            sendsFormulas ? Choice.ALWAYS : real.subformulas(),
             real.historyEvents(),
             real.lagEpochs(),
             CHECKPOINT_EPOCHS);

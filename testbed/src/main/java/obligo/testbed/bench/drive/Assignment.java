@@ -30,7 +30,7 @@ import obligo.node.report.ReportJson;
 /** One driver's share of a cluster: some machines, with a ledger open to each of their nodes. */
 public final class Assignment implements AutoCloseable {
   /** Processes may still be starting when a driver does. */
-  private static final Duration OPENING_PATIENCE = Duration.ofMinutes(3);
+  private static final Duration OPENING_PATIENCE = Duration.ofMinutes(4);
 
   private static final Duration REPORT_PATIENCE = Duration.ofSeconds(2);
 
