@@ -8,7 +8,7 @@ from .attacks import Target
 from .rules import Business
 
 
-def prepare(obligo, folder, business, journal, machines, retention, rendezvous):
+def prepare(obligo, folder, business, journal, machines, retention, rendezvous, router_threads):
     workload, cluster = folder / "workload", folder / "cluster"
     workload.mkdir(parents=True)
     (workload / "topology.json").write_text(json.dumps(business.topology(1)))
@@ -27,6 +27,7 @@ def prepare(obligo, folder, business, journal, machines, retention, rendezvous):
     plan = json.loads((cluster / "deployment.json").read_text())
     if rendezvous:
         plan["settings"]["tuning"]["rendezvous"] = rendezvous
+    plan["settings"]["tuning"]["router_threads"] = router_threads
     if retention:
         plan["settings"]["journal_retention_epochs"] = retention
         plan["settings"]["tuning"]["checkpoint_epochs"] = max(1, retention // 2)

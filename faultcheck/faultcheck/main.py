@@ -54,6 +54,7 @@ def parse_options():
     option("--crowded", action="store_true", help="do without the optimising compiler, which takes most of a short run's processor time")
     option("--client", action="store_true", help="add `obligo verdicts --follow` to the subscribers")
     option("--rendezvous", help="the tuning of that name: whether a hub is asked in place of a group")
+    option("--router-threads", type=int, default=0, help="the tuning of that name: how many routers each hub runs side by side")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
     option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
     option("--obligo", type=Path, default=Path(__file__).resolve().parents[2] / "obligo", help="the program to check")
@@ -115,11 +116,13 @@ def run_here(options, folder):
           f" --orders {options.orders} --bursts {options.bursts} --sites {options.sites} --first-epoch {options.first_epoch}"
           f"{' --change-rules' * options.change_rules}{' --explain' * options.explain}"
           f"{' --as-machines' * options.as_machines}{' --client' * options.client}{' --crowded' * options.crowded}"
+          f"{f' --router-threads {options.router_threads}' if options.router_threads else ''}"
           f"{f' --rendezvous {options.rendezvous}' if options.rendezvous else ''}", flush=True)
     hosts = network.Network()
     sites = ["main", *(f"site{n}" for n in range(1, options.sites))]
     machines = [f"m{n},{sites[n % len(sites)]},{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES_A_SITE * len(sites))]
-    prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.rendezvous)
+    prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.rendezvous,
+            options.router_threads)
     deployment, recorder = Deployment(folder), Recorder(folder / "record")
     cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded)
     driver_type, nemesis_type = (HostileDriver, Assault) if options.scenario in ATTACKS else (Driver, Nemesis)
@@ -156,7 +159,7 @@ def main():
     options = parse_options()
     if options.step == "prepare":
         prepare(options.obligo, options.folder, options.business, options.journal or "replicated", options.machine, options.retention,
-                options.rendezvous)
+                options.rendezvous, options.router_threads)
         return True
     if options.step == "drive":
         drive(options)

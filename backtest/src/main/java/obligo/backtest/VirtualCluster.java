@@ -288,6 +288,7 @@ public final class VirtualCluster {
             plan.tuning(),
             conditions.budget(),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
+            tasks -> tasks.forEach(Runnable::run),
             Throttle.NONE,
             conditions.listenerOf(self));
     if (layout.isHub(participant)) {

@@ -58,7 +58,7 @@ public enum Format {
   /** The cursor file of {@code obligo alert}. */
   ALERT_FILE(Scope.EXTERNAL, 'A', 1),
 
-  DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 2),
+  DEPLOYMENT_FILE(Scope.EXTERNAL, 'D', 3),
 
   TOKEN_FILE(Scope.EXTERNAL, 'T', 1);
 

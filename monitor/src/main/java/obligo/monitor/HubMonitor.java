@@ -1,6 +1,7 @@
 package obligo.monitor;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -13,10 +14,10 @@ import obligo.monitor.owner.GlobalOwner;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.owner.Routes;
 import obligo.monitor.plan.Plans;
-import obligo.monitor.protocol.Answerer;
 import obligo.monitor.protocol.Notices;
 import obligo.monitor.protocol.Session;
 import obligo.monitor.protocol.Sessions;
+import obligo.monitor.protocol.Shard;
 import obligo.monitor.router.Router;
 import obligo.monitor.time.FlushPolicy;
 import obligo.monitor.transport.Transport;
@@ -56,6 +57,7 @@ public final class HubMonitor implements Monitor {
   private final Sessions sessions;
   private final Transport transport;
   private final Router router;
+  private final RouterShards shards;
   private final Routes routes;
   private final InstanceEvaluator evaluator;
   private final Membership membership;
@@ -85,7 +87,7 @@ public final class HubMonitor implements Monitor {
     sessions =
         new Sessions(layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, host);
     transport = sessions.transport();
-    routes = new Routes(layout, self, tuning.relay(), sessions, null);
+    routes = new Routes(layout, self, tuning, sessions, null);
     evaluator =
         new InstanceEvaluator(
             layout.nodes(),
@@ -100,12 +102,14 @@ public final class HubMonitor implements Monitor {
         new Router(
             layout,
             layout.partitionOf(self),
+            layout.partitions(),
             plans,
             tuning,
             policy,
             gaps,
             sessions::with,
             evaluator::admit);
+    shards = new RouterShards(context, sessions, plans);
     membership = new Membership(layout, self, sessions::with, this::ownsNothing);
     checkpoints = new Checkpoints(tuning, policy, producer);
   }
@@ -128,12 +132,15 @@ public final class HubMonitor implements Monitor {
     }
     Reports.requireStanding(producer);
     plans.follow(producer.rulebook());
+    shards.follow();
     if (owner == null && producer.leased()) {
       owner = recover();
     }
     long enoughWork = workDone() + context.budget().routingAStep();
-    boolean isBehind = transport.deliver(nowMs, () -> workDone() < enoughWork);
+    boolean isBehind =
+        transport.deliver(nowMs, () -> workDone() + shards.postedWork() < enoughWork);
     router.noteBacklog(isBehind);
+    shards.step(isBehind);
     long nextMs = owner == null ? Long.MAX_VALUE : work(owner);
     if (producer.hasNews() && nowMs < recordedMs + RECORD_EVERY_MS) {
       nextMs = Math.min(nextMs, recordedMs + RECORD_EVERY_MS);
@@ -146,6 +153,7 @@ public final class HubMonitor implements Monitor {
     }
     nextMs = Math.min(nextMs, Math.min(logServer.step(nowMs), producer.retryAtMs()));
     nextMs = Math.min(nextMs, transport.flush(nowMs, nowMs));
+    nextMs = Math.min(nextMs, Math.max(nowMs, shards.dueMs()));
     return fromLogServer.isEmpty() && !isBehind
         ? Math.min(nextMs, nowMs + 10L * policy.epochMs())
         : nowMs;
@@ -153,7 +161,7 @@ public final class HubMonitor implements Monitor {
 
   @Override
   public long workDone() {
-    return router.work() + evaluator.work() + sessions.work();
+    return router.work() + shards.work() + evaluator.work() + sessions.work();
   }
 
   @Override
@@ -266,9 +274,15 @@ public final class HubMonitor implements Monitor {
       return router.handlerFor(session);
     }
 
-    /** The router reviews all its askers whenever it has merged its watermarks. */
     @Override
-    public void admitted(Answerer answerer) {}
+    public List<Shard> shards() {
+      return shards.all();
+    }
+
+    @Override
+    public Shard shard(int number) {
+      return shards.get(number);
+    }
 
     @Override
     public void noticed(int peer, Notices notices) {
@@ -276,13 +290,19 @@ public final class HubMonitor implements Monitor {
         notices.leases().forEach(HubMonitor.this::learn);
       }
       membership.noticed(peer, notices);
-      router.noteLag(notices.ownerLag());
+    }
+
+    @Override
+    public void noteLag(long epochs) {
+      router.noteLag(epochs);
     }
 
     @Override
     public void restarted(Session session) {
-      router.restarted(session.peer());
-      membership.brief(session);
+      if (session.peerShard() == Shard.MAIN) {
+        router.restarted(session.peer());
+        membership.brief(session);
+      }
     }
 
     @Override

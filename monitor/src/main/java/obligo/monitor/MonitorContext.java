@@ -1,5 +1,6 @@
 package obligo.monitor;
 
+import java.util.List;
 import java.util.function.Consumer;
 import obligo.language.Rulebook;
 import obligo.model.Layout;
@@ -15,6 +16,8 @@ import obligo.monitor.plan.PlanCache;
  * @param nonce a fresh random number
  * @param rulebook the versions known so far; the log tells it of later ones
  * @param spare does, on another thread, long work that the monitor would otherwise have to
+ * @param parallel runs tasks that share nothing, side by side if it can, and returns when all are
+ *     done
  */
 public record MonitorContext(
     Layout layout,
@@ -27,5 +30,6 @@ public record MonitorContext(
     Tuning tuning,
     Budget budget,
     Consumer<Runnable> spare,
+    Consumer<List<Runnable>> parallel,
     Throttle throttle,
     TrafficListener traffic) {}

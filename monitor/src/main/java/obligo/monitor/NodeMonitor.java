@@ -31,6 +31,7 @@ import obligo.monitor.protocol.Answerer;
 import obligo.monitor.protocol.Notices;
 import obligo.monitor.protocol.Session;
 import obligo.monitor.protocol.Sessions;
+import obligo.monitor.protocol.Shard;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.time.FlushPolicy;
 import obligo.monitor.transport.Transport;
@@ -112,7 +113,7 @@ public final class NodeMonitor implements Monitor {
         new Sessions(
             layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, new SessionHost());
     transport = sessions.transport();
-    routes = new Routes(layout, self, tuning.relay(), sessions, local);
+    routes = new Routes(layout, self, tuning, sessions, local);
     evaluator =
         new InstanceEvaluator(
             layout.nodes(), plans, tuning, budget, policy, routes, gaps, context.traffic());
@@ -507,8 +508,12 @@ public final class NodeMonitor implements Monitor {
     }
 
     @Override
+    public void noteLag(long epochs) {
+      settler.noteLag(epochs);
+    }
+
+    @Override
     public void noticed(int peer, Notices notices) {
-      settler.noteLag(notices.ownerLag());
       if (peer == hub) {
         for (Notices.Lease lease : notices.leases()) {
           transport.meet(
@@ -523,7 +528,7 @@ public final class NodeMonitor implements Monitor {
 
     @Override
     public void restarted(Session session) {
-      if (session.peer() == hub) {
+      if (session.peer() == hub && session.peerShard() == Shard.MAIN) {
         producer.resendNow();
         if (ownLowWatermark != Notices.NO_LOW_WATERMARK) {
           session.tellLowWatermark(ownLowWatermark);

@@ -14,6 +14,8 @@ package obligo.monitor;
  * @param historyEvents the most events that a settler keeps in memory for one index
  * @param lagEpochs how far a node may be behind an owner before that stops asking it
  * @param checkpointEpochs how often a monitor usually saves a checkpoint
+ * @param routerThreads how many routers each hub runs side by side, or 0 if its monitor routes by
+ *     itself
  */
 public record Tuning(
     int epochMs,
@@ -24,7 +26,8 @@ public record Tuning(
     Choice subformulas,
     int historyEvents,
     int lagEpochs,
-    int checkpointEpochs) {
+    int checkpointEpochs,
+    int routerThreads) {
   /** When one of two ways is taken. */
   public enum Choice {
     NEVER,
@@ -37,7 +40,32 @@ public record Tuning(
 
   public static final Tuning DEFAULT =
       new Tuning(
-          100, 100, true, ADAPTIVE, Choice.WHEN_CHEAPER, Choice.WHEN_CHEAPER, 4_000_000, 64, 300);
+          100,
+          100,
+          true,
+          ADAPTIVE,
+          Choice.WHEN_CHEAPER,
+          Choice.WHEN_CHEAPER,
+          4_000_000,
+          64,
+          300,
+          0);
+
+  public static final int MOST_ROUTER_THREADS = 7;
+
+  public Tuning withRouterThreads(int threads) {
+    return new Tuning(
+        epochMs,
+        patiencePercent,
+        relay,
+        fingerprintBits,
+        rendezvous,
+        subformulas,
+        historyEvents,
+        lagEpochs,
+        checkpointEpochs,
+        threads);
+  }
 
   /**
    * How late an obligation can be, and still find its past in the memory of settlers and routers.

@@ -75,7 +75,8 @@ class ExplainTest {
                 Tuning.Choice.WHEN_CHEAPER,
                 1000,
                 8,
-                5));
+                5,
+                2));
     cluster = new LocalServers(folder, settings, RULES).startAll();
     send("a", "'epoch':0,'through':7,'events':[" + ask(1) + "," + ask(2) + "]");
     send("a", "'epoch':8,'through':9,'events':[{'type':'ask','id':3,'tag':'\\ud83d'}]");

@@ -38,7 +38,8 @@ class RefusalsTest {
           Tuning.Choice.WHEN_CHEAPER,
           1,
           4,
-          300);
+          300,
+          0);
   private static final int BODY_BYTES = 16 << 20;
 
   /** One more than the largest heap has room for. */

@@ -88,7 +88,8 @@ class GoldenMonitorsTest {
             Tuning.Choice.WHEN_CHEAPER,
             1000,
             16,
-            20);
+            20,
+            2);
     var plan =
         new VirtualCluster.Plan(
             Rules.compile(RULES, topology), new Layout(List.of(0, 1, 0, 1), 2), tuning, 1, false);

@@ -223,7 +223,8 @@ final class Rehearsal {
             sendsFormulas ? Choice.ALWAYS : real.subformulas(),
             real.historyEvents(),
             real.lagEpochs(),
-            CHECKPOINT_EPOCHS);
+            CHECKPOINT_EPOCHS,
+            real.routerThreads());
     Path file = folder.path().resolve(process.name() + ".json");
     DeploymentFile.write(deployment.withSettings(settings.withTuning(tuning)), file);
     return file;

@@ -59,8 +59,8 @@ public final class PlaceCommand implements Subcommand {
   @Option(
       names = "--partitions",
       paramLabel = "N",
-      description = "At least so many partitions of the log. Default: as many as the sample needs.")
-  int partitions;
+      description = "At least so many partitions of the log. Default: one for every 50 nodes.")
+  int partitions = Placement.USUAL_PARTITIONS;
 
   @Mixin ClusterOptions options = new ClusterOptions();
 
@@ -74,7 +74,6 @@ public final class PlaceCommand implements Subcommand {
     }
     var topology = workload.topology();
     SampleRates sample = SampleRates.of(workload);
-    int least = partitions > 0 ? partitions : sample.partitions();
     Map<String, Double> rates = new HashMap<>(sample.eventsPerSecond());
     for (String node : options.busyNodes(topology)) {
       rates.merge(node, Placement.BUSY_EVENTS_PER_SECOND, Math::max);
@@ -82,14 +81,22 @@ public final class PlaceCommand implements Subcommand {
     Deployment deployment =
         target.create(
             workload,
-            Placement.plan(
-                DataFolder.WORKLOAD,
-                Placement.spread(
-                    topology.nodes(), node -> rates.getOrDefault(node, 0.0), parsed, least),
-                parsed,
-                least,
-                options.settings(Settings.DEFAULT).withClientTls(!insecure).withInsecure(insecure),
-                PortPlan.counting()));
+            Placement.withRoutersFor(
+                sample.routedPerSecond(),
+                Placement.plan(
+                    DataFolder.WORKLOAD,
+                    Placement.spread(
+                        topology.nodes(),
+                        node -> rates.getOrDefault(node, 0.0),
+                        parsed,
+                        partitions),
+                    parsed,
+                    partitions,
+                    options
+                        .settings(Settings.DEFAULT)
+                        .withClientTls(!insecure)
+                        .withInsecure(insecure),
+                    PortPlan.counting())));
     target.writeToken(target.operatorToken(deployment));
     System.out.println(target.deploymentFile());
     return 0;

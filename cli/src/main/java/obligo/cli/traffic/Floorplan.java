@@ -13,8 +13,8 @@ import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 
-/** The partitions and the sites that a real deployment of a workload would get. */
-public record Floorplan(Layout layout, Sites sites) {
+/** The partitions, sites and routers that a real deployment of a workload would get. */
+public record Floorplan(Layout layout, Sites sites, int routerThreads) {
   private static final int SITES = 4;
   private static final int NODES_PER_MACHINE = 4;
 
@@ -22,16 +22,16 @@ public record Floorplan(Layout layout, Sites sites) {
   public static Floorplan of(WorkloadFolder folder) throws IOException {
     List<Machine> machines = machinesFor(folder.topology());
     SampleRates sample = SampleRates.of(folder);
-    int partitions = sample.partitions();
     List<Placement.Home> homes =
         Placement.spread(
             folder.topology().nodes(),
             node -> sample.eventsPerSecond().getOrDefault(node, 0.0),
             machines,
-            partitions);
+            Placement.USUAL_PARTITIONS);
     return of(
-        Placement.plan(
-            "rules", homes, machines, partitions, Settings.DEFAULT, PortPlan.counting()));
+        Placement.withRoutersFor(
+            sample.routedPerSecond(),
+            Placement.plan("rules", homes, machines, Settings.DEFAULT, PortPlan.counting())));
   }
 
   public static List<Machine> machinesFor(Topology topology) {
@@ -53,6 +53,6 @@ public record Floorplan(Layout layout, Sites sites) {
             .mapToObj(participant -> deployment.process(deployment.seats(participant).getFirst()))
             .map(process -> siteNames.indexOf(process.site()))
             .toList();
-    return new Floorplan(layout, new Sites(sites));
+    return new Floorplan(layout, new Sites(sites), deployment.settings().tuning().routerThreads());
   }
 }

@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import obligo.formats.Vocabulary;
 import obligo.language.FieldTest;
+import obligo.language.Formula;
 import obligo.language.Place;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
@@ -17,18 +19,19 @@ import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.Field;
 import obligo.model.Layout;
-import obligo.node.deployment.Placement;
+import obligo.monitor.owner.Routes;
 import obligo.verdicts.triggers.Triggers;
 
 /**
  * What the beginning of a folder's trace says of the load.
  *
  * @param eventsPerSecond by the node's name. A node with no file has a rate of 0
- * @param searchesPerSecond the events, at all nodes together, that start a rule which looks for a
- *     key at a group
+ * @param routedPerSecond about how many obligations will pass through hubs: those about a group,
+ *     and those about a node that their owner seldom asks
  */
-public record SampleRates(Map<String, Double> eventsPerSecond, double searchesPerSecond) {
+public record SampleRates(Map<String, Double> eventsPerSecond, double routedPerSecond) {
   private static final int MOST_EPOCHS = 100;
 
   /** A shorter sample counts as this long, so that a few large batches make no node busy. */
@@ -39,11 +42,14 @@ public record SampleRates(Map<String, Double> eventsPerSecond, double searchesPe
   /** One event in so many is matched against the triggers. */
   private static final int MATCHED_EVERY = 16;
 
-  private record Rates(double events, double searches) {}
+  private static final int A_GROUP = -1;
+
+  private record Rates(double events, double routed) {}
 
   public static SampleRates of(WorkloadFolder folder) throws IOException {
     List<String> nodes = folder.topology().nodes();
-    List<Boolean> searches = folder.ruleSet().rules().stream().map(SampleRates::searches).toList();
+    List<List<Place>> places =
+        folder.ruleSet().rules().stream().map(SampleRates::keyedPlaces).toList();
     var layout = new Layout(Collections.nCopies(nodes.size(), 0), 1);
     Rulebook rulebook = Rulebook.of(folder.ruleSet());
     var vocabulary = new Vocabulary(folder.ruleSet().schema(), folder.topology(), true);
@@ -55,49 +61,62 @@ public record SampleRates(Map<String, Double> eventsPerSecond, double searchesPe
               .mapToObj(
                   node ->
                       rates(
+                          node,
                           ledgers.get(node),
                           new Triggers(layout, node, rulebook, rulebook.version(1)),
-                          searches))
+                          places))
               .toList();
       return new SampleRates(
           IntStream.range(0, nodes.size())
               .boxed()
               .collect(toMap(nodes::get, node -> rates.get(node).events)),
-          rates.stream().mapToDouble(Rates::searches).sum());
+          rates.stream().mapToDouble(Rates::routed).sum());
     }
   }
 
-  /** The least number of partitions that this load calls for. */
-  public int partitions() {
-    double events = eventsPerSecond.values().stream().mapToDouble(each -> each).sum();
-    return Placement.partitionsForSearches(eventsPerSecond.size(), events, searchesPerSecond);
-  }
-
-  private static Rates rates(Iterator<Batch> batches, Triggers triggers, List<Boolean> searches) {
+  private static Rates rates(
+      int node, Iterator<Batch> batches, Triggers triggers, List<List<Place>> places) {
+    Map<Integer, Long> asked = new HashMap<>();
     long events = 0;
-    long searching = 0;
     long epochs = 0;
     while (epochs < MOST_EPOCHS && batches.hasNext()) {
       Batch batch = batches.next();
       for (Event event : batch.events()) {
-        if (events++ % MATCHED_EVERY == 0
-            && IntStream.of(triggers.rulesOf(event)).anyMatch(searches::get)) {
-          searching += MATCHED_EVERY;
+        if (events++ % MATCHED_EVERY == MATCHED_EVERY - 1) {
+          IntStream.of(triggers.rulesOf(event))
+              .boxed()
+              .flatMap(rule -> places.get(rule).stream())
+              .distinct()
+              .map(place -> settlerOf(place, event, node))
+              .filter(settler -> settler != node)
+              .forEach(settler -> asked.merge(settler, (long) MATCHED_EVERY, Long::sum));
         }
       }
       epochs += batch.next().epoch() - batch.epoch();
     }
+    double direct = Routes.DIRECT_FROM * Math.max(LEAST_EPOCHS, epochs);
+    asked.entrySet().removeIf(each -> each.getKey() != A_GROUP && each.getValue() >= direct);
     double seconds = Math.max(LEAST_EPOCHS, epochs) / EPOCHS_PER_SECOND;
-    return new Rates(events / seconds, searching / seconds);
+    return new Rates(
+        events / seconds, asked.values().stream().mapToLong(each -> each).sum() / seconds);
   }
 
-  private static boolean searches(Rule rule) {
+  private static int settlerOf(Place place, Event trigger, int owner) {
+    return switch (place) {
+      case Place.Here() -> owner;
+      case Place.Addressed(Field field) -> (int) trigger.words()[field.slot()];
+      case Place.Named(_, List<Integer> members) ->
+          members.size() == 1 ? members.getFirst() : A_GROUP;
+    };
+  }
+
+  /** Atoms with no key are asked about once for many instances. */
+  private static List<Place> keyedPlaces(Rule rule) {
     return rule.formula()
         .atoms()
-        .anyMatch(
-            atom ->
-                atom.place() instanceof Place.Named named
-                    && named.members().size() > 1
-                    && atom.tests().stream().anyMatch(FieldTest.Bound.class::isInstance));
+        .filter(atom -> atom.tests().stream().anyMatch(FieldTest.Bound.class::isInstance))
+        .map(Formula.Atom::place)
+        .distinct()
+        .toList();
   }
 }

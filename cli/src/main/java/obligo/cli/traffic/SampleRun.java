@@ -77,7 +77,12 @@ final class SampleRun {
     network.count(true);
     cluster =
         new VirtualCluster(
-            new VirtualCluster.Plan(rules, layout, settings.tuning(), 0, /* parallel= */ true),
+            new VirtualCluster.Plan(
+                rules,
+                layout,
+                settings.tuning().withRouterThreads(floorplan.routerThreads()),
+                0,
+                /* parallel= */ true),
             new EpochOffset(epoch),
             time,
             network,

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import obligo.model.Layout;
+import obligo.monitor.Tuning;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.ObligationSource;
@@ -14,6 +15,7 @@ import obligo.monitor.obligation.ServedIndexes;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.protocol.Asker;
 import obligo.monitor.protocol.Sessions;
+import obligo.monitor.protocol.Shard;
 import obligo.monitor.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Routes {
   /** With so many obligations an epoch, a node is worth packets of its own. */
-  private static final double DIRECT_FROM = 6;
+  public static final double DIRECT_FROM = 6;
 
   private static final double RELAYED_BELOW = 3.5;
   private static final int MEASURED_EPOCHS = 4;
@@ -32,6 +34,7 @@ public final class Routes {
   private final Layout layout;
   private final int self;
   private final boolean relay;
+  private final int shardsAHub;
   private final Sessions sessions;
   private final @Nullable ObligationSource local;
   private final int[] asked;
@@ -46,10 +49,11 @@ public final class Routes {
 
   /** {@code local} is null at a hub, which has no events. */
   public Routes(
-      Layout layout, int self, boolean relay, Sessions sessions, @Nullable ObligationSource local) {
+      Layout layout, int self, Tuning tuning, Sessions sessions, @Nullable ObligationSource local) {
     this.layout = layout;
     this.self = self;
-    this.relay = relay;
+    relay = tuning.relay();
+    shardsAHub = tuning.routerThreads();
     this.sessions = sessions;
     this.local = local;
     asked = new int[layout.nodes()];
@@ -69,12 +73,13 @@ public final class Routes {
   ObligationSource sourceFor(Obligation obligation, boolean toRendezvous) {
     NodeSet nodes = obligation.nodes();
     int node = nodes.get(0);
-    int ofKey = Feed.Terms.partitionOf(obligation.keyLow(), layout.partitions());
     if (nodes.size() > 1 && toRendezvous) {
-      return viaHub(ofKey);
+      return obligation.isFormula()
+          ? viaHub(Feed.Terms.partitionOf(obligation.keyLow(), layout.partitions()), Shard.MAIN)
+          : routerOf(obligation.keyLow());
     }
     if (local == null) {
-      return viaHub(layout.partitionOf(node));
+      return viaHub(layout.partitionOf(node), Shard.MAIN);
     }
     if (node == self && nodes.size() == 1) {
       return local;
@@ -84,10 +89,11 @@ public final class Routes {
       return sessions.with(node).asker();
     }
     // Hubs see the same rates, so what this node's own hub serves, the key's hub likely does too.
-    Asker ownHub = viaHub(layout.partitionOf(self));
+    Asker ownHub =
+        viaHub(layout.partitionOf(self), shardsAHub == 0 ? Shard.MAIN : 1 + self % shardsAHub);
     boolean isServed =
         ownHub.served().eventBitsOf(obligation.template()) != ServedIndexes.NOT_SERVED;
-    return isServed ? viaHub(ofKey) : ownHub;
+    return isServed ? routerOf(obligation.keyLow()) : ownHub;
   }
 
   /**
@@ -142,8 +148,15 @@ public final class Routes {
     }
   }
 
-  private Asker viaHub(int partition) {
-    return sessions.with(layout.hub(reachableFrom(partition))).asker();
+  /** The keys are partitioned among all the routers of all the hubs. */
+  private Asker routerOf(int keyLow) {
+    int hubs = layout.partitions();
+    int router = Feed.Terms.partitionOf(keyLow, hubs * Math.max(1, shardsAHub));
+    return viaHub(router % hubs, shardsAHub == 0 ? Shard.MAIN : 1 + router / hubs);
+  }
+
+  private Asker viaHub(int partition, int shard) {
+    return sessions.with(layout.hub(reachableFrom(partition)), shard).asker();
   }
 
   private int reachableFrom(int partition) {

@@ -14,6 +14,7 @@ public final class Session {
 
   private final Sessions all;
   private final int peer;
+  private final int peerShard;
   private final FlushPolicy policy;
   private final Asker asker;
   private Answerer answerer;
@@ -33,7 +34,8 @@ public final class Session {
   private Notices toldNotices = Notices.NONE;
   private Notices heardNotices = Notices.NONE;
 
-  Session(Sessions all, int peer) {
+  Session(Sessions all, int peer, int peerShard) {
+    this.peerShard = peerShard;
     this.all = all;
     this.peer = peer;
     policy = all.policy();
@@ -45,6 +47,11 @@ public final class Session {
 
   public int peer() {
     return peer;
+  }
+
+  /** The {@link Shard} at the other end. */
+  public int peerShard() {
+    return peerShard;
   }
 
   public Asker asker() {
@@ -103,15 +110,30 @@ public final class Session {
     return dueMs != Long.MAX_VALUE;
   }
 
+  long dueMs() {
+    return dueMs;
+  }
+
+  /** The newest version of the rules that must be known before a message can be read. */
+  static long versionNeededBy(byte[] message) {
+    return codeVersion(Coder.reader(message), 0);
+  }
+
+  /**
+   * It has no odds, so that a reader can look at it without learning anything. 0 stands for none.
+   */
+  private static long codeVersion(Coder coder, int version) {
+    // The first of these two bits is left for the multiplexer.
+    return coder.raw(2, version > 0 ? 1 : 0) == 0 ? 0 : coder.raw(Integer.SIZE - 1, version);
+  }
+
   byte[] write() {
     dueMs = Long.MAX_VALUE;
     Coder coder = Coder.writer();
     out.model.begin(coder);
     out.model.reportTo(all.listenerFor(peer));
-    // No odds, so that the reader can look at it without learning anything.
-    if (coder.raw(1, asker.version() > toldVersion ? 1 : 0) == 1) {
-      toldVersion = (int) coder.raw(Integer.SIZE - 1, asker.version());
-    }
+    codeVersion(coder, asker.version() > toldVersion ? asker.version() : 0);
+    toldVersion = asker.version();
     out.model.number(Field.CONSUMED, answerer.consumed() - toldConsumed);
     toldConsumed = answerer.consumed();
     var notices = new Notices(List.copyOf(leases), lowWatermark, ended, anyClosed, all.ownerLag());
@@ -139,15 +161,10 @@ public final class Session {
     return coder.finish();
   }
 
-  /** Acts on a message. Returns false if it needs a version of the rules that is not yet known. */
-  boolean read(byte[] message) {
+  /** Acts on a message. The {@linkplain #versionNeededBy version that it needs} must be known. */
+  void read(byte[] message) {
     Coder coder = Coder.reader(message);
-    if (coder.raw(1, 0) == 1 && coder.raw(Integer.SIZE - 1, 0) > all.latestVersion()) {
-      return false;
-    }
-    if (peerIsNode()) {
-      policy.heardFromNode();
-    }
+    codeVersion(coder, 0);
     in.model.begin(coder);
     heardConsumed += in.model.number(Field.CONSUMED, 0);
     in.model.require(heardConsumed <= written, "more is acknowledged than was sent");
@@ -157,7 +174,7 @@ public final class Session {
     if (heardNotices.ended() != before.ended()) {
       policy.setOrigin(in.codeOrigin(Field.ENDED_AGE, 0, policy));
     }
-    all.noticed(peer, heardNotices);
+    all.noticed(this, heardNotices);
     long askOriginMs = in.codeOrigin(Field.ASK_AGE, 0, policy);
     asker.setServed(in.watermarks.code(asker.served()));
     in.feeds.beginMessage();
@@ -170,7 +187,6 @@ public final class Session {
     all.admitted(answerer);
     coder.expectEnd();
     all.countWork(work);
-    return true;
   }
 
   void restart() {

@@ -3,6 +3,7 @@ package obligo.monitor.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.monitor.Address;
 import obligo.monitor.Wire;
@@ -15,7 +16,10 @@ import obligo.monitor.time.FlushPolicy;
 import obligo.monitor.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
-/** One monitor's sessions, each begun when it is first needed. A hub has one with itself, too. */
+/**
+ * The sessions of a monitor's main thread, or of one {@link Shard}. Each is begun when it is first
+ * needed. A hub has sessions with itself, too.
+ */
 public final class Sessions {
   /** A peer that has been silent for this long loses what it asked, and must ask again. */
   private static final int ABANDON_AFTER_MS = 30_000;
@@ -28,18 +32,24 @@ public final class Sessions {
   /** A lag is rounded down to this, so that it seldom changes. */
   private static final int LAG_UNIT_EPOCHS = 10;
 
-  /** The monitor around the sessions. */
-  public interface Host {
+  /** What answers the obligations of the sessions. */
+  public interface Handlers {
     /** A new handler for the obligations of a session that has begun, or begun again. */
     ObligationHandler newHandler(Session session);
 
     /** The obligations of a message have been admitted, and may already be due. */
-    void admitted(Answerer answerer);
+    default void admitted(Answerer answerer) {}
 
-    void noticed(int peer, Notices notices);
+    /** See {@link Notices#ownerLag}. It comes with every message. */
+    default void noteLag(long epochs) {}
 
     /** The peer has forgotten all that it was told. Its obligations have been asked again. */
     void restarted(Session session);
+  }
+
+  /** The monitor around the sessions of the main thread. */
+  public interface Host extends Handlers {
+    void noticed(int peer, Notices notices);
 
     void logMessage(Address from, byte[] message);
 
@@ -49,6 +59,21 @@ public final class Sessions {
     default TrafficListener traffic() {
       return TrafficListener.NONE;
     }
+
+    /** The shards that have begun. */
+    default List<Shard> shards() {
+      return List.of();
+    }
+
+    /** Begins the shard if it has not begun. */
+    default Shard shard(int number) {
+      throw new BadInput("A message is for a shard, but this monitor has none");
+    }
+  }
+
+  /** Has a message leave for a peer by some time. */
+  interface Sender {
+    void sendBy(int peer, long timeMs);
   }
 
   private final Layout layout;
@@ -58,13 +83,20 @@ public final class Sessions {
   private final GapTable gaps;
   private final int fingerprintBits;
   private final Host host;
+  private final Handlers handlers;
+  private final Sender sender;
+  private final boolean isMain;
   private final Transport transport;
   private final NodeSet[] singletons;
-  private final @Nullable Session[] byPeer;
+
+  /** By the shard at the other end, and then by the peer. */
+  private final @Nullable Session[] @Nullable [] byPeer = new Session[Shard.LAST + 1][];
+
   private final SpareBits spareAtNodes = new SpareBits();
   private final SpareBits spareAtHubs = new SpareBits();
 
   private final List<Session> begun = new ArrayList<>();
+  private long sweepAtMs = Long.MIN_VALUE;
   private long tidyAtMs = Long.MIN_VALUE;
   private int ownerLag;
   private long work;
@@ -85,20 +117,54 @@ public final class Sessions {
     this.gaps = gaps;
     this.fingerprintBits = fingerprintBits;
     this.host = host;
-    transport = new Transport(self, layout.participants(), wire, new Delivery());
+    handlers = host;
+    isMain = true;
+    transport = new Transport(self, layout.participants(), wire, new Multiplexer(this, host));
+    sender = this::sendByTransport;
     singletons = plans.singletons(layout.nodes());
-    byPeer = new Session[layout.participants()];
+  }
+
+  /** Those of a shard. */
+  Sessions(
+      Sessions main,
+      Plans plans,
+      FlushPolicy policy,
+      GapTable gaps,
+      Handlers handlers,
+      Sender sender) {
+    this.plans = plans;
+    this.policy = policy;
+    this.gaps = gaps;
+    this.handlers = handlers;
+    this.sender = sender;
+    layout = main.layout;
+    self = main.self;
+    fingerprintBits = main.fingerprintBits;
+    host = main.host;
+    isMain = false;
+    transport = main.transport;
+    singletons = main.singletons;
   }
 
   public Transport transport() {
     return transport;
   }
 
+  /** The session with a peer's main thread. */
   public Session with(int peer) {
-    Session session = byPeer[peer];
+    return with(peer, Shard.MAIN);
+  }
+
+  public Session with(int peer, int shard) {
+    @Nullable Session[] ofShard = byPeer[shard];
+    if (ofShard == null) {
+      ofShard = new Session[layout.participants()];
+      byPeer[shard] = ofShard;
+    }
+    Session session = ofShard[peer];
     if (session == null) {
-      session = new Session(this, peer);
-      byPeer[peer] = session;
+      session = new Session(this, peer, shard);
+      ofShard[peer] = session;
       begun.add(session);
     }
     return session;
@@ -114,28 +180,32 @@ public final class Sessions {
     ownerLag = Math.clamp(epochs / LAG_UNIT_EPOCHS * LAG_UNIT_EPOCHS, 0, Integer.MAX_VALUE);
   }
 
-  /** Reads the message that this monitor has for itself. Returns whether there was one. */
+  /**
+   * Reads the message that the main thread has for itself, and posts those for its own shards.
+   * Returns whether it read one.
+   */
   public boolean loopBack() {
-    Session own = byPeer[self];
-    return own != null && own.hasMessage() && own.read(own.write());
+    for (int shard = Shard.MAIN + 1; shard <= Shard.LAST; shard++) {
+      Session session = ifBegun(self, shard);
+      if (session != null && session.hasMessage()) {
+        host.shard(shard).post(self, session.write());
+      }
+    }
+    Session own = ifBegun(self, Shard.MAIN);
+    if (own == null || !own.hasMessage()) {
+      return false;
+    }
+    own.read(own.write());
+    return true;
   }
 
-  /** Lets go of obligations that are over, where no new ones come to push them out. */
+  /** Lets go of what is over, and of what peers have asked that have long been silent. */
   public void tidy() {
-    if (policy.nowMs() < tidyAtMs) {
-      return;
-    }
-    tidyAtMs = policy.nowMs() + TIDY_EVERY_MS;
-    for (int i = 0; i < begun.size(); i++) {
-      Session session = begun.get(i);
-      if (session.asker().size() + session.answerer().size() < MOST_SWEPT_IN_TIME) {
-        session.asker().sweep();
-        session.answerer().sweep();
-      }
-      if (session.answerer().size() > 0
-          && transport.silenceMs(session.peer(), policy.nowMs()) > ABANDON_AFTER_MS) {
-        transport.abandon(session.peer(), policy.nowMs());
-      }
+    sweepIfDue();
+    if (policy.nowMs() >= tidyAtMs) {
+      tidyAtMs = policy.nowMs() + TIDY_EVERY_MS;
+      abandonSilent(begun);
+      host.shards().forEach(shard -> abandonSilent(shard.sessions().all()));
     }
   }
 
@@ -151,6 +221,36 @@ public final class Sessions {
 
   int ownerLag() {
     return ownerLag;
+  }
+
+  /** Lets go of obligations that are over, where no new ones come to push them out. */
+  void sweepIfDue() {
+    if (policy.nowMs() < sweepAtMs) {
+      return;
+    }
+    sweepAtMs = policy.nowMs() + TIDY_EVERY_MS;
+    for (int i = 0; i < begun.size(); i++) {
+      Session session = begun.get(i);
+      if (session.asker().size() + session.answerer().size() < MOST_SWEPT_IN_TIME) {
+        session.asker().sweep();
+        session.answerer().sweep();
+      }
+    }
+  }
+
+  @Nullable Session ifBegun(int peer, int shard) {
+    @Nullable Session[] ofShard = byPeer[shard];
+    return ofShard == null ? null : ofShard[peer];
+  }
+
+  void restarted(int peer) {
+    for (int shard = Shard.MAIN; shard <= Shard.LAST; shard++) {
+      Session session = ifBegun(peer, shard);
+      if (session != null) {
+        session.restart();
+        handlers.restarted(session);
+      }
+    }
   }
 
   int self() {
@@ -186,7 +286,7 @@ public final class Sessions {
   }
 
   Answerer newAnswerer(Session session) {
-    return new Answerer(session, policy, host.newHandler(session));
+    return new Answerer(session, policy, handlers.newHandler(session));
   }
 
   MessageCodec newCodec(int receiver) {
@@ -194,17 +294,19 @@ public final class Sessions {
   }
 
   void sendBy(int peer, long timeMs) {
-    if (peer != self) {
-      transport.sendBy(peer, timeMs);
-    }
+    sender.sendBy(peer, timeMs);
   }
 
   void admitted(Answerer answerer) {
-    host.admitted(answerer);
+    handlers.admitted(answerer);
   }
 
-  void noticed(int peer, Notices notices) {
-    host.noticed(peer, notices);
+  /** Only main threads have more than their lag to tell each other. */
+  void noticed(Session session, Notices notices) {
+    handlers.noteLag(notices.ownerLag());
+    if (isMain && session.peerShard() == Shard.MAIN) {
+      host.noticed(session.peer(), notices);
+    }
   }
 
   TrafficListener listenerFor(int peer) {
@@ -215,40 +317,19 @@ public final class Sessions {
     work += units;
   }
 
-  private final class Delivery implements Transport.Listener {
-    @Override
-    public boolean deliver(int peer, byte[] message) {
-      return with(peer).read(message);
+  private void sendByTransport(int peer, long timeMs) {
+    if (peer != self) {
+      transport.sendBy(peer, timeMs);
     }
+  }
 
-    @Override
-    public boolean hasMessage(int peer) {
-      Session session = byPeer[peer];
-      return session != null && session.hasMessage();
-    }
-
-    @Override
-    public byte[] takeMessage(int peer) {
-      return with(peer).write();
-    }
-
-    @Override
-    public void restarted(int peer) {
-      Session session = byPeer[peer];
-      if (session != null) {
-        session.restart();
-        host.restarted(session);
+  private void abandonSilent(List<Session> sessions) {
+    for (int i = 0; i < sessions.size(); i++) {
+      Session session = sessions.get(i);
+      if (session.answerer().size() > 0
+          && transport.silenceMs(session.peer(), policy.nowMs()) > ABANDON_AFTER_MS) {
+        transport.abandon(session.peer(), policy.nowMs());
       }
-    }
-
-    @Override
-    public void logMessage(Address from, byte[] message) {
-      host.logMessage(from, message);
-    }
-
-    @Override
-    public void enclose(int peer, Consumer<byte[]> logMessages) {
-      host.enclose(peer, logMessages);
     }
   }
 }

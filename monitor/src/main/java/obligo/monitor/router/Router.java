@@ -96,11 +96,13 @@ public final class Router {
   /**
    * Makes one that has been asked nothing.
    *
+   * @param partition its own among so many {@code partitions} of the keys, which all hubs share
    * @param subformulas takes the formulas that read a group, and answers them itself
    */
   public Router(
       Layout layout,
       int partition,
+      int partitions,
       Plans plans,
       Tuning tuning,
       FlushPolicy policy,
@@ -114,7 +116,7 @@ public final class Router {
     this.sessions = sessions;
     this.subformulas = subformulas;
 
-    served = new ServedIndexes(partition, layout.partitions(), Int2IntMaps.EMPTY_MAP);
+    served = new ServedIndexes(partition, partitions, Int2IntMaps.EMPTY_MAP);
     singletons = plans.singletons(layout.nodes());
     retention = new Retention(tuning);
     byNode = new NodeLink[layout.nodes()];
@@ -124,7 +126,7 @@ public final class Router {
   /** The handler for a session that has begun, or begun again. */
   public ObligationHandler handlerFor(Session session) {
     var link = new AskerLink(this, session, policy);
-    askers.put(session.peer(), link);
+    askers.put(session.peerShard() * layout.participants() + session.peer(), link);
     return link;
   }
 
@@ -221,7 +223,8 @@ public final class Router {
         epoch - epochAtReview >= RendezvousPlanner.WINDOW_EPOCHS - UNEVEN_EPOCHS
             && retention.lag() <= Retention.USUAL_LAG_EPOCHS;
     epochAtReview = epoch;
-    double asksANode = (double) groupAsks / RendezvousPlanner.WINDOW_EPOCHS / layout.nodes();
+    double routersAHub = (double) served.partitions() / layout.partitions();
+    double asksANode = routersAHub * groupAsks / RendezvousPlanner.WINDOW_EPOCHS / layout.nodes();
     isDense =
         asksANode >= (isDense ? DENSE_FROM / 2 : DENSE_FROM)
             || (isDense && !keptUp)
@@ -299,7 +302,7 @@ public final class Router {
     chosen.clear();
     groupAsks += atGroup ? 1 : 0;
     int ofKey =
-        isWhole ? Feed.Terms.partitionOf(asked.keyLow(), layout.partitions()) : served.partition();
+        isWhole ? Feed.Terms.partitionOf(asked.keyLow(), served.partitions()) : served.partition();
     // One for another partition is only counted, as a sample of those that would come here.
     int partition = atGroup ? ofKey : served.partition();
     boolean isNewKey =
@@ -322,7 +325,7 @@ public final class Router {
     Index index = template.selector(slot).index();
     RendezvousPlanner planner = planners.get(plannerKey(index, partition));
     if (planner == null) {
-      var terms = new Feed.Terms(template.version(), index, partition, layout.partitions(), 0);
+      var terms = new Feed.Terms(template.version(), index, partition, served.partitions(), 0);
       planner = new RendezvousPlanner(terms, tuning, this::linkTo);
       planners.put(plannerKey(index, partition), planner);
     }

@@ -56,6 +56,28 @@ public final class FlushPolicy {
     rounds = atHub ? new Rounds(epochMs, patiencePercent) : null;
   }
 
+  private FlushPolicy(FlushPolicy main) {
+    epochMs = main.epochMs;
+    patiencePercent = main.patiencePercent;
+    rounds = main.rounds;
+    follow(main);
+  }
+
+  /**
+   * One with the same rounds, for another thread. It must {@link #follow} this one in each step.
+   */
+  public FlushPolicy fork() {
+    return new FlushPolicy(this);
+  }
+
+  /** Begins the step that the policy has begun from which this one was forked. */
+  public void follow(FlushPolicy main) {
+    nowMs = main.nowMs;
+    originMs = main.nowMs;
+    epoch = main.epoch;
+    epochEndMs = main.epochEndMs;
+  }
+
   /** Begins a step. */
   public void tick(long timeMs) {
     nowMs = timeMs;

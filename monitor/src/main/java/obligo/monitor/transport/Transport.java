@@ -171,6 +171,11 @@ public final class Transport {
     return connection == null ? 0 : connection.unreadMs(nowMs);
   }
 
+  /** Reads nothing more from a peer that sent a malformed message, until either end restarts. */
+  public void spoil(int peer, String fault) {
+    spoiled.putIfAbsent(peer, fault);
+  }
+
   /** Makes both ends forget their stream, as if one had restarted. */
   public void abandon(int peer, long nowMs) {
     to(peer).abandon(nowMs);
@@ -250,7 +255,7 @@ public final class Transport {
       return !spoiled.containsKey(peer)
           && connection.deliver(message -> listener.deliver(peer, message), mostMessages, nowMs);
     } catch (BadInput malformed) {
-      spoiled.put(peer, String.valueOf(malformed.getMessage()));
+      spoil(peer, String.valueOf(malformed.getMessage()));
       return false;
     }
   }

@@ -154,7 +154,7 @@ final class CheckedRun {
     mayLose = rendezvous != Choice.NEVER;
     cluster =
         new RoutedCluster(
-            new Tuning(100, 100, true, fingerprintBits, rendezvous, Choice.NEVER, 1_000, 4, 300),
+            new Tuning(100, 100, true, fingerprintBits, rendezvous, Choice.NEVER, 1_000, 4, 300, 0),
             hubs);
   }
 

@@ -172,7 +172,17 @@ final class RoutedCluster {
 
     Hub(int partition) {
       super(layout.hub(partition));
-      router = new Router(layout, partition, PLANS, tuning, policy, gaps, sessions::with, _ -> {});
+      router =
+          new Router(
+              layout,
+              partition,
+              layout.partitions(),
+              PLANS,
+              tuning,
+              policy,
+              gaps,
+              sessions::with,
+              _ -> {});
     }
 
     @Override

@@ -46,6 +46,9 @@ final class Checks {
         tuning.patiencePercent() >= 0 && tuning.patiencePercent() <= 100,
         "settings.tuning.patience_percent must be from 0 to 100");
     require(
+        tuning.routerThreads() >= 0 && tuning.routerThreads() <= Tuning.MOST_ROUTER_THREADS,
+        "settings.tuning.router_threads must be from 0 to " + Tuning.MOST_ROUTER_THREADS);
+    require(
         tuning.epochMs() > 0
             && tuning.historyEvents() > 0
             && tuning.lagEpochs() > 1

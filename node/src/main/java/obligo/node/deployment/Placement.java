@@ -30,14 +30,11 @@ import obligo.node.deployment.Deployment.Role;
 public final class Placement {
   private static final int NODES_PER_PARTITION = 50;
 
-  /** A hub takes about half a core to be the rendezvous of so many searches a second. */
-  private static final double SEARCHES_PER_PARTITION = 90_000;
+  /** A router takes about a third of a core for so many obligations a second. */
+  private static final double OBLIGATIONS_PER_ROUTER = 45_000;
 
-  /** A hub that is a busy rendezvous trades about so many packets a second with each node. */
-  private static final double PACKETS_PER_NODE = 24;
-
-  /** The share of central forwarding's messages that those packets may come to. */
-  private static final double MOST_MESSAGE_SHARE = 0.085;
+  /** More would want a larger machine than most are. */
+  private static final int MOST_ROUTER_THREADS = 4;
 
   /** As a number of partitions: no more than the number of nodes calls for. */
   public static final int USUAL_PARTITIONS = 0;
@@ -156,13 +153,12 @@ public final class Placement {
     return IDLE_EVENTS_PER_SECOND + eventsPerSecond;
   }
 
-  /**
-   * How many partitions it takes to spread the searches of groups, which pass through their hubs.
-   * Each hub costs packets, so there are never so many that messages would pass a tenth.
-   */
-  public static int partitionsForSearches(int nodes, double eventsPerSecond, double searches) {
-    double most = MOST_MESSAGE_SHARE * eventsPerSecond / (PACKETS_PER_NODE * nodes);
-    return (int) Math.min(Math.ceil(searches / SEARCHES_PER_PARTITION), most);
+  /** Gives the hubs enough threads to route so many obligations a second between them. */
+  public static Deployment withRoutersFor(double routedPerSecond, Deployment placed) {
+    double routers = routedPerSecond / placed.partitions().size() / OBLIGATIONS_PER_ROUTER;
+    int threads = routers <= 1 ? 0 : (int) Math.min(MOST_ROUTER_THREADS, Math.ceil(routers));
+    Settings settings = placed.settings();
+    return placed.withSettings(settings.withTuning(settings.tuning().withRouterThreads(threads)));
   }
 
   private static int partitionsFor(int nodesOfSite, int nodes, int sites, int least) {

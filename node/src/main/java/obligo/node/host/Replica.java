@@ -119,6 +119,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         tuning,
         Budget.forHeap(Runtime.getRuntime().maxMemory()).timedBy(System::nanoTime),
         task -> Spare.compileSoon(rulesCompiled(), task),
+        RouterThreads::runAll,
         fresh,
         obligations);
   }

@@ -83,17 +83,21 @@ class PlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2000000,0,8", "2000000,1000000,12", "2000000,2000000,16", "400000,400000,8"})
-  void searchesGetMoreHubsAsFarAsTheirPacketsAllow(double events, double searches, int hubs) {
-    int least = Placement.partitionsForSearches(400, events, searches);
-    List<String> names = IntStream.range(0, 400).mapToObj(String::valueOf).toList();
-    var homes = Placement.spread(names, _ -> events / 400, SITE_BY_SITE, least);
-
-    assertThat(
+  @CsvSource({"0,0,8,0", "1000000,0,8,3", "9000000,0,8,4", "1000000,16,16,2"})
+  void hubsGetThreadsForWhatTheyRoute(double routed, int least, int hubs, int threads) {
+    Deployment placed =
+        Placement.withRoutersFor(
+            routed,
             Placement.plan(
-                    "rules", homes, SITE_BY_SITE, least, Settings.DEFAULT, PortPlan.counting())
-                .partitions())
-        .hasSize(hubs);
+                "rules",
+                skewedHomes(),
+                SITE_BY_SITE,
+                least,
+                Settings.DEFAULT,
+                PortPlan.counting()));
+
+    assertThat(placed.partitions()).hasSize(hubs);
+    assertThat(placed.settings().tuning().routerThreads()).isEqualTo(threads);
   }
 
   private static List<Placement.Home> skewedHomes() {

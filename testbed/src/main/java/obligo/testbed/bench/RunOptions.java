@@ -71,7 +71,8 @@ final class RunOptions {
                 usual.subformulas(),
                 usual.historyEvents(),
                 usual.lagEpochs(),
-                usual.checkpointEpochs()));
+                usual.checkpointEpochs(),
+                usual.routerThreads()));
   }
 
   private int fingerprintBits() {

@@ -80,7 +80,12 @@ final class LoadRun {
         new MeteredNetwork(layout, floorplan.sites(), time, settings.datagrams(), capacity);
     this.cluster =
         new VirtualCluster(
-            new VirtualCluster.Plan(load.rules(), layout, settings.tuning(), load.seed(), parallel),
+            new VirtualCluster.Plan(
+                load.rules(),
+                layout,
+                settings.tuning().withRouterThreads(floorplan.routerThreads()),
+                load.seed(),
+                parallel),
             time,
             meter,
             load.subscriber(() -> time.nowMs() + Sites.SUBSCRIBER_MS - START_MS));

@@ -128,7 +128,8 @@ public final class SimulateCommand implements Subcommand {
             subformulas,
             usual.historyEvents(),
             usual.lagEpochs(),
-            usual.checkpointEpochs());
+            usual.checkpointEpochs(),
+            usual.routerThreads());
     var settings = Settings.DEFAULT.withTuning(tuning).withDatagrams(!noDatagrams);
     return study.run(sizes.sizing(), settings);
   }

@@ -86,7 +86,8 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         events,
         // A healthy node is some epochs behind by the time that it has answered.
         mode.isTimed() ? Math.max(lag, 16) : lag,
-        checkpoint);
+        checkpoint,
+        more.nextBoolean() ? 0 : 1 + more.nextInt(3));
   }
 
   private static Budget scarce(Dice dice) {

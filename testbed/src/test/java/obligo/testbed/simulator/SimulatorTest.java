@@ -129,7 +129,8 @@ class SimulatorTest {
             Tuning.Choice.WHEN_CHEAPER,
             1_000,
             2,
-            1);
+            1,
+            0);
     var stall = new Fault(3_500, 30_000, new Fault.Pause(layout.ownerOfGlobalRule("r1"), false));
     var trouble =
         new Trouble(
