@@ -35,7 +35,7 @@ public enum Format {
   VERDICT_LOG(Scope.STORED, 'V', 1),
 
   /** What a monitor saves for its successor. */
-  CHECKPOINT(Scope.STORED, 'C', 6),
+  CHECKPOINT(Scope.STORED, 'C', 7),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 3),

@@ -47,6 +47,11 @@ public record EpochOffset(long firstEpoch) {
     }
 
     @Override
+    public long released() {
+      return offset.internal(journal.released());
+    }
+
+    @Override
     public long next() {
       return offset.internal(journal.next());
     }

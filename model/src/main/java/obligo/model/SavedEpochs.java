@@ -11,6 +11,11 @@ public interface SavedEpochs {
   /** The oldest epoch that can still be read. */
   long first();
 
+  /** {@link #first} may rise to this at any time, since earlier epochs have been released. */
+  default long released() {
+    return first();
+  }
+
   /** The epoch after the last whole one. */
   long next();
 

@@ -278,7 +278,7 @@ public final class NodeMonitor implements Monitor {
             && checkpoints.step(
                 () -> prepareCheckpoint(owner),
                 out -> takeCheckpoint(owner, out),
-                journal::saveCheckpoint,
+                this::saveCheckpoint,
                 this::announceLowWatermark);
     report(owner);
     sessions.setOwnerLag(ownerLag());
@@ -466,6 +466,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
+    settler.limitPast(budget.ingestLimitBytes() / 4);
     settler.save(out);
     double events = context.tuning().checkpointEpochs() * settler.eventsAnEpoch();
     long lowWatermark =
@@ -477,6 +478,16 @@ public final class NodeMonitor implements Monitor {
     return settler.closed() ? lowWatermark : Math.min(lowWatermark, settler.next());
   }
 
+  private void saveCheckpoint(byte[] bytes, Runnable announce) {
+    Runnable saved = settler.whenSaved();
+    journal.saveCheckpoint(
+        bytes,
+        () -> {
+          saved.run();
+          announce.run();
+        });
+  }
+
   private void announceLowWatermark(long lowWatermark) {
     ownLowWatermark = lowWatermark;
     sessions.with(hub).tellLowWatermark(lowWatermark);
@@ -484,10 +495,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private void release() {
-    long lowWatermark = Math.min(Math.min(ownLowWatermark, sharedLowWatermark), settler.next());
-    if (lowWatermark > 0) {
-      journal.releaseBefore(lowWatermark);
-    }
+    settler.releaseBefore(Math.min(ownLowWatermark, sharedLowWatermark));
   }
 
   /** Where the sessions reach this monitor. */

@@ -123,8 +123,9 @@ public final class JournalQuery {
     SettlerCheckpoint start =
         journal
             .checkpoint()
-            .map(bytes -> SettlerCheckpoint.read(states, Format.CHECKPOINT.open(bytes)))
-            .orElseGet(() -> new SettlerCheckpoint(0, -1, new States(states, new Digests(0))));
+            .map(bytes -> SettlerCheckpoint.read(states, Format.CHECKPOINT.open(bytes)).oldest())
+            .orElseGet(
+                () -> new SettlerCheckpoint(0, -1, new States(states, new Digests(0)), null));
     long next = start.next();
     while (next <= last && hasRoom()) {
       Batch epoch = journal.read(next);

@@ -31,6 +31,7 @@ import obligo.monitor.plan.Index;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Selector;
 import obligo.monitor.plan.Template;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settles obligations against one node's journal. After any call, every obligation that is not
@@ -44,12 +45,18 @@ public final class Settler implements ObligationHandler {
   private final Retention retention;
   private final Histories histories;
   private final Backfill backfill;
+  private final long spareEpochs;
+  private final OldStates oldStates;
   private final WatchTable watches = new WatchTable();
   private final List<Watch> deferred = new ArrayList<>();
   private final Set<StateFeed> stateFeeds = new LinkedHashSet<>();
   private final IntArrayList found = new IntArrayList();
   private final DensityMeter density = new DensityMeter();
   private States states;
+
+  /** Of the indexes of states that it has been asked about, the one that looks furthest back. */
+  private @Nullable Index longestStateIndex;
+
   private Map<Integer, Gaps> told = Map.of();
   private long next;
   private long ended = -1;
@@ -74,6 +81,8 @@ public final class Settler implements ObligationHandler {
     retention = new Retention(tuning);
     histories = new Histories(journal, plans.digests(), retention, tuning.historyEvents());
     backfill = new Backfill(journal, plans.digests(), tuning.historyEvents() / 4);
+    oldStates = new OldStates(journal);
+    spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
   }
 
@@ -102,7 +111,7 @@ public final class Settler implements ObligationHandler {
 
   /** An estimate of the heap that its states take. */
   public long stateBytes() {
-    return states.bytes();
+    return states.bytes() + oldStates.bytes();
   }
 
   /** The event types that can give a state another key now. */
@@ -184,6 +193,7 @@ public final class Settler implements ObligationHandler {
   public boolean readPast(long budget) {
     long half = Math.ceilDiv(budget, 2);
     long done = histories.load(next, half);
+    done += oldStates.read(deferred, states, next, half);
     if (!backfill.isReading() && !deferred.isEmpty()) {
       done += deferred.size() / 8;
       List<Watch> needJournal = resumeDeferred();
@@ -229,9 +239,35 @@ public final class Settler implements ObligationHandler {
     }
   }
 
+  /** Leaves the past of its states to the journal, if that takes more than so much of the heap. */
+  public void limitPast(long bytes) {
+    states.forgetBefore(Math.min(journal.first(), next));
+    long horizon =
+        longestStateIndex == null ? next - spareEpochs : histories.horizon(longestStateIndex, next);
+    if (states.pastBytes() > bytes && horizon > states.firstHeld()) {
+      oldStates.takeOver(states, Math.min(horizon, next - 1));
+    }
+  }
+
   public void save(ByteWriter out) {
     states.forgetBefore(Math.min(journal.first(), next));
-    new SettlerCheckpoint(next, ended, states).write(out);
+    OldStates.Snapshot old = oldStates.takeCheckpoint(states);
+    var older =
+        old == null ? null : new SettlerCheckpoint(old.next, old.next - 1, old.states, null);
+    new SettlerCheckpoint(next, ended, states, older).write(out);
+  }
+
+  /** What to run once the checkpoint that it wrote last has been saved. */
+  public Runnable whenSaved() {
+    return oldStates.whenSaved();
+  }
+
+  /** Lets the journal drop what it no longer needs, now that nobody asks about earlier epochs. */
+  public void releaseBefore(long epoch) {
+    long kept = oldStates.release(Math.min(epoch, next));
+    if (kept > 0) {
+      journal.releaseBefore(kept);
+    }
   }
 
   /**
@@ -247,6 +283,8 @@ public final class Settler implements ObligationHandler {
     next = checkpoint.next();
     ended = checkpoint.ended();
     states = checkpoint.states();
+    SettlerCheckpoint older = checkpoint.older();
+    oldStates.load(older == null ? null : new OldStates.Snapshot(older.states(), older.next()));
     if (!states.gaps().declared().isEmpty()) {
       tellGaps();
     }
@@ -254,7 +292,7 @@ public final class Settler implements ObligationHandler {
 
   private enum Readiness {
     READY,
-    /** A history that it needs is still being read in. */
+    /** A history or an old state that it needs is still being read in. */
     LOADING,
     /** It needs epochs that only the journal has. */
     NEEDS_JOURNAL
@@ -262,9 +300,10 @@ public final class Settler implements ObligationHandler {
 
   private Readiness readiness(Watch watch) {
     IncomingObligation asked = watch.asked;
-    if (watch.cursor < journal.first()) {
-      watch.cursor = journal.first();
-      if (told.getOrDefault(node, Gaps.NONE).firstReadable() < journal.first()) {
+    long firstReadable = firstReadable();
+    if (watch.cursor < firstReadable) {
+      watch.cursor = firstReadable;
+      if (told.getOrDefault(node, Gaps.NONE).firstReadable() < firstReadable) {
         tellGaps();
       }
     }
@@ -282,9 +321,19 @@ public final class Settler implements ObligationHandler {
             && worst == Readiness.READY) {
           worst = Readiness.NEEDS_JOURNAL;
         }
+      } else if (longestStateIndex == null
+          || selector.index().lookBack() > longestStateIndex.lookBack()) {
+        longestStateIndex = selector.index();
       }
     }
-    return worst;
+    return worst == Readiness.READY && oldStates.isAwaitedBy(watch, states)
+        ? Readiness.LOADING
+        : worst;
+  }
+
+  private long firstReadable() {
+    return Math.max(
+        journal.first(), Math.max(states.gaps().firstReadable(), oldStates.firstReadable()));
   }
 
   /** Activates those that can be, and returns those that need the journal. */
@@ -319,29 +368,18 @@ public final class Settler implements ObligationHandler {
     Template template = asked.template();
     for (int slot = 0; slot < template.selectors(); slot++) {
       Selector selector = template.selector(slot);
-      if (selector.index().ofState()) {
-        readState(watch, slot, selector);
-      } else {
+      if (!selector.index().ofState()) {
         History history = histories.of(selector.index(), watch.cursor, asked.last(selector), next);
         history.watchedThrough = Math.max(history.watchedThrough, asked.last(selector));
         matches += watch.search(history, slot, watch.cursor, next - 1, found);
       }
     }
+    if (template.readsState()) {
+      watch.readStates(states);
+    }
     if (!watch.finishIfSatisfied() && asked.last() > through()) {
       watches.add(watch);
       asked.onEnd(watch);
-    }
-  }
-
-  private void readState(Watch watch, int slot, Selector selector) {
-    IncomingObligation asked = watch.asked;
-    long first = asked.first(selector);
-    long last = asked.last(selector);
-    States.Key key =
-        first > last ? null : states.find(selector.index().state(), asked, first, last);
-    if (key != null) {
-      asked.bindTo(key.high, key.low);
-      key.read(first, last, (epoch, value) -> watch.reportState(slot, epoch, value));
     }
   }
 
@@ -361,10 +399,6 @@ public final class Settler implements ObligationHandler {
    */
   private void tellGaps() {
     Gaps gaps = states.gaps();
-    told =
-        Map.of(
-            node,
-            new Gaps(
-                gaps.declared(), gaps.restates(), Math.max(gaps.firstReadable(), journal.first())));
+    told = Map.of(node, new Gaps(gaps.declared(), gaps.restates(), firstReadable()));
   }
 }

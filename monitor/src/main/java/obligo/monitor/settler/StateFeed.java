@@ -49,8 +49,7 @@ final class StateFeed implements Feed {
     if (allowance >= 0) {
       return sorted(Keys.CONTINUES, digests);
     }
-    long from =
-        Math.max(terms.from(), Math.max(horizon.getAsLong(), states.gaps().firstReadable()));
+    long from = Math.max(terms.from(), Math.max(horizon.getAsLong(), states.firstHeld()));
     digests.clear();
     states.forEach(
         terms.index().state(),

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.Literal;
@@ -119,6 +120,8 @@ public final class States {
   private final long[] words;
   private Gaps gaps = Gaps.NONE;
   private boolean unknownByDefault;
+  private LongPredicate isKept = _ -> true;
+  private long firstHeld;
   private long keyCount;
   private long changeCount;
 
@@ -218,6 +221,46 @@ public final class States {
     return BYTES_A_KEY * keyCount + BYTES_A_CHANGE * changeCount;
   }
 
+  /** The part of that which tells only of the past. */
+  long pastBytes() {
+    return bytes() - (long) (BYTES_A_KEY + BYTES_A_CHANGE) * set.size();
+  }
+
+  /** It has the values from this epoch on. Those of earlier ones may be with {@link OldStates}. */
+  long firstHeld() {
+    return firstHeld;
+  }
+
+  /** A copy that has taken the epochs up to this one, and knows no earlier values. */
+  States at(long epoch) {
+    var copy = new States(declared, digests);
+    EpochSet taken = EpochSet.of(0, epoch + 1);
+    copy.gaps =
+        new Gaps(gaps.declared().intersection(taken), gaps.restates().intersection(taken), epoch);
+    copy.unknownByDefault = copy.gaps.unknownStates().contains(epoch);
+    copy.firstHeld = epoch;
+    byState.forEach(keys -> keys.forEach(key -> copy.copy(key, epoch, epoch)));
+    return copy;
+  }
+
+  /** A copy that ignores all keys but some, which are chosen by the high word of their digests. */
+  States onlyKeys(LongPredicate chosen) {
+    var copy = new States(declared, digests);
+    copy.gaps = gaps;
+    copy.unknownByDefault = unknownByDefault;
+    copy.firstHeld = firstHeld;
+    copy.isKept = chosen;
+    for (DigestTable<Key> keys : byState) {
+      keys.forEach(
+          key -> {
+            if (chosen.test(key.high)) {
+              copy.copy(key, firstHeld, FOREVER);
+            }
+          });
+    }
+    return copy;
+  }
+
   /** After a gap, a key that is turned off differs from the default too. The set never changes. */
   IntSet typesThatAddKeys() {
     return unknownByDefault ? allTypes : fromTypes;
@@ -228,12 +271,20 @@ public final class States {
     return byState.stream().mapToInt(DigestTable::size).max().orElse(0);
   }
 
-  /** Keeps only what gives the values from this epoch on. */
+  /** Gives up the epochs before this one for good. */
   void forgetBefore(long epoch) {
-    if (epoch <= gaps.firstReadable()) {
+    if (epoch > gaps.firstReadable()) {
+      gaps = new Gaps(gaps.declared(), gaps.restates(), epoch);
+      dropBefore(epoch);
+    }
+  }
+
+  /** Keeps only what gives the values from this epoch on. */
+  void dropBefore(long epoch) {
+    if (epoch <= firstHeld) {
       return;
     }
-    gaps = new Gaps(gaps.declared(), gaps.restates(), epoch);
+    firstHeld = epoch;
     for (DigestTable<Key> keys : byState) {
       keys.forEach(
           key -> {
@@ -255,6 +306,7 @@ public final class States {
     save(gaps.declared(), out);
     save(gaps.restates(), out);
     out.writeVarint(gaps.firstReadable());
+    out.writeVarint(firstHeld);
     for (State state : declared) {
       forEach(
           state,
@@ -273,6 +325,7 @@ public final class States {
     var states = new States(declared, new Digests(in.readLong()));
     states.unknownByDefault = in.readBool();
     states.gaps = new Gaps(loadEpochs(in), loadEpochs(in), in.readAtMost(FOREVER));
+    states.firstHeld = in.readAtMost(FOREVER);
     for (State state : declared) {
       while (in.readBool()) {
         Key key = states.getOrAdd(state, in.readLong(), (int) in.readZigzag());
@@ -286,6 +339,18 @@ public final class States {
       }
     }
     return states;
+  }
+
+  /** Takes another's key, with its values in these epochs. */
+  private void copy(Key other, long from, long to) {
+    if (other.isSetIn(from, to)) {
+      Key key = getOrAdd(other.state, other.high, other.low);
+      other.read(from, to, (epoch, value) -> key.changes.add(epoch << 2 | value));
+      changeCount += key.changes.size();
+      if (key.value() != Matches.DEFAULT) {
+        set.add(key);
+      }
+    }
   }
 
   /** Takes the events that turn a state on and those that turn it off, in their order. */
@@ -303,7 +368,10 @@ public final class States {
     }
   }
 
-  private static void touch(Key key, int value, List<Key> touched) {
+  private static void touch(@Nullable Key key, int value, List<Key> touched) {
+    if (key == null) {
+      return;
+    }
     if (key.upcoming == UNTOUCHED) {
       touched.add(key);
     }
@@ -327,9 +395,11 @@ public final class States {
     return changed;
   }
 
-  private Key keyOf(State state, Event event, List<Field> fields) {
+  /** Null if it is one of those that are ignored. */
+  private @Nullable Key keyOf(State state, Event event, List<Field> fields) {
     int width = digests.put(event, fields, words, 0);
-    return getOrAdd(state, digests.high(words, width), digests.low(words, width));
+    long high = digests.high(words, width);
+    return isKept.test(high) ? getOrAdd(state, high, digests.low(words, width)) : null;
   }
 
   private @Nullable Key get(State state, long high, int low) {

@@ -1,6 +1,7 @@
 package obligo.monitor.settler;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import obligo.language.State;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.Status;
@@ -17,6 +18,9 @@ final class Watch implements Runnable {
   private static final int COUNTED_SELECTORS = Long.SIZE / COUNT_BITS;
   private static final long[] NO_ROW = {};
 
+  /** Old values, up to but not including the epoch {@code next}. */
+  private record Replayed(States states, long next) {}
+
   final IncomingObligation asked;
   private final int node;
   private long counts;
@@ -30,6 +34,9 @@ final class Watch implements Runnable {
   @Nullable Matches held;
 
   long cursor;
+
+  /** While it is deferred: its states as {@link OldStates} has replayed them, if it has. */
+  private @Nullable Replayed replayed;
 
   Watch(IncomingObligation asked, int node) {
     this.asked = asked;
@@ -93,8 +100,37 @@ final class Watch implements Runnable {
     }
   }
 
-  void reportState(int slot, long epoch, int value) {
-    add(epoch, slot, value, NO_ROW, 0);
+  void setReplayed(States states, long next) {
+    replayed = new Replayed(states, next);
+  }
+
+  boolean hasReplayed(long epoch) {
+    return replayed != null && epoch < replayed.next;
+  }
+
+  /** Reports all that its states have been so far. */
+  void readStates(States present) {
+    Template template = asked.template();
+    for (int slot = 0; slot < template.selectors(); slot++) {
+      Selector selector = template.selector(slot);
+      if (selector.index().ofState()) {
+        long first = asked.first(selector);
+        long last = asked.last(selector);
+        if (replayed != null
+            && first < present.firstHeld()
+            && hasReplayed(Math.min(last, present.firstHeld()))) {
+          // Both know the value in the epoch of the seam, so a change just after it is not lost.
+          long seam = Math.min(last, replayed.next - 1);
+          readState(replayed.states, slot, first, seam, first);
+          if (seam < last) {
+            readState(present, slot, seam, last, seam + 1);
+          }
+        } else {
+          readState(present, slot, first, last, first);
+        }
+      }
+    }
+    replayed = null;
   }
 
   /** Returns whether it wants no more. */
@@ -104,6 +140,26 @@ final class Watch implements Runnable {
       asked.setStatus(Status.FINISHED);
     }
     return satisfied;
+  }
+
+  private void readState(States states, int slot, long first, long last, long reportFrom) {
+    State state = asked.template().selector(slot).index().state();
+    States.Key key = first > last ? null : states.find(state, asked, first, last);
+    if (key != null) {
+      asked.bindTo(key.high, key.low);
+      key.read(
+          first,
+          last,
+          (epoch, value) -> {
+            if (epoch >= reportFrom) {
+              reportState(slot, epoch, value);
+            }
+          });
+    }
+  }
+
+  private void reportState(int slot, long epoch, int value) {
+    add(epoch, slot, value, NO_ROW, 0);
   }
 
   private void report(History history, int entry, int slot) {

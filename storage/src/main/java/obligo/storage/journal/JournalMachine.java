@@ -94,6 +94,10 @@ final class JournalMachine implements Machine {
     return first;
   }
 
+  synchronized long released() {
+    return Math.max(first, released);
+  }
+
   synchronized Optional<byte[]> checkpoint() {
     return Optional.ofNullable(checkpoint).map(Checkpoint::bytes);
   }

@@ -40,13 +40,16 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   private static final int CHECKPOINT_PART_BYTES = Pieces.PIECE_BYTES - 64;
   private static final int MAX_WAITING_CHECKPOINTS = 2;
 
+  /** What a monitor has released. If its term ends before a command has said so, it is void. */
+  private record Release(long term, long epoch) {}
+
   private final Settings settings;
   private final Replica replica;
   private final BatchBytes codec;
   private final long firstEpoch;
   private final Supplier<Quota> quotas;
   private final AtomicLong waitingEvents = new AtomicLong();
-  private final AtomicLong released = new AtomicLong();
+  private volatile Release release = new Release(-1, 0);
   private volatile JournalMachine machine;
   private volatile Runnable whenMore = () -> {};
   private @Nullable JournalWriter writer;
@@ -109,10 +112,16 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       writer = new JournalWriter(tenure, machine, codec, quotas.get());
     }
     try {
-      return writer.append(batches, released.get(), replica.keeper().isRoomy());
+      return writer.append(batches, releasedIn(tenure), replica.keeper().isRoomy());
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** Every command repeats it, so that it outlasts the commands that are purged. */
+  private long releasedIn(Tenure tenure) {
+    Release latest = release;
+    return Math.max(machine.released(), latest.term == tenure.term() ? latest.epoch : 0);
   }
 
   private Outcome notLeading() {
@@ -161,6 +170,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     @Override
     public long first() {
       return saved.first();
+    }
+
+    @Override
+    public long released() {
+      return Math.max(saved.released(), tenure.map(ReplicatedJournal.this::releasedIn).orElse(0L));
     }
 
     @Override
@@ -213,7 +227,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
         lastCheckpoint =
             submitAfter(
                 lastCheckpoint,
-                () -> JournalCommand.checkpointPart(released.get(), checkpoint, offset, length));
+                () -> JournalCommand.checkpointPart(released(), checkpoint, offset, length));
       }
       var _ =
           lastCheckpoint
@@ -226,10 +240,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       if (tenure.filter(held -> !held.isOver()).isEmpty()) {
         return;
       }
-      boolean further = released.getAndAccumulate(epoch, Math::max) < epoch;
+      boolean further = released() < epoch;
+      release = new Release(tenure.orElseThrow().term(), Math.max(epoch, released()));
       // With a full disk no batch will come to carry the release, and only that can make room.
       if (further && !replica.keeper().isRoomy() && lastRelease.isDone()) {
-        lastRelease = submitAfter(lastRelease, () -> JournalCommand.release(released.get()));
+        lastRelease = submitAfter(lastRelease, () -> JournalCommand.release(released()));
       }
     }
 

@@ -1,0 +1,198 @@
+package obligo.monitor.settler;
+
+import static obligo.model.Epochs.FOREVER;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import obligo.model.Batch;
+import obligo.model.SavedEpochs;
+import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.plan.Selector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The past of a node's states, once it has outgrown memory. That happens when the low watermark
+ * stands still, as it does while any ledger is silent. What is kept is a <b>snapshot</b> of the
+ * values at the low watermark. For obligations about later epochs the journal is replayed from
+ * there, with only the keys that they may have.
+ */
+final class OldStates {
+  /** The states after all epochs before {@code next}. */
+  static final class Snapshot {
+    final States states;
+    long next;
+    private long bytesWhenPruned;
+
+    Snapshot(States states, long next) {
+      this.states = states;
+      this.next = next;
+    }
+
+    /**
+     * Takes the next epoch, of which only those from {@code wanted} on matter. Returns its work.
+     */
+    private long follow(SavedEpochs journal, long wanted) {
+      Batch epoch = journal.read(next);
+      states.follow(epoch);
+      next = epoch.through() + 1;
+      if (states.bytes() > bytesWhenPruned + bytesWhenPruned / 4) {
+        states.forgetBefore(Math.min(wanted, next - 1));
+        bytesWhenPruned = states.bytes();
+      }
+      return 1L + epoch.events().size();
+    }
+  }
+
+  /** One pass through the journal, for watches that ask about these epochs between them. */
+  private record Replay(Snapshot position, List<Watch> watches, long first, long last) {}
+
+  private final SavedEpochs journal;
+  private @Nullable Snapshot snapshot;
+  private @Nullable Replay replay;
+  private long lowWatermark;
+
+  /** No checkpoint that a successor could start from needs the journal before this epoch. */
+  private long savedNeedsFrom = FOREVER;
+
+  private long checkpointsTaken;
+  private long takenNeedsFrom;
+
+  OldStates(SavedEpochs journal) {
+    this.journal = journal;
+  }
+
+  long bytes() {
+    return snapshot == null ? 0 : snapshot.states.bytes();
+  }
+
+  void load(@Nullable Snapshot saved) {
+    snapshot = saved;
+    savedNeedsFrom = needsFrom();
+  }
+
+  /** Makes the present states forget their changes before this epoch. */
+  void takeOver(States present, long epoch) {
+    if (snapshot == null) {
+      long released = Math.max(journal.released(), present.gaps().firstReadable());
+      present.forgetBefore(Math.min(released, epoch));
+      snapshot = released < epoch ? new Snapshot(present.at(released), released + 1) : null;
+    }
+    present.dropBefore(epoch);
+  }
+
+  /** Returns what a checkpoint must hold. */
+  @Nullable Snapshot takeCheckpoint(States present) {
+    if (snapshot != null && lowWatermark >= present.firstHeld()) {
+      present.forgetBefore(present.firstHeld());
+      snapshot = null;
+    } else if (snapshot != null) {
+      present.forgetBefore(snapshot.states.gaps().firstReadable());
+    }
+    checkpointsTaken++;
+    takenNeedsFrom = needsFrom();
+    savedNeedsFrom = Math.min(savedNeedsFrom, takenNeedsFrom);
+    return snapshot;
+  }
+
+  /** What to run once the checkpoint that was taken last has been saved. */
+  Runnable whenSaved() {
+    long number = checkpointsTaken;
+    long needsFrom = takenNeedsFrom;
+    return () -> savedNeedsFrom = number == checkpointsTaken ? needsFrom : savedNeedsFrom;
+  }
+
+  /** Notes that nobody will ask about earlier epochs, and returns the first that must be kept. */
+  long release(long epoch) {
+    lowWatermark = Math.max(lowWatermark, epoch);
+    return Math.min(
+        Math.min(epoch, savedNeedsFrom), replay == null ? FOREVER : replay.position.next);
+  }
+
+  /** The first epoch whose values it can still tell. */
+  long firstReadable() {
+    return snapshot == null ? 0 : snapshot.states.gaps().firstReadable();
+  }
+
+  /** Whether a watch must wait for a replay. */
+  boolean isAwaitedBy(Watch watch, States present) {
+    IncomingObligation asked = watch.asked;
+    for (int slot = 0; snapshot != null && slot < asked.template().selectors(); slot++) {
+      Selector selector = asked.template().selector(slot);
+      if (selector.index().ofState()
+          && asked.first(selector) < present.firstHeld()
+          && !watch.hasReplayed(Math.min(asked.last(selector), present.firstHeld()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Replays some of the journal for the watches that wait for it, or else moves the snapshot on.
+   * Returns its work, or 0.
+   *
+   * @param next the epoch after the last one that the present states have taken
+   */
+  long read(List<Watch> deferred, States present, long next, long budget) {
+    if (snapshot != null && replay == null) {
+      replay = begin(snapshot, deferred, present);
+    }
+    long work = 0;
+    if (replay instanceof Replay(Snapshot position, List<Watch> watches, long first, long last)) {
+      while (work < budget && position.next <= Math.min(last, next - 1)) {
+        work += position.follow(journal, first);
+      }
+      if (position.next > Math.min(last, next - 1)) {
+        watches.forEach(each -> each.setReplayed(position.states, Math.min(position.next, next)));
+        replay = null;
+        work += watches.size();
+      }
+    }
+    while (work < budget
+        && snapshot != null
+        && snapshot.next <= Math.min(lowWatermark, present.firstHeld())) {
+      work += snapshot.follow(journal, lowWatermark);
+    }
+    return work;
+  }
+
+  /** The first epoch that the snapshot needs from the journal. */
+  private long needsFrom() {
+    return snapshot == null ? FOREVER : snapshot.next;
+  }
+
+  private @Nullable Replay begin(Snapshot from, List<Watch> deferred, States present) {
+    List<Watch> watches =
+        deferred.stream()
+            .filter(each -> !each.asked.isOver() && isAwaitedBy(each, present))
+            .toList();
+    if (watches.isEmpty()) {
+      return null;
+    }
+    Int2ObjectMap<LongSet> byLength = new Int2ObjectArrayMap<>();
+    long first = FOREVER;
+    long last = 0;
+    for (Watch each : watches) {
+      int dropped = Math.max(0, Long.SIZE - each.asked.keyBits());
+      byLength
+          .computeIfAbsent(dropped, _ -> new LongOpenHashSet())
+          .add(each.asked.keyHigh() >>> dropped);
+      first = Math.min(first, each.asked.from());
+      last = Math.max(last, each.asked.last());
+    }
+    States some = from.states.onlyKeys(high -> fitsAny(byLength, high));
+    return new Replay(new Snapshot(some, from.next), watches, first, last);
+  }
+
+  private static boolean fitsAny(Int2ObjectMap<LongSet> byBitsDropped, long high) {
+    for (var each : byBitsDropped.int2ObjectEntrySet()) {
+      if (each.getValue().contains(high >>> each.getIntKey())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
