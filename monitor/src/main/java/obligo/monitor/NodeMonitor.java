@@ -106,7 +106,7 @@ public final class NodeMonitor implements Monitor {
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
     plans = new Plans(context.rulebook(), context.planCache(), context.spare());
     producer = Reports.open(context);
-    settler = new Settler(self, journal, plans, tuning, this::judge);
+    settler = new Settler(self, journal, plans, tuning, budget.ingestLimitBytes(), this::judge);
     settled = new SettledEpochs(journal, budget.heapBytes() / 16);
     local = new LocalSource(settler, gaps);
     sessions =

@@ -44,13 +44,19 @@ final class Backfill {
       return first <= epoch && (epoch < next || (epoch == next && !isFull()));
     }
 
-    void append(Batch epoch) {
-      var events = new EventsByType(epoch, digests);
+    /** About what an epoch would add to the heap. */
+    long bytesFor(EventsByType events) {
+      return histories.keySet().stream()
+          .mapToLong(index -> History.bytesFor(index, events.places(index.type()).size()))
+          .sum();
+    }
+
+    void append(EventsByType events) {
       for (History history : histories.values()) {
         history.append(events);
         entries += events.places(history.index().type()).size();
       }
-      next = epoch.through() + 1;
+      next = events.batch().through() + 1;
     }
   }
 
@@ -64,6 +70,7 @@ final class Backfill {
   private final SavedEpochs journal;
   private final Digests digests;
   private final int mostKeptEntries;
+  private final long mostBytes;
   private final IntArrayList found = new IntArrayList();
 
   /** The one that was used last comes last. While some watches are served, that is theirs. */
@@ -71,9 +78,15 @@ final class Backfill {
 
   private final List<Watch> served = new ArrayList<>();
   private long sweptTo;
+
+  /** How many indexes a chunk may have. It falls when one epoch proves too large for them. */
+  private int mostIndexes = Integer.MAX_VALUE;
+
   private long last = -1;
 
-  Backfill(SavedEpochs journal, Digests digests, int mostKeptEntries) {
+  /** {@code mostBytes} bounds one epoch in a chunk, and the matches of one obligation. */
+  Backfill(SavedEpochs journal, Digests digests, int mostKeptEntries, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.journal = journal;
     this.digests = digests;
     this.mostKeptEntries = mostKeptEntries;
@@ -91,17 +104,15 @@ final class Backfill {
     long position = waiting.getLast().cursor >= sweptTo ? sweptTo : 0;
     Set<Index> indexes = new LinkedHashSet<>();
     for (Watch watch : waiting) {
-      if (watch.cursor >= position && (served.isEmpty() || watch.cursor <= last + BRIDGED_EPOCHS)) {
+      if (watch.cursor >= position
+          && (served.isEmpty()
+              || (watch.cursor <= last + BRIDGED_EPOCHS && hasRoomFor(watch, indexes)))) {
         last =
             Math.max(served.isEmpty() ? watch.cursor : last, Math.min(limit, watch.asked.last()));
         served.add(watch);
-        Template template = watch.asked.template();
-        for (int slot = 0; slot < template.selectors(); slot++) {
-          indexes.add(template.selector(slot).index());
-        }
+        addIndexes(watch, indexes);
       }
     }
-    indexes.removeIf(Index::ofState);
     chunks.add(takeChunk(served.getFirst().cursor, indexes));
     chunks.getLast().usedAt = limit;
   }
@@ -116,8 +127,12 @@ final class Backfill {
         return work;
       }
       Batch epoch = journal.read(chunk.next);
-      chunk.append(epoch);
+      var events = new EventsByType(epoch, digests);
       work += 1 + epoch.events().size();
+      if (chunk.bytesFor(events) > mostBytes && narrow(chunk)) {
+        return work;
+      }
+      chunk.append(events);
     }
     for (Watch watch : served) {
       work += watch.cursor < chunk.next ? search(chunk, watch) : 0;
@@ -135,6 +150,39 @@ final class Backfill {
   void trim(long next) {
     while (!isReading() && !chunks.isEmpty() && chunks.getFirst().usedAt < next - KEPT_EPOCHS) {
       chunks.removeFirst();
+      mostIndexes = chunks.isEmpty() ? Integer.MAX_VALUE : mostIndexes;
+    }
+  }
+
+  /** Gives up a chunk, so that the next has fewer indexes. False if it cannot have fewer. */
+  private boolean narrow(Chunk chunk) {
+    Set<Index> needed = new LinkedHashSet<>();
+    addIndexes(served.getFirst(), needed);
+    if (chunk.histories.size() <= needed.size()) {
+      return false;
+    }
+    mostIndexes = chunk.histories.size() / 2;
+    chunks.clear();
+    served.clear();
+    return true;
+  }
+
+  private boolean hasRoomFor(Watch watch, Set<Index> indexes) {
+    if (indexes.size() + watch.asked.template().selectors() <= mostIndexes) {
+      return true;
+    }
+    Set<Index> own = new LinkedHashSet<>();
+    addIndexes(watch, own);
+    return indexes.containsAll(own);
+  }
+
+  private static void addIndexes(Watch watch, Set<Index> indexes) {
+    Template template = watch.asked.template();
+    for (int slot = 0; slot < template.selectors(); slot++) {
+      Index index = template.selector(slot).index();
+      if (!index.ofState()) {
+        indexes.add(index);
+      }
     }
   }
 
@@ -148,7 +196,9 @@ final class Backfill {
         if (kept.histories.keySet().containsAll(indexes)) {
           return kept;
         }
-        indexes.addAll(kept.histories.keySet());
+        if (indexes.size() + kept.histories.size() <= mostIndexes) {
+          indexes.addAll(kept.histories.keySet());
+        }
       }
     }
     return new Chunk(first, indexes);
@@ -163,6 +213,7 @@ final class Backfill {
           history == null ? 0 : watch.search(history, slot, watch.cursor, chunk.next - 1, found);
     }
     watch.cursor = chunk.next;
+    watch.limitHeld(mostBytes);
     return work;
   }
 }

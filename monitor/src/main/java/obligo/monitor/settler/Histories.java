@@ -2,6 +2,8 @@ package obligo.monitor.settler;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import obligo.model.SavedEpochs;
 import obligo.monitor.obligation.IncomingObligation;
@@ -23,6 +25,7 @@ final class Histories {
   private final Digests digests;
   private final Retention retention;
   private final int mostEntries;
+  private final long mostBytes;
   private final List<History> active = new ArrayList<>();
   private @Nullable History[] byIndex = new History[0];
 
@@ -30,8 +33,11 @@ final class Histories {
    * Makes none yet.
    *
    * @param mostEntries for each index; what does not fit is read from the journal when asked for
+   * @param mostBytes the same for all of them together
    */
-  Histories(SavedEpochs journal, Digests digests, Retention retention, int mostEntries) {
+  Histories(
+      SavedEpochs journal, Digests digests, Retention retention, int mostEntries, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.journal = journal;
     this.digests = digests;
     this.retention = retention;
@@ -98,12 +104,32 @@ final class Histories {
       work += 1 + events.batch().events().size();
       for (History each : active) {
         if (each.next() == epoch) {
+          long bytesBefore = each.bytes();
           each.append(events);
           each.forgetBefore(each.firstWithin(mostEntries));
+          makeRoomIfGrown(each, bytesBefore);
         }
       }
     }
     return work;
+  }
+
+  /**
+   * Keeps them all within their room, at the cost of the largest. One epoch can go into very many
+   * indexes, so this must follow each that has taken it.
+   */
+  void makeRoomIfGrown(History history, long bytesBefore) {
+    long excess = history.bytes() > bytesBefore ? bytes() - mostBytes : 0;
+    while (excess > 0) {
+      History largest = Collections.max(active, Comparator.comparingLong(History::bytes));
+      long before = largest.bytes();
+      largest.halve();
+      excess = largest.bytes() < before ? excess - (before - largest.bytes()) : 0;
+    }
+  }
+
+  private long bytes() {
+    return active.stream().mapToLong(History::bytes).sum();
   }
 
   /** Forgets what has become too old now that the settler is at {@code next}. */

@@ -70,6 +70,21 @@ final class History {
     return end - oldest;
   }
 
+  /** The least that so many entries take. */
+  static long bytesFor(Index index, long entries) {
+    return entries * (Long.BYTES * (HEAD + index.rowWidth()) + Integer.BYTES);
+  }
+
+  long bytes() {
+    return (long) Long.BYTES * words.length + (long) Integer.BYTES * buckets.length;
+  }
+
+  /** Forgets at least the older half of its entries, and gives up their room. */
+  void halve() {
+    forgetBefore(firstWithin(size() / 2));
+    resize(Math.max(LEAST_CAPACITY, HashCommon.nextPowerOfTwo(size())));
+  }
+
   /** Takes the next epoch. Its entries are those from the former {@link #end} on. */
   void append(EventsByType epoch) {
     int count = epoch.places(index.type()).size();

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * those epochs a proof.
  */
 public final class Settler implements ObligationHandler {
+  private static final long LEAST_BACKFILL_BYTES = 1 << 20;
+
   private final int node;
   private final SavedEpochs journal;
   private final Consumer<IncomingObligation> subformulas;
@@ -67,6 +69,7 @@ public final class Settler implements ObligationHandler {
   /**
    * Starts before the first epoch.
    *
+   * @param roomBytes what its histories may take of the heap
    * @param subformulas takes the obligations that are formulas, and answers them itself
    */
   public Settler(
@@ -74,13 +77,20 @@ public final class Settler implements ObligationHandler {
       SavedEpochs journal,
       Plans plans,
       Tuning tuning,
+      long roomBytes,
       Consumer<IncomingObligation> subformulas) {
     this.node = node;
     this.journal = journal;
     this.subformulas = subformulas;
     retention = new Retention(tuning);
-    histories = new Histories(journal, plans.digests(), retention, tuning.historyEvents());
-    backfill = new Backfill(journal, plans.digests(), tuning.historyEvents() / 4);
+    histories =
+        new Histories(journal, plans.digests(), retention, tuning.historyEvents(), roomBytes);
+    backfill =
+        new Backfill(
+            journal,
+            plans.digests(),
+            tuning.historyEvents() / 4,
+            Math.max(LEAST_BACKFILL_BYTES, roomBytes / 3));
     oldStates = new OldStates(journal);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
@@ -138,8 +148,10 @@ public final class Settler implements ObligationHandler {
     for (History history : histories.active()) {
       if (history.next() == next) {
         int firstNew = history.end();
+        long bytesBefore = history.bytes();
         history.append(events);
         matches += history.watchedThrough < epoch.epoch() ? 0 : watches.offer(history, firstNew);
+        histories.makeRoomIfGrown(history, bytesBefore);
       }
     }
     next = epoch.through() + 1;
@@ -342,7 +354,7 @@ public final class Settler implements ObligationHandler {
     List<Watch> needJournal = new ArrayList<>();
     deferred.clear();
     for (Watch watch : waiting) {
-      if (!watch.asked.isOver()) {
+      if (!watch.asked.isOver() && !watch.isTooLarge) {
         Readiness readiness = readiness(watch);
         if (readiness == Readiness.READY) {
           activate(watch);

@@ -35,6 +35,9 @@ final class Watch implements Runnable {
 
   long cursor;
 
+  /** Its matches do not fit in memory, so it stays deferred for as long as it is asked. */
+  boolean isTooLarge;
+
   /** While it is deferred: its states as {@link OldStates} has replayed them, if it has. */
   private @Nullable Replayed replayed;
 
@@ -97,6 +100,13 @@ final class Watch implements Runnable {
         asked.bindTo(key.high, key.low);
         reportState(slot, Math.max(epoch, asked.first(selector)), key.value());
       }
+    }
+  }
+
+  void limitHeld(long bytes) {
+    if (held != null && (long) Long.BYTES * held.rowAt(held.size()) > bytes) {
+      held = null;
+      isTooLarge = true;
     }
   }
 

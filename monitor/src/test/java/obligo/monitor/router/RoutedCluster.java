@@ -135,7 +135,7 @@ final class RoutedCluster {
     Node(int self) {
       super(self);
       journal = journals.get(self);
-      settler = new Settler(self, journal, PLANS, tuning, _ -> {});
+      settler = new Settler(self, journal, PLANS, tuning, Long.MAX_VALUE, _ -> {});
     }
 
     @Override

@@ -60,7 +60,8 @@ class BackfillTest {
   }
 
   private final Journal journal = new Journal();
-  private final Settler settler = new Settler(0, journal, PLANS, Tuning.DEFAULT, _ -> {});
+  private final Settler settler =
+      new Settler(0, journal, PLANS, Tuning.DEFAULT, Long.MAX_VALUE, _ -> {});
 
   @Test
   void ownersThatCatchUpMakeItReadEachEpochOnceThoughTheirWindowsOverlap() {

@@ -191,7 +191,8 @@ class InstanceExplainerTest {
       }
       long first = mayPurge ? random.nextLong(whole.next() / 2 + 1) : 0;
       Settler settler =
-          new Settler(0, whole, new Plans(Rulebook.of(rules)), Tuning.DEFAULT, _ -> {});
+          new Settler(
+              0, whole, new Plans(Rulebook.of(rules)), Tuning.DEFAULT, Long.MAX_VALUE, _ -> {});
       for (long at = random.nextLong(first, whole.next() + 1); settler.next() < at; ) {
         settler.take(whole.read(settler.next()));
       }
