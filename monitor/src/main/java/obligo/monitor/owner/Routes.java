@@ -28,6 +28,13 @@ public final class Routes {
   public static final double DIRECT_FROM = 6;
 
   private static final double RELAYED_BELOW = 3.5;
+
+  /**
+   * So many at once go straight to their node, whatever its rate has been. After a restart all that
+   * is open is asked again, and a hub has no room for that of all its nodes.
+   */
+  private static final int BURST = 4_096;
+
   private static final int MEASURED_EPOCHS = 4;
   private static final double SMOOTHING = 0.25;
 
@@ -85,7 +92,7 @@ public final class Routes {
       return local;
     }
     asked[node]++;
-    if (nodes.size() == 1 && (direct[node] || !relay)) {
+    if (nodes.size() == 1 && (direct[node] || asked[node] > BURST || !relay)) {
       return sessions.with(node).asker();
     }
     // Hubs see the same rates, so what this node's own hub serves, the key's hub likely does too.

@@ -121,6 +121,32 @@ class AbsenceTest {
     assertThat(cluster.journal(1).first()).isGreaterThan(returned);
   }
 
+  @Test
+  void whatIsAskedAgainAfterARestartDoesNotFillAHub() {
+    VirtualCluster cluster =
+        start(
+            "rule lasting on r: req at owner expect eventually[0,864000] undo(k == r.id) at away",
+            Budget.DEFAULT);
+    int open = 60_000;
+    for (; epoch < 120; epoch++) {
+      List<Event> events = new ArrayList<>();
+      for (int i = 0; epoch < open / 1_000 && i < 1_000; i++) {
+        events.add(new Event(0, new long[] {epoch * 1_000 + i, 0}, Event.NO_TEXTS));
+      }
+      cluster.save(0, Batch.sealed(epoch, events));
+      cluster.save(AWAY, Batch.sealed(epoch, List.of()));
+      cluster.runFor(Ledger.EPOCH_MS);
+    }
+
+    cluster.leader(AWAY).orElseThrow().stop();
+    cluster.lead(new Address(AWAY, 1), 2);
+    cluster.runFor(5_000);
+
+    long[] bytes = weigh(cluster);
+    assertThat(bytes[AWAY]).isGreaterThan(100L * open);
+    assertThat(bytes[NODES.size()]).isLessThan(100L * open);
+  }
+
   private VirtualCluster start(String rules, Budget budget) {
     var topology = new Topology(NODES, Map.of("settlers", NODES.subList(1, NODES.size())));
     var layout = new Layout(List.of(0, 0, 1, 1, 1), 2);
