@@ -29,3 +29,44 @@ A monitor that was ahead of the restored log took its replies for stale ones, an
 the log has to notice: each segment says whether all before it was acknowledged, which costs no byte. Ending the lease is not enough, since peers ignore a monitor whose fencing token is not above the last that
 they saw, so the log also skips to the monitor's token. With the log put back by 10 s under three running nodes, every verdict had come again 8 s later, once.
 A hub's own token still goes back, so restoring only some partitions needs a restart of everything.
+
+## A costly rule on a crowded machine
+
+The fault check's `dense-windows` and `hot-key` had made a neighbouring rule late at a load of 97 on 32 cores. The system was partly at fault: a turn of costly
+work was measured in counted units, so on a starved processor it lasted many times as long, and costly work kept its share of a processor that
+other threads needed. Turns now end by a stopwatch, and time beyond the price is paid back five times over. With that, both scenarios held at the first try,
+with seed 2, on four cores of a machine at load 40 to 44. The worst delays of the neighbour were 344 and 380 ms. The load of 97 was not repeated.
+
+One case is open. In the simulator's hot key at a group, on a tenth of a core, a canary takes up to 543 ms in half of the seeds tried. The hub opens a rendezvous for the hot index and
+spends 35 to 60 ms on single messages, where a relayed verdict has only 100 ms to spare. Our first guess, the time that the log takes to store failures, was wrong: without it the delays were the same.
+
+## A flood of failures
+
+One event that breaks a million instances made its partition 7 to 22 s late, since the log stores each failure with its evidence, in order. An owner now has a window of failures in flight,
+and a rule that fails while it fills counts as costly. An eighth of the partition's window for each node was too little: a removed rule's instances took over 5 s to end. It is a quarter.
+
+## What grows during an absence
+
+We weighed every monitor, object by object, through 3,200 epochs with a ledger, a process or a hub away, under twelve kinds of rule, with and without rendezvous.
+Watches and routers stayed level. An owner grew by about 30 bytes an instance, and a hub by 80 to 170 bytes for each open epoch of `on epoch`, and both stop at a limit. A node without its hub grew by 25 bytes an epoch.
+But every node's **states** grew by 100 bytes for each key that came and went, because the low watermark stands still.
+
+| option | why not |
+| --- | --- |
+| refuse the events that add keys | needed for keys that are on, but for the past it lets a silent ledger get others refused: after 40 minutes, at 1,000 keys a second |
+| pack the keys that are off | about ten times smaller, and still without bound |
+| stop settling until the ledger is back | every rule of that node would wait, and a long deadline could make that last for ever |
+| **a snapshot at the low watermark, and replay for the keys that are asked about** | chosen. It costs a pass through the journal for each batch of deferred obligations |
+
+The simulator's `starved` mode made 4,151 such replays in 600 runs with faults, and every verdict was right.
+
+## Two more ways to fill a settler
+
+Histories were bounded for each index and not together, so they now share a room. And one instance that looked back on 60 million events of one key killed a process of 2,300 MiB,
+because an obligation's past is gathered whole before it is sent. The real mend is to send the instance's tests to the settler when the matches are too many, so that only counts come back.
+That is not built. Such an obligation now stays deferred, which keeps the process alive and costs that instance its verdict until the heap is larger.
+
+## A failover with three million open instances
+
+When a settler restarted, its asker chose each route anew, by a rate that had long been low. So all three million obligations went through the hub, which grew to 2.3 GiB, and
+no verdict came for the remaining 200 s of the run. A burst now goes straight to its node. The hub stayed under 300 MiB, and rules were back on time 20 to 50 s after a failover.
