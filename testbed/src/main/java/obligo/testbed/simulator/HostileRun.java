@@ -151,6 +151,12 @@ final class HostileRun {
       cluster.runFor(START_MS + Sites.SAVE_MS);
       attack();
       finish();
+      require(
+          refused
+              || (attack.harm != Harm.FULLNESS && attack.harm != Harm.EXCESS)
+              || !violations.isEmpty(),
+          Invariant.HEAPS_ARE_BOUNDED,
+          "it was never refused");
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();
       violations.put(
@@ -185,12 +191,6 @@ final class HostileRun {
         removed || attack.harm != Harm.COSTLY || !violations.isEmpty(),
         Invariant.COSTLY_RULES_ARE_NAMED,
         "it was never named");
-    require(
-        refused
-            || (attack.harm != Harm.FULLNESS && attack.harm != Harm.EXCESS)
-            || !violations.isEmpty(),
-        Invariant.HEAPS_ARE_BOUNDED,
-        "it was never refused");
   }
 
   private void finish() {
