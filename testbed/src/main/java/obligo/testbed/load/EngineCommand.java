@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench-engine",
     description = {
-      "Time the monitors and registers of a whole cluster on one thread, with no I/O.",
+      "Time the monitors and state machines of a whole cluster on one thread, with no I/O.",
       "Making events and checking verdicts are outside the timing."
     },
     footer = {

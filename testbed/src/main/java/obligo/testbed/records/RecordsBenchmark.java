@@ -44,7 +44,7 @@ public final class RecordsBenchmark implements VerdictLogServer.Listener {
     public String toString() {
       double per = payments;
       return ("a payment: %.2f verdicts, %.3f bytes; owner %.0f ns to declare, %.0f to decide,"
-              + " %.0f to encode; register %.0f ns")
+              + " %.0f to encode; state machine %.0f ns")
           .formatted(
               verdicts / per,
               bytes / per,

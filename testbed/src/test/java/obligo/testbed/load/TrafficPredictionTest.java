@@ -106,7 +106,7 @@ class TrafficPredictionTest {
     Tuning.Choice usual = Tuning.DEFAULT.rendezvous();
 
     assertThat(predict(folder, usual, Tuning.Choice.ALWAYS).messages())
-        .isCloseTo(predict(folder, usual, Tuning.Choice.NEVER).messages(), withinPercentage(10));
+        .isCloseTo(predict(folder, usual, Tuning.Choice.NEVER).messages(), withinPercentage(3));
   }
 
   @Test
