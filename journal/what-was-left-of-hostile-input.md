@@ -37,8 +37,9 @@ work was measured in counted units, so on a starved processor it lasted many tim
 other threads needed. Turns now end by a stopwatch, and time beyond the price is paid back five times over. With that, both scenarios held at the first try,
 with seed 2, on four cores of a machine at load 40 to 44. The worst delays of the neighbour were 344 and 380 ms. The load of 97 was not repeated.
 
-One case is open. In the simulator's hot key at a group, on a tenth of a core, a canary takes up to 543 ms in half of the seeds tried. The hub opens a rendezvous for the hot index and
-spends 35 to 60 ms on single messages, where a relayed verdict has only 100 ms to spare. Our first guess, the time that the log takes to store failures, was wrong: without it the delays were the same.
+In the simulator's hot key at a group, on a tenth of a core, a canary took up to 543 ms for a while. The hub had opened a rendezvous for the hot index, and
+spent 35 to 60 ms on single messages, where a relayed verdict has only 100 ms to spare. Our first guess, the time that the log takes to store failures, was wrong: without it the delays were the same.
+After later changes to the hubs, the same 56 seeds all held. We did not find out which change did it.
 
 ## A flood of failures
 
