@@ -150,7 +150,8 @@ class TrafficPredictionTest {
             subformulas,
             usual.historyEvents(),
             usual.lagEpochs(),
-            usual.checkpointEpochs());
+            usual.checkpointEpochs(),
+            usual.routerThreads());
     return TrafficPrediction.of(
         folder, Floorplan.of(folder), Settings.DEFAULT.withTuning(tuning), _ -> {});
   }

@@ -115,7 +115,8 @@ class SettlerHeapTest {
             usual.subformulas(),
             100_000,
             usual.lagEpochs(),
-            usual.checkpointEpochs());
+            usual.checkpointEpochs(),
+            usual.routerThreads());
     var plan =
         new VirtualCluster.Plan(
             Rules.compile(events + rules, topology),
