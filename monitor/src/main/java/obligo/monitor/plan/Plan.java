@@ -1,5 +1,9 @@
 package obligo.monitor.plan;
 
+import java.util.Objects;
+
+import java.util.Arrays;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -26,7 +30,12 @@ import obligo.monitor.logic.Operands;
 /** One version of the rules, compiled. Any thread may use it. */
 public final class Plan {
   /** A value of two words: a uuid, or the digest of a text. */
-  public record WideValue(long high, long low) {}
+  public record WideValue(long high, long low) {
+// A record's own are slow until the optimising compiler gets to them.
+@Override public boolean equals(Object other) { return other instanceof WideValue that && high == that.high && low == that.low; }
+
+@Override public int hashCode() { return Long.hashCode(31 * high + low); }
+}
 
   private record Variant(RulePlan rule, int travelling) {}
 
@@ -35,7 +44,10 @@ public final class Plan {
   private final List<RulePlan> rules;
   private final Query[] queries;
   private final List<Index> indexes;
-  private final Map<Index, Integer> indexNumbers = new HashMap<>();
+  
+/** By the id of an index, its place in {@link #indexes}, or -1. */
+private final int[] indexNumbers;
+
   private final int joins;
   private final List<Operands> operands;
   private final Map<Operands, Integer> operandIds;
@@ -65,7 +77,9 @@ public final class Plan {
     this.operandIds = operandIds;
     this.requests = requests;
     this.bounded = rules.stream().allMatch(rule -> rule.reach().bounded());
-    indexes.forEach(index -> indexNumbers.put(index, indexNumbers.size()));
+    indexNumbers = new int[indexes.stream().mapToInt(Index::id).max().orElse(-1) + 1];
+Arrays.fill(indexNumbers, -1);
+for (int number = 0; number < indexes.size(); number++) { indexNumbers[indexes.get(number).id()] = number; }
     version.ruleSet().schema().types().forEach(_ -> boundTexts.add(new ArrayList<>()));
     version.ruleSet().rules().forEach(this::noteValues);
   }
@@ -96,7 +110,7 @@ public final class Plan {
   }
 
   public int numberOf(Index index) {
-    return requireNonNull(indexNumbers.get(index));
+    return Objects.checkIndex(indexNumbers[index.id()], indexes.size());
   }
 
   /** How many joins there are. */

@@ -24,14 +24,18 @@ import obligo.monitor.logic.Reach;
 
 /**
  * Works out what a formula must ask of each join. Windows are rounded outwards to a few lengths, so
- * that thousands of rules with their own deadlines come to a few dozen templates, and naming a
+ * that thousands of rules with their own deadlines come to a few templates each, and naming a
  * template costs a few bits.
  */
 final class Requests {
   /** Longer windows are not rounded, since journals would have to keep so much more. */
-  private static final long LONGEST_ROUNDED = 256;
+  static final long LONGEST_ROUNDED = 256;
 
-  /** A higher count is rarely reached, so a limit would only make templates differ. */
+  // The shortest windows that are asked about, unless no rule reads so far.
+private static final long SHORTEST_BACK = 4;
+private static final long SHORTEST_AHEAD = 16;
+
+/** A higher count is rarely reached, so a limit would only make templates differ. */
   private static final int HIGHEST_LIMIT = 4;
 
   /**
@@ -136,7 +140,7 @@ final class Requests {
     AtomQuery.Use hull = requireNonNull(hulls.get(hullName(query)));
     long first =
         read.first() < 0 ? Math.max(-roundedUp(-read.first()), hull.first()) : read.first();
-    long last = read.last() > 0 ? Math.min(roundedUp(read.last()), hull.last()) : read.last();
+    long last = read.last() > 0 ? Math.min(roundedUp(Math.max(read.last(), SHORTEST_AHEAD)), hull.last()) : read.last();
     // The settler does not run the other tests, so it can only count matches if there are none.
     boolean canCount =
         triggered
@@ -152,12 +156,17 @@ final class Requests {
         new Selector(query.index(), first, last, limit, query.fields(), read.byNode() && atGroup);
     // A rule with no deadline may be removed in any epoch, and then needs to know of silence.
     long due = reach.bounded() ? Math.min(read.due(), read.first() + LATEST_DUE) : read.first();
-    long rounded = due > 0 ? Long.highestOneBit(due) : due < 0 ? first : 0;
+    long rounded = due > 0 ? roundedDown(due) : due < 0 ? first : 0;
     return new Template(version, List.of(selector), Math.max(first, rounded), triggered && atGroup);
   }
 
-  private static long roundedUp(long epochs) {
-    return epochs > LONGEST_ROUNDED ? epochs : Math.max(4, HashCommon.nextPowerOfTwo(epochs));
+  /** Few values of a due epoch are told apart, since an early watermark costs next to nothing. */
+private static long roundedDown(long epochs) {
+  return epochs < SHORTEST_BACK ? 0 : epochs < SHORTEST_AHEAD ? SHORTEST_BACK : Long.highestOneBit(epochs);
+}
+
+private static long roundedUp(long epochs) {
+    return epochs > LONGEST_ROUNDED ? epochs : Math.max(SHORTEST_BACK, HashCommon.nextPowerOfTwo(epochs));
   }
 
   private static List<Object> hullName(AtomQuery query) {

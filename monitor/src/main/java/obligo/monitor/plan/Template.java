@@ -174,12 +174,39 @@ public final class Template {
       }
     }
     merged.sort(Comparator.comparing(Selector::index, order));
-    Template both = new Template(version, merged, Math.min(due, other.due), filterable);
+    Template both = new Template(version, aligned(merged), Math.min(due, other.due), filterable);
     return both.equals(this) ? this : both.equals(other) ? other : both;
   }
 
-  @Override
-  public boolean equals(Object other) {
+  /**
+   * Gives the selectors that look ahead one last epoch, and limits either to all or to none. An
+   * obligation lasts as long as its longest window, and until all its limits are reached, so this
+   * seldom brings another match. But it leaves far fewer templates for sessions to learn.
+   */
+  private static List<Selector> aligned(List<Selector> selectors) {
+    long last = 0;
+    boolean allLimited = true;
+    for (Selector each : selectors) {
+      if (looksAhead(each)) {
+        last = Math.max(last, each.last());
+        allLimited &= each.limit() > 0;
+      }
+    }
+    List<Selector> aligned = new ArrayList<>(selectors.size());
+    for (Selector each : selectors) {
+      aligned.add(
+          looksAhead(each)
+              ? new Selector(each.index(), each.first(), last, allLimited ? each.limit() : 0, each.fields(), each.byNode())
+              : each);
+    }
+    return aligned;
+  }
+
+  private static boolean looksAhead(Selector selector) {
+    return selector.last() > 0 && selector.last() <= Requests.LONGEST_ROUNDED;
+  }
+
+  @Override public boolean equals(Object other) {
     return this == other
         || (other instanceof Template that
             && hash == that.hash
