@@ -1,16 +1,14 @@
 package obligo.monitor.plan;
 
-import java.util.Objects;
-
-import java.util.Arrays;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,11 +29,17 @@ import obligo.monitor.logic.Operands;
 public final class Plan {
   /** A value of two words: a uuid, or the digest of a text. */
   public record WideValue(long high, long low) {
-// A record's own are slow until the optimising compiler gets to them.
-@Override public boolean equals(Object other) { return other instanceof WideValue that && high == that.high && low == that.low; }
+    // A record's own are slow until the optimising compiler gets to them.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof WideValue that && high == that.high && low == that.low;
+    }
 
-@Override public int hashCode() { return Long.hashCode(31 * high + low); }
-}
+    @Override
+    public int hashCode() {
+      return Long.hashCode(31 * high + low);
+    }
+  }
 
   private record Variant(RulePlan rule, int travelling) {}
 
@@ -44,9 +48,9 @@ public final class Plan {
   private final List<RulePlan> rules;
   private final Query[] queries;
   private final List<Index> indexes;
-  
-/** By the id of an index, its place in {@link #indexes}, or -1. */
-private final int[] indexNumbers;
+
+  /** By the id of an index, its place in {@link #indexes}, or -1. */
+  private final int[] indexNumbers;
 
   private final int joins;
   private final List<Operands> operands;
@@ -78,8 +82,10 @@ private final int[] indexNumbers;
     this.requests = requests;
     this.bounded = rules.stream().allMatch(rule -> rule.reach().bounded());
     indexNumbers = new int[indexes.stream().mapToInt(Index::id).max().orElse(-1) + 1];
-Arrays.fill(indexNumbers, -1);
-for (int number = 0; number < indexes.size(); number++) { indexNumbers[indexes.get(number).id()] = number; }
+    Arrays.fill(indexNumbers, -1);
+    for (int number = 0; number < indexes.size(); number++) {
+      indexNumbers[indexes.get(number).id()] = number;
+    }
     version.ruleSet().schema().types().forEach(_ -> boundTexts.add(new ArrayList<>()));
     version.ruleSet().rules().forEach(this::noteValues);
   }

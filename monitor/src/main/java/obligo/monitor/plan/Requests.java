@@ -32,10 +32,10 @@ final class Requests {
   static final long LONGEST_ROUNDED = 256;
 
   // The shortest windows that are asked about, unless no rule reads so far.
-private static final long SHORTEST_BACK = 4;
-private static final long SHORTEST_AHEAD = 16;
+  private static final long SHORTEST_BACK = 4;
+  private static final long SHORTEST_AHEAD = 16;
 
-/** A higher count is rarely reached, so a limit would only make templates differ. */
+  /** A higher count is rarely reached, so a limit would only make templates differ. */
   private static final int HIGHEST_LIMIT = 4;
 
   /**
@@ -140,7 +140,10 @@ private static final long SHORTEST_AHEAD = 16;
     AtomQuery.Use hull = requireNonNull(hulls.get(hullName(query)));
     long first =
         read.first() < 0 ? Math.max(-roundedUp(-read.first()), hull.first()) : read.first();
-    long last = read.last() > 0 ? Math.min(roundedUp(Math.max(read.last(), SHORTEST_AHEAD)), hull.last()) : read.last();
+    long last =
+        read.last() > 0
+            ? Math.min(roundedUp(Math.max(read.last(), SHORTEST_AHEAD)), hull.last())
+            : read.last();
     // The settler does not run the other tests, so it can only count matches if there are none.
     boolean canCount =
         triggered
@@ -161,12 +164,16 @@ private static final long SHORTEST_AHEAD = 16;
   }
 
   /** Few values of a due epoch are told apart, since an early watermark costs next to nothing. */
-private static long roundedDown(long epochs) {
-  return epochs < SHORTEST_BACK ? 0 : epochs < SHORTEST_AHEAD ? SHORTEST_BACK : Long.highestOneBit(epochs);
-}
+  private static long roundedDown(long epochs) {
+    return epochs < SHORTEST_BACK
+        ? 0
+        : epochs < SHORTEST_AHEAD ? SHORTEST_BACK : Long.highestOneBit(epochs);
+  }
 
-private static long roundedUp(long epochs) {
-    return epochs > LONGEST_ROUNDED ? epochs : Math.max(SHORTEST_BACK, HashCommon.nextPowerOfTwo(epochs));
+  private static long roundedUp(long epochs) {
+    return epochs > LONGEST_ROUNDED
+        ? epochs
+        : Math.max(SHORTEST_BACK, HashCommon.nextPowerOfTwo(epochs));
   }
 
   private static List<Object> hullName(AtomQuery query) {

@@ -196,7 +196,13 @@ public final class Template {
     for (Selector each : selectors) {
       aligned.add(
           looksAhead(each)
-              ? new Selector(each.index(), each.first(), last, allLimited ? each.limit() : 0, each.fields(), each.byNode())
+              ? new Selector(
+                  each.index(),
+                  each.first(),
+                  last,
+                  allLimited ? each.limit() : 0,
+                  each.fields(),
+                  each.byNode())
               : each);
     }
     return aligned;
@@ -206,7 +212,8 @@ public final class Template {
     return selector.last() > 0 && selector.last() <= Requests.LONGEST_ROUNDED;
   }
 
-  @Override public boolean equals(Object other) {
+  @Override
+  public boolean equals(Object other) {
     return this == other
         || (other instanceof Template that
             && hash == that.hash

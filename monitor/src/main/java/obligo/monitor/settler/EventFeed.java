@@ -1,8 +1,8 @@
 package obligo.monitor.settler;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -43,23 +43,23 @@ final class EventFeed implements Feed {
   public Keys take() {
     History history = histories.get();
     forgetWhatIsGone(history);
-    int start = fed.size();
-    for (int entry = history.firstEntryFrom(next); entry != history.end(); entry++) {
+    int first = history.firstEntryFrom(next);
+    var digests = new LongArrayList();
+    var places = new LongArrayList();
+    for (int entry = first; entry != history.end(); entry++) {
       if (Terms.partitionOf(history.low(entry), terms.partitions()) == terms.partition()) {
-        fed.add(entry);
+        digests.add(history.high(entry) ^ Long.MIN_VALUE); // So that they sort as unsigned numbers.
+        places.add(entry - first);
       }
     }
-    IntArrays.unstableSort(
-        fed.elements(),
-        start,
-        fed.size(),
-        (one, other) -> Long.compareUnsigned(history.high(one), history.high(other)));
+    LongArrays.quickSort(digests.elements(), places.elements(), 0, digests.size());
     long restartsAt = history.first() > next ? history.first() : Keys.CONTINUES;
-    int count = fed.size() - start;
-    var keys = new Keys(restartsAt, new LongArrayList(count), new LongArrayList(count));
-    for (int i = start; i < fed.size(); i++) {
-      keys.digests().add(history.high(fed.getInt(i)));
-      keys.epochs().add(history.epoch(fed.getInt(i)));
+    var keys = new Keys(restartsAt, digests, new LongArrayList(digests.size()));
+    for (int i = 0; i < digests.size(); i++) {
+      int entry = first + (int) places.getLong(i);
+      fed.add(entry);
+      digests.set(i, digests.getLong(i) ^ Long.MIN_VALUE);
+      keys.epochs().add(history.epoch(entry));
     }
     next = Math.max(next, history.next());
     return keys;
