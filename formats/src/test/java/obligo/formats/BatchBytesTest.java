@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -29,6 +30,19 @@ class BatchBytesTest {
       assertThat(bytes.decode(whole)).as("seed %d", seed).isEqualTo(batch);
       assertThatThrownBy(() -> bytes.decode(part), "seed %d", seed).isInstanceOf(BadInput.class);
     }
+  }
+
+  @Test
+  void sharesEqualTextsButNotThoseThatOnlyEndAlike() {
+    List<Event> events =
+        Stream.of("a-name", "a-name", "b-name", "é-name", "é-name", "", "", "a-name")
+            .map(text -> new Event(0, new long[] {1, 2, -3, 2, 1}, new String[] {text}))
+            .toList();
+
+    List<Event> read = bytes.decode(bytes.encode(Batch.sealed(0, events))).events();
+
+    assertThat(read).isEqualTo(events);
+    assertThat(read.get(1).texts()[0]).isSameAs(read.getFirst().texts()[0]);
   }
 
   /** Journals on disk hold this layout, so it must not drift. */

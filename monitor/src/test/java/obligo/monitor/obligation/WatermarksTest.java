@@ -3,6 +3,9 @@ package obligo.monitor.obligation;
 import static obligo.monitor.obligation.Watermarks.UNCOVERED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import obligo.monitor.plan.NodeSet;
@@ -48,6 +51,33 @@ class WatermarksTest {
             .as("seed %d, nodes %s", seed, group)
             .isEqualTo(group.stream().mapToLong(watermarks::epochOf).max().orElseThrow());
       }
+    }
+  }
+
+  @Test
+  void eachOfManyNodesHasItsOwnPairAndAGroupsSpreadHasThemAll() {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new SplittableRandom(seed);
+      int[] listed =
+          IntStream.range(0, random.nextInt(200)).filter(_ -> random.nextInt(3) == 0).toArray();
+      long[] epochs = random.longs(listed.length, -1, 6).toArray();
+      long[] counts = random.longs(listed.length, 1, 4).toArray();
+      var watermarks = new Watermarks(4, 2, listed, epochs, counts);
+      NodeSet group =
+          NodeSet.of(IntStream.range(0, 220).filter(_ -> random.nextBoolean()).toArray());
+
+      for (int node = 0; node < 220; node++) {
+        int at = Arrays.binarySearch(listed, node);
+        assertThat(watermarks.epochOf(node)).as("seed %d", seed).isEqualTo(at < 0 ? 4 : epochs[at]);
+      }
+      Watermarks.Spread spread = watermarks.spreadOf(group);
+      assertThat(
+              IntStream.range(0, spread.size())
+                  .mapToObj(pair -> Collections.nCopies(spread.nodes(pair), spread.at(pair, 2)))
+                  .flatMap(List::stream))
+          .as("seed %d", seed)
+          .containsExactlyInAnyOrderElementsOf(
+              group.stream().mapToObj(node -> watermarks.at(node, 2)).toList());
     }
   }
 
