@@ -20,7 +20,7 @@ final class DriveOptions {
       names = "--give-up",
       paramLabel = "SECONDS",
       description =
-          "After the last epoch, how long no verdict may come. Default: ${DEFAULT-VALUE}.")
+          "After the last epoch, how long no verdict may come; all must come in four times that. Default: ${DEFAULT-VALUE}.")
   int giveUpSeconds = 30;
 
   Duration patience() {

@@ -25,6 +25,8 @@ public final class Driver implements AutoCloseable {
   /** How long it goes on reading after the last verdict, in case one comes again. */
   private static final int LINGER_SECONDS = 2;
 
+  private static final int PATIENCES_IN_ALL = 4;
+
   private final Assignment assignment;
   private final Part.Run run;
   private final Schedule schedule;
@@ -56,7 +58,8 @@ public final class Driver implements AutoCloseable {
   /**
    * Runs until every verdict has come.
    *
-   * @param patience how long to wait after the last epoch while none comes
+   * @param patience how long to wait after the last epoch while none comes. A cluster that has
+   *     fallen far behind may yield a few for ever, so it gets four times as long in all
    */
   public Part drive(Duration patience, Consumer<Progress> progress) throws InterruptedException {
     start();
@@ -90,6 +93,9 @@ public final class Driver implements AutoCloseable {
                 + " after "
                 + quietSeconds
                 + " s with no verdict");
+      } else if (!complete
+          && second - run.phases().seconds() >= PATIENCES_IN_ALL * patience.toSeconds()) {
+        crew.fail("gave up on " + assignment.machines() + ", whose verdicts were still coming");
       }
     }
     return part(ownCpu().minus(cpuAtStart));
