@@ -81,9 +81,7 @@ Other wrong guesses:
 1. **The hubs' processor time.** Every ask about a group passes through one of 8 threads, twice. More partitions, or routers on the nodes, are untried.
 2. **Bytes through the router.** An owner sends it a whole 96-bit digest, and it asks the member afresh. A dictionary of keys at the router, and asks that point
    at a fed key, are untried. A hub sends its nodes 131,000 packets a second where rendezvous are open, which is what breaks the tenth in messages.
-3. **Recovery.** All three tests in `RecoveryTest` fail, and are disabled with their limits unchanged. Its hubs run at 0.8 of a core, so a surge is still not worked
-   off 30 s later. A pause or a lost hub is worked off in about 4 s, but hubs so busy let single verdicts take up to 543 ms at any time, so the last late
-   one comes 34 to 41 s after the fault.
+3. **Recovery** has been mended since: see [recovering-from-overload.md](recovering-from-overload.md).
 4. **The chance of a false match** is above the 1e-9 a year that we aimed for. See the derivation in the internals.
 5. **Settlers and routers have no heap budget**, and a feed that is still loading holds back all of its node's answers to that hub.
 6. `check --plan` predicts no bytes, and `explain` does not show a subformula that travelled.

@@ -19,8 +19,6 @@ import obligo.model.Topology;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
-import obligo.monitor.metrics.TrafficListener;
-import obligo.node.report.ObligationCounter;
 import org.junit.jupiter.api.Test;
 
 /** One monitor has more work than it can do. Node a has many pings, and node b has one an epoch. */
@@ -40,7 +38,6 @@ class OverloadTest {
           """,
           new Topology(List.of("a", "b", "c"), Map.of()));
 
-  private final ObligationCounter obligations = new ObligationCounter();
   private final long[] longestDelayMs = new long[2];
   private int verdicts;
 
@@ -53,18 +50,22 @@ class OverloadTest {
   }
 
   @Test
-  void aHubThatFallsBehindIsAskedEverythingOnlyOnce() {
-    run(participant -> participant == HUB ? withMicrosAUnit(1_500) : Capacity.UNLIMITED);
+  void aHubThatFallsBehindGivesItsOwnersNoMoreWork() {
+    long usualWork = run(_ -> Capacity.UNLIMITED);
+    long work =
+        run(participant -> participant == HUB ? withMicrosAUnit(1_500) : Capacity.UNLIMITED);
 
     assertThat(longestDelayMs[A]).isGreaterThan(10_000);
-    assertThat(obligations.counts().atoms()).isEqualTo(verdicts);
+    assertThat(work).isLessThan(usualWork + usualWork / 10);
   }
 
   private static Capacity withMicrosAUnit(int micros) {
     return new Capacity(micros * 1_000.0, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE);
   }
 
-  private void run(IntFunction<Capacity> capacities) {
+  /** Returns the work of node a. */
+  private long run(IntFunction<Capacity> capacities) {
+    verdicts = 0;
     var time = new VirtualTime();
     var cluster =
         new VirtualCluster(
@@ -75,11 +76,6 @@ class OverloadTest {
               @Override
               public Capacity capacityOf(Address replica) {
                 return capacities.apply(replica.participant());
-              }
-
-              @Override
-              public TrafficListener listenerOf(Address replica) {
-                return obligations;
               }
 
               // The processors are very slow, so a step must take few events.
@@ -103,6 +99,7 @@ class OverloadTest {
     }
     cluster.runFor(300_000);
     assertThat(verdicts).isEqualTo(EPOCHS * (PINGS_AN_EPOCH + 1));
+    return cluster.leader(A).orElseThrow().monitor().workDone();
   }
 
   private static Batch pings(int node, int epoch, int count) {
