@@ -28,6 +28,7 @@ some 280 nodes as exceptions in every watermark, to each of 400 askers.
 | **let the settler go before the owner, and keep the past for owners that are behind** | chosen. Alone, it kept a busy node from delaying others, but the cold start was still not worked off |
 | stop an owner when its 48 segments of credit at a hub are used up | tried. Slow nodes send few messages, so the credit lasted longer than `lag_epochs`, and owners parked as before |
 | **stop it when a hub has left a message unread for 1.4 s** | chosen |
+| catch up at 1.75 times the usual speed, instead of twice | tried, and dropped. The worst second at 400 nodes fell only from 2.02 to 1.99 times the bytes, and recovery took 3 s longer |
 | let hubs infer the owners' lag from the obligations that come | tried. An owner that waits sends none. Messages now carry the lag |
 | put off a hub's watermarks only while it has unread messages | tried. A hub that is just keeping up at twice the rate still sent 4 million exceptions a second. `WatermarkSlack` also counts exceptions, and they fell to almost none |
 
