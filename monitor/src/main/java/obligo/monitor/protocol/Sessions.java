@@ -92,8 +92,8 @@ public final class Sessions {
   /** By the shard at the other end, and then by the peer. */
   private final @Nullable Session[] @Nullable [] byPeer = new Session[Shard.LAST + 1][];
 
-  private final SpareBits spareAtNodes = new SpareBits();
-  private final SpareBits spareAtHubs = new SpareBits();
+  private final SpareBits spareAtNodes;
+  private final SpareBits spareAtHubs = SpareBits.usual();
 
   private final List<Session> begun = new ArrayList<>();
   private long sweepAtMs = Long.MIN_VALUE;
@@ -119,6 +119,7 @@ public final class Sessions {
     this.host = host;
     handlers = host;
     isMain = true;
+    spareAtNodes = layout.isHub(self) ? SpareBits.ofRouter() : SpareBits.usual();
     transport = new Transport(self, layout.participants(), wire, new Multiplexer(this, host));
     sender = this::sendByTransport;
     singletons = plans.singletons(layout.nodes());
@@ -142,6 +143,7 @@ public final class Sessions {
     fingerprintBits = main.fingerprintBits;
     host = main.host;
     isMain = false;
+    spareAtNodes = SpareBits.ofRouter();
     transport = main.transport;
     singletons = main.singletons;
   }

@@ -7,24 +7,38 @@ package obligo.monitor.protocol;
  * seen.
  */
 final class SpareBits {
-  private static final int MESSAGES_A_FALSE_MATCH = 160;
   private static final int LEAST = 1;
-  private static final int FIRST = 6;
-  private static final int MOST = 12;
+  private static final int MOST = 14;
+
+  private final int messagesAFalseMatch;
 
   /** In steps of one check that passed. */
-  private int level = FIRST * MESSAGES_A_FALSE_MATCH + MESSAGES_A_FALSE_MATCH / 2;
+  private int level;
+
+  private SpareBits(int messagesAFalseMatch, int first) {
+    this.messagesAFalseMatch = messagesAFalseMatch;
+    level = first * messagesAFalseMatch + messagesAFalseMatch / 2;
+  }
+
+  static SpareBits usual() {
+    return new SpareBits(160, 6);
+  }
+
+  /** A router's false match holds back a watermark that all its askers must then be sent again. */
+  static SpareBits ofRouter() {
+    return new SpareBits(1_280, 10);
+  }
 
   int get() {
-    return level / MESSAGES_A_FALSE_MATCH;
+    return level / messagesAFalseMatch;
   }
 
   /** Notes the check of one message. */
   void checked(boolean passed) {
     level =
         Math.clamp(
-            level + (passed ? -1L : MESSAGES_A_FALSE_MATCH),
-            LEAST * MESSAGES_A_FALSE_MATCH,
-            MOST * MESSAGES_A_FALSE_MATCH);
+            level + (passed ? -1L : messagesAFalseMatch),
+            LEAST * messagesAFalseMatch,
+            MOST * messagesAFalseMatch);
   }
 }
