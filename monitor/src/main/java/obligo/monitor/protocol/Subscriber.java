@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import obligo.model.Prefetch;
 import obligo.monitor.metrics.TrafficListener.Content;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Fetcher;
@@ -23,13 +24,17 @@ public final class Subscriber {
   private record Sent<T>(long message, T what) {}
 
   /** A feed as the peer knows it. */
-  private record Subscribed(Subscription subscription, int bits) {}
+  private record Subscribed(int id, Subscription subscription, boolean ofState, int bits) {}
 
   private final Asker asker;
   private final Map<Subscription, Integer> ids = new LinkedHashMap<>();
   private final List<FeedCodec.Change> unsentChanges = new ArrayList<>();
   private final Queue<Sent<Runnable>> changes = new ArrayDeque<>();
   private final SortedMap<Integer, Subscribed> feeds = new TreeMap<>();
+
+  /** The same in an array, since every message goes through them all. */
+  private Subscribed[] inOrder = {};
+
   private final Queue<Sent<List<Fetcher.Group>>> fetches = new ArrayDeque<>();
   private @Nullable Fetcher fetcher;
   private int nextId;
@@ -42,7 +47,9 @@ public final class Subscriber {
   public void subscribe(Subscription subscription) {
     boolean isNew = !ids.containsKey(subscription);
     int id = ids.computeIfAbsent(subscription, _ -> nextId++);
-    var subscribed = new Subscribed(subscription, subscription.bits());
+    var subscribed =
+        new Subscribed(
+            id, subscription, subscription.terms().index().ofState(), subscription.bits());
     asker.needVersion(subscription.terms().version());
     change(
         new FeedCodec.Change(id, isNew ? subscription.terms() : null, subscribed.bits),
@@ -89,12 +96,16 @@ public final class Subscriber {
   int readKeys(MessageCodec in, long consumed, long now, long watermark) {
     while (!changes.isEmpty() && changes.element().message <= consumed) {
       changes.remove().what.run();
+      inOrder = feeds.values().toArray(Subscribed[]::new);
     }
+    long read = 0;
+    for (Subscribed each : inOrder) {
+      read += each.subscription.bits();
+    }
+    Prefetch.keep(read);
     int work = 0;
-    for (var feed : feeds.entrySet()) {
-      Subscribed subscribed = feed.getValue();
-      boolean ofState = subscribed.subscription.terms().index().ofState();
-      Feed.Keys keys = in.feeds.read(feed.getKey(), ofState, subscribed.bits, now);
+    for (Subscribed subscribed : inOrder) {
+      Feed.Keys keys = in.feeds.read(subscribed.id, subscribed.ofState, subscribed.bits, now);
       subscribed.subscription.accept(keys, subscribed.bits, watermark);
       work += keys.digests().size() * Work.SMALL_ITEM;
     }
@@ -119,6 +130,7 @@ public final class Subscriber {
     List.of(unsentChanges, changes, fetches).forEach(Collection::clear);
     ids.clear();
     feeds.clear();
+    inOrder = new Subscribed[0];
   }
 
   private void change(FeedCodec.Change change, Runnable whenRead) {
