@@ -35,7 +35,7 @@ public enum Format {
   VERDICT_LOG(Scope.STORED, 'V', 1),
 
   /** What a monitor saves for its successor. */
-  CHECKPOINT(Scope.STORED, 'C', 9),
+  CHECKPOINT(Scope.STORED, 'C', 8),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 3),
