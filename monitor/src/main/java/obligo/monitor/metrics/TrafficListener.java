@@ -25,7 +25,7 @@ public interface TrafficListener {
   default void matchesReceived(Join join, Template template, int matches) {}
 
   /**
-   * So many bits have been written into a message.
+   * So many bits have been written into a message. A hub's shards say so on their own threads.
    *
    * @param subject the template, or for a feed the index
    */

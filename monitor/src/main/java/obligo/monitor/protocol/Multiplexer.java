@@ -115,10 +115,14 @@ final class Multiplexer implements Transport.Listener {
     }
     var out = new ByteWriter();
     for (Part part : parts) {
-      out.writeByte(PART | part.from << SHARD_BITS | part.to);
+      out.writeByte(headOf(part.from, part.to));
       out.writeBytes(part.message);
     }
     return out.toByteArray();
+  }
+
+  private static int headOf(int from, int to) {
+    return PART | from << SHARD_BITS | to;
   }
 
   private List<Part> split(int peer, byte[] message) {
@@ -130,7 +134,8 @@ final class Multiplexer implements Transport.Listener {
       int head = in.readByte();
       int from = head >>> SHARD_BITS & Shard.LAST;
       int to = head & Shard.LAST;
-      if ((from != Shard.MAIN && (to != Shard.MAIN || main.isNode(peer)))
+      if (head != headOf(from, to)
+          || (from != Shard.MAIN && (to != Shard.MAIN || main.isNode(peer)))
           || (to != Shard.MAIN && main.isNode(main.self()))) {
         throw new BadInput("In a message, a part belongs to no session");
       }
