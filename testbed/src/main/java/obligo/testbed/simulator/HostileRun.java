@@ -257,14 +257,12 @@ final class HostileRun {
   /** Does what a process's ingest does with a batch. Returns whether it was saved. */
   private boolean offer(int node, Batch batch) {
     NodeMonitor.Pressure pressure = ((NodeMonitor) monitorOf(node)).pressure();
-    boolean isSaved =
-        pressure.hasRoomForInstances(batch)
-            && pressure.hasRoomForStates(batch)
-            && cluster.offer(node, batch, quotas.get(node)).isEmpty();
+    boolean hasRoom = pressure.hasRoomForInstances(batch) && pressure.hasRoomForStates(batch);
+    boolean isSaved = hasRoom && cluster.offer(node, batch, quotas.get(node)).isEmpty();
     refused |= !isSaved;
     require(
         isSaved
-            || (attack.harm == Harm.FULLNESS && node == asker)
+            || (attack.harm == Harm.FULLNESS && node == asker && !hasRoom)
             || (attack.harm == Harm.EXCESS && (node == asker || node == answerer)),
         Invariant.REFUSALS_ARE_NEEDED,
         NODES.get(node) + " was refused");
