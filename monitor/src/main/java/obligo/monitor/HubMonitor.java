@@ -218,7 +218,9 @@ public final class HubMonitor implements Monitor {
     policy.setDueNextRound();
     boolean isLeft = producer.congested();
     if (!isLeft) {
-      long end = context.throttle().allow(producer.pending().next(), membership.ended() + 1);
+      long allowed = context.throttle().allow(producer.pending().next(), membership.ended() + 1);
+      // To start an epoch that a coming version may claim would cost this monitor its lease.
+      long end = Math.min(allowed, logServer.limitAt(plans.latestVersion()));
       isLeft = owner.declare(end - 1, membership.anyClosed());
       policy.epochEnded(producer.pending().next() - 1);
     }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
+import obligo.model.Epochs;
 import obligo.model.Layout;
 import obligo.verdicts.Message.Envelope;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +147,17 @@ public final class VerdictLogServer {
    */
   public boolean isSettledAt(int version) {
     return status != null && !status.isOpen() && status.version() == version;
+  }
+
+  /**
+   * The first epoch that may belong to a later version than this one, as far as the partition has
+   * heard, or else {@code FOREVER}.
+   */
+  public long limitAt(int version) {
+    if (version <= versions.size()) {
+      return versions.get(version - 1).notice();
+    }
+    return status == null ? Epochs.FOREVER : status.limit();
   }
 
   /** Proposes what has waited long enough. Returns when to call again, or Long.MAX_VALUE. */

@@ -34,11 +34,14 @@ final class ForwardedObligation extends OutgoingObligation {
     original.add(this);
   }
 
-  /** Holds back any watermark that would cover the original for the first time. */
+  /**
+   * Holds back any watermark that would cover the original for the first time. One that is due
+   * before its own epoch is due already, however long ago its node last had reason to say so.
+   */
   void holdCoverage() {
     link.hold(
         original.tick > link.publishedTick() ? original.tick : WatermarkHold.NO_TICK,
-        due(),
+        due() < anchor() ? -FOREVER : due(),
         FOREVER);
   }
 

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Fetch;
+import obligo.monitor.plan.Index;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +28,24 @@ final class EventFeed implements Feed {
   private @Nullable History fedFrom;
   private long next;
 
+  /** The first epoch of its last message. The router may still fetch from those. */
+  private long lastFrom;
+
   EventFeed(Terms terms, LongFunction<History> historyFrom, LongSupplier settlersNext) {
     this.terms = terms;
     this.histories = () -> historyFrom.apply(next);
     this.settlersNext = settlersNext;
     this.next = terms.from();
+    lastFrom = next;
+  }
+
+  Index index() {
+    return terms.index();
+  }
+
+  /** The first epoch that it would like the history to keep. */
+  long firstNeeded() {
+    return lastFrom;
   }
 
   @Override
@@ -61,7 +75,10 @@ final class EventFeed implements Feed {
       digests.set(i, digests.getLong(i) ^ Long.MIN_VALUE);
       keys.epochs().add(history.epoch(entry));
     }
-    next = Math.max(next, history.next());
+    if (history.next() > next) {
+      lastFrom = next;
+      next = history.next();
+    }
     return keys;
   }
 

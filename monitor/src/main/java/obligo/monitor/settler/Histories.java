@@ -1,7 +1,9 @@
 package obligo.monitor.settler;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -132,13 +134,19 @@ final class Histories {
     return active.stream().mapToLong(History::bytes).sum();
   }
 
-  /** Forgets what has become too old now that the settler is at {@code next}. */
-  void trim(long next) {
+  /**
+   * Forgets what has become too old now that the settler is at {@code next}. After a leap of its
+   * ledger, that may include epochs that feeds have yet to send. Those stay while they are small,
+   * or a rendezvous would have to give back every obligation that waits there.
+   */
+  void trim(long next, Collection<EventFeed> feeds) {
+    var firstFed = new Int2LongOpenHashMap();
+    feeds.forEach(feed -> firstFed.mergeLong(feed.index().id(), feed.firstNeeded(), Math::min));
     for (History each : active) {
       long needed = next - each.index().lookBack() - retention.lag() - Retention.USUAL_LAG_EPOCHS;
-      long spare =
-          Math.max(
-              horizon(each.index(), next), Math.min(needed, each.firstWithin(mostEntries / 4)));
+      long wanted =
+          Math.min(horizon(each.index(), next), firstFed.getOrDefault(each.index().id(), next));
+      long spare = Math.max(wanted, Math.min(needed, each.firstWithin(mostEntries / 4)));
       each.forgetBefore(Math.max(spare, each.firstWithin(mostEntries)));
       if (isIdle(each, next)) {
         byIndex[each.index().id()] = null;

@@ -51,6 +51,7 @@ public final class Settler implements ObligationHandler {
   private final OldStates oldStates;
   private final WatchTable watches = new WatchTable();
   private final List<Watch> deferred = new ArrayList<>();
+  private final Set<EventFeed> eventFeeds = new LinkedHashSet<>();
   private final Set<StateFeed> stateFeeds = new LinkedHashSet<>();
   private final IntArrayList found = new IntArrayList();
   private final DensityMeter density = new DensityMeter();
@@ -157,7 +158,7 @@ public final class Settler implements ObligationHandler {
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
     retention.advanceTo(next);
-    histories.trim(next);
+    histories.trim(next, eventFeeds);
     backfill.trim(next);
     density.add(events, states.mostKeys());
   }
@@ -237,7 +238,9 @@ public final class Settler implements ObligationHandler {
   public Feed open(Feed.Terms terms) {
     Index index = terms.index();
     if (!index.ofState()) {
-      return new EventFeed(terms, from -> histories.of(index, from, next, next), this::next);
+      var feed = new EventFeed(terms, from -> histories.of(index, from, next, next), this::next);
+      eventFeeds.add(feed);
+      return feed;
     }
     var feed = new StateFeed(terms, states, () -> histories.horizon(index, next));
     stateFeeds.add(feed);
@@ -248,6 +251,8 @@ public final class Settler implements ObligationHandler {
   public void close(Feed feed) {
     if (feed instanceof StateFeed known) {
       stateFeeds.remove(known);
+    } else if (feed instanceof EventFeed known) {
+      eventFeeds.remove(known);
     }
   }
 

@@ -151,6 +151,27 @@ class SimulatorTest {
     assertThat(Simulation.run(-8311724, Mode.CHANGING_HEALTHY).violations()).isEmpty();
   }
 
+  /** In this run the hubs followed the ledger past the change's limit, and had to start again. */
+  @Test
+  void aLedgerThatLeapsDuringAChangeDelaysNoRuleOfAHub() {
+    assertThat(Simulation.run(2053, Mode.CHANGING_HEALTHY).violations()).isEmpty();
+  }
+
+  /**
+   * In this run each new obligation held the router's watermark below the epoch that it was due.
+   */
+  @Test
+  void obligationsThatLookBackDoNotHoldUpTheOnesBeforeThem() {
+    assertThat(Simulation.run(1260, Mode.CHANGING_HEALTHY).violations()).isEmpty();
+  }
+
+  /** In these runs each leap made a feed skip, and its rendezvous give back all that waited. */
+  @Test
+  void aLedgerThatLeapsKeepsItsFeedsWhole() {
+    assertThat(Simulation.run(940_478, Mode.RENDEZVOUS_HEALTHY).violations()).isEmpty();
+    assertThat(Simulation.run(941_191, Mode.RENDEZVOUS_HEALTHY).violations()).isEmpty();
+  }
+
   @Test
   void aSeedFixesTheWholeRun() {
     for (long seed = firstSeed; seed < firstSeed + 10; seed++) {
