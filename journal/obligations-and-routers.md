@@ -22,8 +22,8 @@ The hard case is a key that any of 400 nodes may have. Only the last design was 
 In the chosen design a feed of short fingerprints only tells the router whom it need not ask. The member's own answer is what counts, so a false fit costs
 one needless ask. The same protocol then serves owner to settler, owner to router and router to settler. [docs/internals.md](../docs/internals.md) describes it.
 
-Asks carry atoms by default, since the rules of one event share them. A subformula travels whole only where a join has been measured to bring more than 8
-matches an instance. Both paths are in the code, and the tuning `subformulas` forces either.
+Asks carry atoms by default, since the rules of one event share them. A subformula travels whole [where that is measured to be cheaper](travelling-subformulas.md).
+Both paths are in the code, and the tuning `subformulas` forces either.
 
 ## What it costs
 
@@ -84,7 +84,6 @@ Other wrong guesses:
 3. **Recovery** has been mended since: see [recovering-from-overload.md](recovering-from-overload.md).
 4. **The chance of a false match** is above the 1e-9 a year that we aimed for. See the derivation in the internals.
 5. **Settlers and routers have no heap budget**, and a feed that is still loading holds back all of its node's answers to that hub.
-6. `check --plan` predicts no bytes, and `explain` does not show a subformula that travelled.
 
 ## The fault check
 
