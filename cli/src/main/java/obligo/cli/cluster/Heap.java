@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
 
 /** Chooses the size of a process's heap, and how it is collected, from what its machine has. */
@@ -18,8 +19,13 @@ record Heap(long memoryMib, boolean hasHugePages) {
 
   private static final long MOST_RESERVED_MIB = 800;
 
-  /** A busy process takes this many times as much. */
+  /** A busy node takes this many times as much, and a busy replica of the log more still. */
   private static final int BUSY_WEIGHT = 3;
+
+  private static final int BUSY_LOG_WEIGHT = 5;
+
+  /** The young space, for each unit of weight. A larger one promotes less, but pauses longer. */
+  private static final int YOUNG_MIB = 80;
 
   /**
    * Events live for seconds, so nearly all are promoted and then die. Left to itself, any collector
@@ -47,6 +53,13 @@ record Heap(long memoryMib, boolean hasHugePages) {
           "-XX:+AlwaysPreTouch",
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1ExpandByPercentOfAvailable=0");
+
+  /**
+   * A busy monitor writes to the same old objects again and again. If G1 cleans their cards between
+   * pauses, each such write takes the slow path of its barrier.
+   */
+  private static final List<String> FEW_BARRIERS =
+      List.of("-XX:-G1UseConcRefinement", "-XX:MaxTenuringThreshold=0");
 
   static Heap here() {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -76,7 +89,10 @@ record Heap(long memoryMib, boolean hasHugePages) {
     }
     options.addAll(RESERVED);
     options.add("-Xms" + shareMib * weight(process) + "m");
-    options.add(process.busy() ? "-Xmn200m" : "-Xmn100m");
+    options.add("-Xmn" + YOUNG_MIB * weight(process) + "m");
+    if (process.busy()) {
+      options.addAll(FEW_BARRIERS);
+    }
     if (hasHugePages) {
       options.add("-XX:+UseTransparentHugePages");
     }
@@ -84,6 +100,7 @@ record Heap(long memoryMib, boolean hasHugePages) {
   }
 
   private static int weight(ProcessSpec process) {
-    return process.busy() ? BUSY_WEIGHT : 1;
+    int busy = process.role() == Deployment.Role.LOG ? BUSY_LOG_WEIGHT : BUSY_WEIGHT;
+    return process.busy() ? busy : 1;
   }
 }

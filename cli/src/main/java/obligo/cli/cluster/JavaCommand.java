@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import obligo.node.Main;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
@@ -53,6 +54,12 @@ public final class JavaCommand {
           "-XX:ReservedCodeCacheSize=240m",
           "-XX:SweeperThreshold=50");
 
+  /**
+   * All processes want a core when an epoch ends. A quiet one can wait, but a busy monitor's one
+   * thread never makes up the time that it has waited.
+   */
+  private static final List<String> LOWER_PRIORITY = List.of("nice", "-n", "5");
+
   private final Path deploymentFile;
   private final List<ProcessSpec> onMachine;
   private final boolean crowded;
@@ -95,7 +102,11 @@ public final class JavaCommand {
       }
     }
     Class<?> main = rehearses ? Rehearsal.class : Main.class;
-    return java(options, main, deploymentFile.toString(), process.name());
+    List<String> java = java(options, main, deploymentFile.toString(), process.name());
+    boolean yields = !process.busy() && onMachine.stream().anyMatch(ProcessSpec::busy);
+    return yields && expectsLoad
+        ? Stream.concat(LOWER_PRIORITY.stream(), java.stream()).toList()
+        : java;
   }
 
   /** A JVM on this one's class path, with the options that all processes share. */
