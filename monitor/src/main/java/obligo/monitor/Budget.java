@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
  * How much heap and work one monitor may spend, so that no rule and no ledger can take it all. Work
  * is counted, in units of some ten nanoseconds: about one comparison of two events.
  *
- * @param heapBytes for the instances that it owns
+ * @param heapBytes the whole of its process's heap, which {@link HeapShare} divides
  * @param workAStep what costly instances may take of one step. The rest waits for later steps, so
  *     that other rules are served in between
  * @param workAnEpoch what they may take in an epoch's time. Instances that wait are progressed less
@@ -25,6 +25,9 @@ public record Budget(
   /** However many nodes share a partition, each may have this part of its failures in flight. */
   private static final int LEAST_SHARE_OF_FAILURES = 4;
 
+  /** However many nodes share a partition of the log, each may fill this part of its room. */
+  private static final int LEAST_SHARE_OF_THE_LOG = 32;
+
   /** That of a process with the smallest heap that is chosen by default. */
   public static final Budget DEFAULT = forHeap(3L << 30);
 
@@ -33,13 +36,23 @@ public record Budget(
     this(heapBytes, workAStep, workAnEpoch, failuresInFlight, () -> 0);
   }
 
-  /** A process leads one node as a rule, and two or three while other processes are down. */
   public static Budget forHeap(long maxHeapBytes) {
-    return new Budget(maxHeapBytes / 3, 1_000_000, 8_000_000, 32_000);
+    return new Budget(maxHeapBytes, 1_000_000, 8_000_000, 32_000);
   }
 
   public Budget timedBy(LongSupplier nanoTime) {
     return new Budget(heapBytes, workAStep, workAnEpoch, failuresInFlight, nanoTime);
+  }
+
+  public long bytesFor(HeapShare share) {
+    return share.of(heapBytes);
+  }
+
+  /** What the spilled instances of one of so many nodes may take, here and at their hub. */
+  long spilledBytes(int nodes) {
+    return Math.min(
+        bytesFor(HeapShare.SPILLED_INSTANCES),
+        HeapShare.spilledAtAHub(heapBytes) / Math.clamp(nodes, 1, LEAST_SHARE_OF_THE_LOG));
   }
 
   /** What one of so many nodes of a partition may have in flight. */
@@ -62,6 +75,6 @@ public record Budget(
 
   /** Ingest stops here, so that the batches which are already saved still find room. */
   long ingestLimitBytes() {
-    return heapBytes / 4 * 3;
+    return heapBytes / 4;
   }
 }

@@ -43,9 +43,6 @@ import org.jspecify.annotations.Nullable;
  * prove.
  */
 public final class NodeMonitor implements Monitor {
-  /** However many nodes share a partition of the log, each may fill this part of its room. */
-  private static final int LEAST_SHARE_OF_THE_LOG = 32;
-
   /** Catching up waits while settlers are reading their journals for this many obligations. */
   private static final int MOST_DEFERRED = 50_000;
 
@@ -97,17 +94,15 @@ public final class NodeMonitor implements Monitor {
     this.context = context;
     this.journal = journal;
     budget = context.budget();
-    pressure =
-        new Pressure(
-            false, 0, 0, budget.ingestLimitBytes(), IntSet.of(), FOREVER, context.rulebook());
+    pressure = new Pressure(false, 0, 0, budget, IntSet.of(), FOREVER, context.rulebook());
     hub = layout.hubOf(self);
     spillStoreBytes =
-        budget.heapBytes() / Math.clamp(layout.nodesOf(hub).length, 2, LEAST_SHARE_OF_THE_LOG);
+        budget.spilledBytes(layout.nodesOf(hub).length);
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
     plans = new Plans(context.rulebook(), context.planCache(), context.spare());
     producer = Reports.open(context);
-    settler = new Settler(self, journal, plans, tuning, budget.ingestLimitBytes(), this::judge);
-    settled = new SettledEpochs(journal, budget.heapBytes() / 16);
+    settler = new Settler(self, journal, plans, tuning, budget, this::judge);
+    settled = new SettledEpochs(journal, budget.bytesFor(HeapShare.SETTLED_EPOCHS));
     local = new LocalSource(settler, gaps);
     sessions =
         new Sessions(
@@ -134,7 +129,6 @@ public final class NodeMonitor implements Monitor {
    * @param openBytes an estimate of what open instances take of the heap
    * @param stateBytes the same for the keys of its states, and their changes since the low
    *     watermark
-   * @param roomBytes what each of the two may take
    * @param growingTypes the event types that can give a state another key
    * @param nextEpoch the first whose instances it has yet to start
    * @param rulebook the versions that it has heard of, which may declare more events
@@ -143,10 +137,18 @@ public final class NodeMonitor implements Monitor {
       boolean full,
       long openBytes,
       long stateBytes,
-      long roomBytes,
+      Budget budget,
       IntSet growingTypes,
       long nextEpoch,
       Rulebook rulebook) {
+    public long openRoomBytes() {
+      return budget.ingestLimitBytes();
+    }
+
+    public long stateRoomBytes() {
+      return budget.bytesFor(HeapShare.STATES);
+    }
+
     /** Empty epochs can always be sealed, so that deadlines pass and make room. */
     public boolean hasRoomForInstances(Batch batch) {
       return !full || batch.events().isEmpty();
@@ -154,7 +156,7 @@ public final class NodeMonitor implements Monitor {
 
     /** Keys can always be turned off, which makes room once the low watermark has passed. */
     public boolean hasRoomForStates(Batch batch) {
-      return stateBytes <= roomBytes
+      return stateBytes <= stateRoomBytes()
           || batch.events().stream().noneMatch(event -> growingTypes.contains(event.type()));
     }
   }
@@ -290,7 +292,7 @@ public final class NodeMonitor implements Monitor {
             full,
             openBytes,
             settler.stateBytes(),
-            budget.ingestLimitBytes(),
+            budget,
             settler.typesThatAddKeys(),
             producer.pending().next(),
             plans.rulebook());
@@ -414,7 +416,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private boolean hasRoom() {
-    return !producer.congested() && evaluator.bytes() < budget.heapBytes();
+    return !producer.congested() && evaluator.bytes() < budget.bytesFor(HeapShare.INSTANCES);
   }
 
   /**
@@ -462,11 +464,11 @@ public final class NodeMonitor implements Monitor {
   private boolean prepareCheckpoint(EventOwner owner) {
     return (loggedInstances != null && loggedInstances.skips())
         || owner.prepareToSave(
-            policy.epoch() - context.tuning().checkpointEpochs(), budget.heapBytes() / 512);
+            policy.epoch() - context.tuning().checkpointEpochs(), budget.bytesFor(HeapShare.INSTANCES) / 512);
   }
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
-    settler.limitPast(budget.ingestLimitBytes() / 4);
+    settler.limitPast(budget.bytesFor(HeapShare.STATES) / 4);
     settler.save(out);
     double events = context.tuning().checkpointEpochs() * settler.eventsAnEpoch();
     long lowWatermark =

@@ -61,7 +61,7 @@ class SmallHeapTest {
   static void start() throws Exception {
     Path rules = Files.createDirectories(temp.resolve("rules"));
     Files.writeString(
-        rules.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"silent\", \"keys\"]}");
+        rules.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"silent\"]}");
     Files.writeString(rules.resolve("rules.obl"), KEPT_RULES + HOT_RULE);
     Path data = temp.resolve("data");
     var command =
@@ -126,12 +126,12 @@ class SmallHeapTest {
   void keysOfAStateAreRefusedBeforeTheyFillTheHeapAndCanStillBeTurnedOff() throws Exception {
     HttpResponse<String> answer;
     do {
-      long epoch = NEXT_EPOCHS.getOrDefault("keys", 0L);
-      answer = save("keys", 1, events("grant", 10_000, i -> 10_000 * epoch + i, 0));
+      long epoch = NEXT_EPOCHS.getOrDefault("b", 0L);
+      answer = save("b", 1, events("grant", 10_000, i -> 10_000 * epoch + i, 0));
     } while (answer.statusCode() == 200);
 
     assertThat(answer.body()).contains("no room for more keys of its states", "restate", "-Xmx");
-    assertThat(save("keys", 1, events("revoke", 1, _ -> 0, 0)).statusCode()).isEqualTo(200);
+    assertThat(save("b", 1, events("revoke", 1, _ -> 0, 0)).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package obligo.monitor.owner;
 
+import obligo.monitor.HeapShare;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -16,7 +17,7 @@ import obligo.monitor.plan.Subformula;
  */
 public final class SentSubformulas {
   private static final int BYTES_AN_ENTRY = 48;
-  private static final int SHARE_OF_THE_HEAP = 64;
+  private static final int PART_OF_THE_INSTANCES_SHARE = 64;
   private static final int MOST_ENTRIES = 1 << 18;
 
   /**
@@ -37,7 +38,7 @@ public final class SentSubformulas {
   private long completeFrom;
 
   SentSubformulas(Budget budget) {
-    capacity = Math.min(MOST_ENTRIES, budget.heapBytes() / SHARE_OF_THE_HEAP / BYTES_AN_ENTRY);
+    capacity = Math.min(MOST_ENTRIES, budget.bytesFor(HeapShare.INSTANCES) / PART_OF_THE_INSTANCES_SHARE / BYTES_AN_ENTRY);
   }
 
   /** What was sent for the events of earlier epochs may be missing. */

@@ -71,6 +71,7 @@ final class Backfill {
   private final Digests digests;
   private final int mostKeptEntries;
   private final long mostBytes;
+  private final long mostMatchBytes;
   private final IntArrayList found = new IntArrayList();
 
   /** The one that was used last comes last. While some watches are served, that is theirs. */
@@ -84,8 +85,9 @@ final class Backfill {
 
   private long last = -1;
 
-  /** {@code mostBytes} bounds one epoch in a chunk, and the matches of one obligation. */
-  Backfill(SavedEpochs journal, Digests digests, int mostKeptEntries, long mostBytes) {
+  /** {@code mostBytes} bounds one epoch in a chunk, and {@code mostMatchBytes} one obligation's matches. */
+  Backfill(SavedEpochs journal, Digests digests, int mostKeptEntries, long mostBytes, long mostMatchBytes) {
+    this.mostMatchBytes = mostMatchBytes;
     this.mostBytes = mostBytes;
     this.journal = journal;
     this.digests = digests;
@@ -213,7 +215,7 @@ final class Backfill {
           history == null ? 0 : watch.search(history, slot, watch.cursor, chunk.next - 1, found);
     }
     watch.cursor = chunk.next;
-    watch.limitHeld(mostBytes);
+    watch.limitHeld(mostMatchBytes);
     return work;
   }
 }

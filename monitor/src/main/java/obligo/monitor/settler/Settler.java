@@ -2,6 +2,8 @@ package obligo.monitor.settler;
 
 import static obligo.model.Epochs.FOREVER;
 
+import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -70,7 +72,6 @@ public final class Settler implements ObligationHandler {
   /**
    * Starts before the first epoch.
    *
-   * @param roomBytes what its histories may take of the heap
    * @param subformulas takes the obligations that are formulas, and answers them itself
    */
   public Settler(
@@ -78,20 +79,20 @@ public final class Settler implements ObligationHandler {
       SavedEpochs journal,
       Plans plans,
       Tuning tuning,
-      long roomBytes,
+      Budget budget,
       Consumer<IncomingObligation> subformulas) {
     this.node = node;
     this.journal = journal;
     this.subformulas = subformulas;
     retention = new Retention(tuning);
     histories =
-        new Histories(journal, plans.digests(), retention, tuning.historyEvents(), roomBytes);
+        new Histories(journal, plans.digests(), retention, tuning.historyEvents(), budget.bytesFor(HeapShare.HISTORIES));
     backfill =
         new Backfill(
             journal,
             plans.digests(),
             tuning.historyEvents() / 4,
-            Math.max(LEAST_BACKFILL_BYTES, roomBytes / 3));
+            Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.BACKFILL)), Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.PAST_MATCHES)));
     oldStates = new OldStates(journal);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());

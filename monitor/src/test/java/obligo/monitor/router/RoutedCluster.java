@@ -2,6 +2,7 @@ package obligo.monitor.router;
 
 import static obligo.monitor.plan.SamplePlans.PLANS;
 
+import obligo.monitor.Budget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -135,7 +136,7 @@ final class RoutedCluster {
     Node(int self) {
       super(self);
       journal = journals.get(self);
-      settler = new Settler(self, journal, PLANS, tuning, Long.MAX_VALUE, _ -> {});
+      settler = new Settler(self, journal, PLANS, tuning, Budget.DEFAULT, _ -> {});
     }
 
     @Override

@@ -8,6 +8,7 @@ import static obligo.monitor.plan.SamplePlans.keyHigh;
 import static obligo.monitor.plan.SamplePlans.keyLow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import obligo.monitor.Budget;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -61,7 +62,7 @@ class BackfillTest {
 
   private final Journal journal = new Journal();
   private final Settler settler =
-      new Settler(0, journal, PLANS, Tuning.DEFAULT, Long.MAX_VALUE, _ -> {});
+      new Settler(0, journal, PLANS, Tuning.DEFAULT, Budget.DEFAULT, _ -> {});
 
   @Test
   void ownersThatCatchUpMakeItReadEachEpochOnceThoughTheirWindowsOverlap() {

@@ -80,15 +80,15 @@ public final class JournalReplica extends Replica {
             ("it has no room for open instances: they take %d MiB, and the limit is %d MiB, a quarter of"
                     + " the heap. Seal empty epochs so that deadlines pass, shorten or remove the rules that"
                     + " keep them open, or restart its processes with a larger -Xmx")
-                .formatted(pressure.openBytes() >> 20, pressure.roomBytes() >> 20));
+                .formatted(pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20));
       }
       if (!more.stream().allMatch(batch -> pressure.hasRoomForStates(batch) || isSaved(batch))) {
         return busy(
             ("it has no room for more keys of its states: with their past they take %d MiB, and the limit"
-                    + " is %d MiB, a quarter of the heap. Turn keys off, or send an empty epoch with"
+                    + " is %d MiB, a tenth of the heap. Turn keys off, or send an empty epoch with"
                     + " \"restate\"; if another ledger is silent, end its epochs as a gap, so that the past"
                     + " can be dropped; or restart its processes with a larger -Xmx")
-                .formatted(pressure.stateBytes() >> 20, pressure.roomBytes() >> 20));
+                .formatted(pressure.stateBytes() >> 20, pressure.stateRoomBytes() >> 20));
       }
       // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
       long lagEpochs = saved().map(SavedEpochs::next).orElse(0L) - pressure.nextEpoch();

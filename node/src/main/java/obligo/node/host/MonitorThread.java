@@ -1,5 +1,6 @@
 package obligo.node.host;
 
+import obligo.monitor.HeapShare;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +28,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MonitorThread.class);
   private static final long NO_TERM = -1;
   private static final long INBOX_BYTES =
-      Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20);
+      Math.min(HeapShare.INBOX.of(Runtime.getRuntime().maxMemory()), 128L << 20);
   private static final long INSPECT_MS = 1000;
 
   /**

@@ -1,5 +1,6 @@
 package obligo.node.http;
 
+import obligo.monitor.HeapShare;
 import java.time.Duration;
 
 /**
@@ -27,5 +28,5 @@ record HttpLimits(
           Duration.ofSeconds(15),
           Duration.ofMinutes(5),
           Duration.ofMinutes(1),
-          Math.clamp(Runtime.getRuntime().maxMemory() / 8, 96L << 20, 512L << 20));
+          Math.min(HeapShare.REQUESTS.of(Runtime.getRuntime().maxMemory()), 512L << 20));
 }

@@ -2,6 +2,7 @@ package obligo.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import obligo.monitor.HeapShare;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -36,7 +37,7 @@ final class Verdicts {
   private final Peers peers;
 
   /** Apart from the memory of other requests, so that subscribers never keep a ledger out. */
-  private final TokenQuota memory = new TokenQuota(Runtime.getRuntime().maxMemory() / 4);
+  private final TokenQuota memory = new TokenQuota(HeapShare.SUBSCRIBERS.of(Runtime.getRuntime().maxMemory()));
 
   /** For each partition, the seat that last served it. */
   private final AtomicIntegerArray leaders;

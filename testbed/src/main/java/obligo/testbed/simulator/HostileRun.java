@@ -69,7 +69,7 @@ final class HostileRun {
   private static final Capacity CAPACITY = Capacity.ONE_CORE.withCores(0.1);
   static final Budget BUDGET =
       new Budget(
-          12 << 20,
+          36 << 20,
           Budget.DEFAULT.workAStep() / 10,
           Budget.DEFAULT.workAnEpoch() / 10,
           Budget.DEFAULT.failuresInFlight() / 10);
@@ -82,7 +82,7 @@ final class HostileRun {
 
   private static final int EVENTS_A_BATCH = 1_000;
 
-  /** A process gives its monitor a third of its heap, and needs the last third for itself. */
+  /** A process needs the last third of its heap for itself. */
   private static final long MOST_HEAP_BYTES = 2 * (12L << 20);
 
   private static final long PROMISED_MS = 5L * EPOCH_MS;

@@ -93,7 +93,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
   private static Budget scarce(Dice dice) {
     long plenty = Budget.DEFAULT.heapBytes();
     return new Budget(
-        dice.oneOf(3_000L, 30_000L, plenty),
+        dice.oneOf(9_000L, 90_000L, plenty),
         dice.oneOf(4L, 60L, 2_000L),
         dice.oneOf(5_000L, 1_000_000L),
         dice.oneOf(16L, Budget.DEFAULT.failuresInFlight()));

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static obligo.model.Epochs.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import obligo.monitor.Budget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -192,7 +193,7 @@ class InstanceExplainerTest {
       long first = mayPurge ? random.nextLong(whole.next() / 2 + 1) : 0;
       Settler settler =
           new Settler(
-              0, whole, new Plans(Rulebook.of(rules)), Tuning.DEFAULT, Long.MAX_VALUE, _ -> {});
+              0, whole, new Plans(Rulebook.of(rules)), Tuning.DEFAULT, Budget.DEFAULT, _ -> {});
       for (long at = random.nextLong(first, whole.next() + 1); settler.next() < at; ) {
         settler.take(whole.read(settler.next()));
       }

@@ -102,7 +102,7 @@ class AbsenceTest {
     VirtualCluster cluster =
         start(
             STATE_RULES,
-            new Budget(4 << 20, usual.workAStep(), usual.workAnEpoch(), usual.failuresInFlight()));
+            new Budget(12 << 20, usual.workAStep(), usual.workAnEpoch(), usual.failuresInFlight()));
     run(cluster, 20, NODES.size());
     run(cluster, 2 * Tuning.DEFAULT.checkpointEpochs(), AWAY);
     assertNoneButTheOwnerGrows(cluster, 4 * Tuning.DEFAULT.checkpointEpochs(), MOST_BYTES_AN_EVENT);

@@ -81,7 +81,7 @@ class OverloadTest {
               // The processors are very slow, so a step must take few events.
               @Override
               public Budget budget() {
-                return new Budget(1L << 30, 10_000, 80_000, 32_000);
+                return new Budget(3L << 30, 10_000, 80_000, 32_000);
               }
             },
             (_, node, epoch, _, _, _) -> {
