@@ -42,10 +42,17 @@ public enum HeapShare {
     return heapBytes / 100 * percent;
   }
 
-  /** A hub has no settler, and keeps its nodes' spilled instances in what one would have taken. */
+  /** A hub has no settler. It keeps its nodes' spilled instances in most of the shares of one. */
   static long spilledAtAHub(long heapBytes) {
-    return Stream.of(SPILLED_INSTANCES, SETTLED_EPOCHS, STATES, HISTORIES, BACKFILL, PAST_MATCHES)
-        .mapToLong(share -> share.of(heapBytes))
-        .sum();
+    return sum(heapBytes, SPILLED_INSTANCES, SETTLED_EPOCHS, STATES, BACKFILL, PAST_MATCHES);
+  }
+
+  /** Its routers have the remaining one. */
+  static long obligationsAtAHub(long heapBytes) {
+    return sum(heapBytes, OBLIGATIONS, HISTORIES);
+  }
+
+  private static long sum(long heapBytes, HeapShare... shares) {
+    return Stream.of(shares).mapToLong(share -> share.of(heapBytes)).sum();
   }
 }

@@ -15,6 +15,7 @@ import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.owner.Routes;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.protocol.Notices;
+import obligo.monitor.protocol.ObligationRoom;
 import obligo.monitor.protocol.Session;
 import obligo.monitor.protocol.Sessions;
 import obligo.monitor.protocol.Shard;
@@ -56,6 +57,7 @@ public final class HubMonitor implements Monitor {
   private final VerdictLogServer logServer;
   private final Sessions sessions;
   private final Transport transport;
+  private final ObligationRoom room;
   private final Router router;
   private final RouterShards shards;
   private final Routes routes;
@@ -87,6 +89,7 @@ public final class HubMonitor implements Monitor {
     sessions =
         new Sessions(layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, host);
     transport = sessions.transport();
+    room = new ObligationRoom(sessions, HeapShare.obligationsAtAHub(context.budget().heapBytes()));
     routes = new Routes(layout, self, tuning, sessions, null);
     evaluator =
         new InstanceEvaluator(
@@ -196,6 +199,7 @@ public final class HubMonitor implements Monitor {
       reviewAtMs = nowMs + REVIEW_EVERY_MS;
       routes.avoidUnreachableHubs(nowMs);
       sessions.tidy();
+      room.review();
       membership.keepInTouch(nowMs);
     }
     router.step();

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import obligo.formats.ByteReader;
@@ -28,7 +29,9 @@ import obligo.monitor.owner.Routes;
 import obligo.monitor.owner.SentSubformulas;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.protocol.Answerer;
+import obligo.monitor.protocol.Crowding;
 import obligo.monitor.protocol.Notices;
+import obligo.monitor.protocol.ObligationRoom;
 import obligo.monitor.protocol.Session;
 import obligo.monitor.protocol.Sessions;
 import obligo.monitor.protocol.Shard;
@@ -70,6 +73,7 @@ public final class NodeMonitor implements Monitor {
   private final LocalSource local;
   private final Sessions sessions;
   private final Transport transport;
+  private final ObligationRoom room;
   private final Routes routes;
   private final InstanceEvaluator evaluator;
   private final FailureWindow failures;
@@ -84,6 +88,7 @@ public final class NodeMonitor implements Monitor {
   private boolean hasNewSubformulas;
   private long ownLowWatermark = Notices.NO_LOW_WATERMARK;
   private long sharedLowWatermark;
+  private ObligationRoom.Crowded crowded;
   private volatile Pressure pressure;
 
   public NodeMonitor(MonitorContext context, SavedEpochs journal, Wire wire) {
@@ -94,10 +99,11 @@ public final class NodeMonitor implements Monitor {
     this.context = context;
     this.journal = journal;
     budget = context.budget();
-    pressure = new Pressure(false, 0, 0, budget, IntSet.of(), FOREVER, context.rulebook());
+    pressure =
+        new Pressure(
+            false, OptionalInt.empty(), 0, 0, budget, IntSet.of(), FOREVER, context.rulebook());
     hub = layout.hubOf(self);
-    spillStoreBytes =
-        budget.spilledBytes(layout.nodesOf(hub).length);
+    spillStoreBytes = budget.spilledBytes(layout.nodesOf(hub).length);
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
     plans = new Plans(context.rulebook(), context.planCache(), context.spare());
     producer = Reports.open(context);
@@ -108,6 +114,8 @@ public final class NodeMonitor implements Monitor {
         new Sessions(
             layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, new SessionHost());
     transport = sessions.transport();
+    room = new ObligationRoom(sessions, budget.bytesFor(HeapShare.OBLIGATIONS));
+    crowded = room.worstHeard();
     routes = new Routes(layout, self, tuning, sessions, local);
     evaluator =
         new InstanceEvaluator(
@@ -126,6 +134,8 @@ public final class NodeMonitor implements Monitor {
    *
    * @param full whether open instances have used up their room. It is never so while some wait for
    *     a node that is late: then new epochs wait in the journal, until its disk is full
+   * @param crowdedPeer a node or a hub that has no room for more of this node's obligations. There
+   *     is none either while a node is late
    * @param openBytes an estimate of what open instances take of the heap
    * @param stateBytes the same for the keys of its states, and their changes since the low
    *     watermark
@@ -135,6 +145,7 @@ public final class NodeMonitor implements Monitor {
    */
   public record Pressure(
       boolean full,
+      OptionalInt crowdedPeer,
       long openBytes,
       long stateBytes,
       Budget budget,
@@ -152,6 +163,10 @@ public final class NodeMonitor implements Monitor {
     /** Empty epochs can always be sealed, so that deadlines pass and make room. */
     public boolean hasRoomForInstances(Batch batch) {
       return !full || batch.events().isEmpty();
+    }
+
+    public boolean hasRoomAtPeers(Batch batch) {
+      return crowdedPeer.isEmpty() || batch.events().isEmpty();
     }
 
     /** Keys can always be turned off, which makes room once the low watermark has passed. */
@@ -272,6 +287,8 @@ public final class NodeMonitor implements Monitor {
       reviewAtMs = policy.nowMs() + REVIEW_EVERY_MS;
       routes.avoidUnreachableHubs(policy.nowMs());
       sessions.tidy();
+      room.review();
+      crowded = room.worstHeard();
       isLeft |= progress();
     }
     checkpoints.noteRate(context.alone() ? 0 : settler.eventsAnEpoch());
@@ -286,10 +303,11 @@ public final class NodeMonitor implements Monitor {
     sessions.setOwnerLag(ownerLag());
     long openBytes = evaluator.bytes();
     boolean full = openBytes > budget.ingestLimitBytes() && !evaluator.awaitsALateNode();
-
+    boolean isCrowded = crowded.crowding() != Crowding.NONE && !evaluator.awaitsALateNode();
     pressure =
         new Pressure(
             full,
+            isCrowded ? OptionalInt.of(crowded.participant()) : OptionalInt.empty(),
             openBytes,
             settler.stateBytes(),
             budget,
@@ -352,6 +370,7 @@ public final class NodeMonitor implements Monitor {
     boolean isLive = journal.next() - producer.pending().next() <= context.tuning().lagEpochs();
     return owner.spilledBytes() <= spillStoreBytes
         && hasRoom()
+        && crowded.crowding() != Crowding.FULL
         && (isLive || mayAskAboutThePast())
         && routes.backpressure().allowsAnEpoch();
   }
@@ -464,7 +483,8 @@ public final class NodeMonitor implements Monitor {
   private boolean prepareCheckpoint(EventOwner owner) {
     return (loggedInstances != null && loggedInstances.skips())
         || owner.prepareToSave(
-            policy.epoch() - context.tuning().checkpointEpochs(), budget.bytesFor(HeapShare.INSTANCES) / 512);
+            policy.epoch() - context.tuning().checkpointEpochs(),
+            budget.bytesFor(HeapShare.INSTANCES) / 512);
   }
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {

@@ -60,8 +60,7 @@ class SmallHeapTest {
   @Timeout(180)
   static void start() throws Exception {
     Path rules = Files.createDirectories(temp.resolve("rules"));
-    Files.writeString(
-        rules.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"silent\"]}");
+    Files.writeString(rules.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"silent\"]}");
     Files.writeString(rules.resolve("rules.obl"), KEPT_RULES + HOT_RULE);
     Path data = temp.resolve("data");
     var command =

@@ -1,6 +1,5 @@
 package obligo.monitor.owner;
 
-import obligo.monitor.HeapShare;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Subformula;
 
@@ -38,7 +38,10 @@ public final class SentSubformulas {
   private long completeFrom;
 
   SentSubformulas(Budget budget) {
-    capacity = Math.min(MOST_ENTRIES, budget.bytesFor(HeapShare.INSTANCES) / PART_OF_THE_INSTANCES_SHARE / BYTES_AN_ENTRY);
+    capacity =
+        Math.min(
+            MOST_ENTRIES,
+            budget.bytesFor(HeapShare.INSTANCES) / PART_OF_THE_INSTANCES_SHARE / BYTES_AN_ENTRY);
   }
 
   /** What was sent for the events of earlier epochs may be missing. */

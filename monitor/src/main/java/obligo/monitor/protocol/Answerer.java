@@ -188,6 +188,13 @@ public final class Answerer implements IncomingObligation.Outbox {
     return open.size() + publisher.feeds();
   }
 
+  /** How many of its open obligations are about this node. It visits them all. */
+  long countAbout(int node) {
+    long[] count = {0};
+    open.forEach(each -> count[0] += !each.isOver() && each.nodes().contains(node) ? 1 : 0);
+    return count[0];
+  }
+
   private IncomingObligation create(
       Template template, long anchor, int span, long from, NodeSet nodes) {
     var obligation =

@@ -14,12 +14,18 @@ import obligo.monitor.protocol.MessageModel.Flag;
  * @param ended the last epoch that any of the sender's nodes has ended, or -1
  * @param anyClosed whether any of them has closed
  * @param ownerLag about how many epochs the sender's owner is behind its own settler
+ * @param crowding how much room the sender has for the receiver's obligations
  */
 public record Notices(
-    List<Lease> leases, long lowWatermark, long ended, boolean anyClosed, int ownerLag) {
+    List<Lease> leases,
+    long lowWatermark,
+    long ended,
+    boolean anyClosed,
+    int ownerLag,
+    Crowding crowding) {
   public static final long NO_LOW_WATERMARK = -1;
 
-  static final Notices NONE = new Notices(List.of(), NO_LOW_WATERMARK, -1, false, 0);
+  static final Notices NONE = new Notices(List.of(), NO_LOW_WATERMARK, -1, false, 0, Crowding.NONE);
 
   /** Which monitor serves a participant now. */
   public record Lease(int participant, int fencingToken, int replica) {}
@@ -33,8 +39,10 @@ public record Notices(
         !leases.isEmpty()
             || lowWatermark != NO_LOW_WATERMARK
             || anyClosed != last.anyClosed
-            || ownerLag != last.ownerLag)) {
-      return new Notices(List.of(), NO_LOW_WATERMARK, nowEnded, last.anyClosed, last.ownerLag);
+            || ownerLag != last.ownerLag
+            || crowding != last.crowding)) {
+      return new Notices(
+          List.of(), NO_LOW_WATERMARK, nowEnded, last.anyClosed, last.ownerLag, last.crowding);
     }
     List<Lease> coded = new ArrayList<>();
     int count = model.atMost(Field.RARE, 0, Integer.MAX_VALUE, leases.size());
@@ -51,6 +59,8 @@ public record Notices(
         model.epoch(Field.LOW_WATERMARK, nowEnded, lowWatermark),
         nowEnded,
         model.flag(Flag.HAS_NOTICES, 1, anyClosed),
-        model.atMost(Field.RARE, 1, Integer.MAX_VALUE, ownerLag));
+        model.atMost(Field.RARE, 1, Integer.MAX_VALUE, ownerLag),
+        Crowding.values()[
+            model.atMost(Field.LEASE, 3, Crowding.FULL.ordinal(), crowding.ordinal())]);
   }
 }

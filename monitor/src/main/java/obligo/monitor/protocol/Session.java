@@ -12,6 +12,9 @@ public final class Session {
   /** How long news that no verdict waits for may wait for a message to ride in. */
   private static final int LAZY_MS = 900;
 
+  /** A peer that is crowded keeps saying so. One that has not for so long may be gone. */
+  private static final int CROWDING_LASTS_MS = 5_000;
+
   private final Sessions all;
   private final int peer;
   private final int peerShard;
@@ -31,6 +34,8 @@ public final class Session {
   private long ended = -1;
   private boolean anyClosed;
   private long endedOriginMs = Long.MAX_VALUE;
+  private Crowding crowding = Crowding.NONE;
+  private long heardAtMs;
   private Notices toldNotices = Notices.NONE;
   private Notices heardNotices = Notices.NONE;
 
@@ -81,6 +86,17 @@ public final class Session {
       endedOriginMs = Math.min(endedOriginMs, policy.originMs());
       sendBy(policy.deadlineMs(FlushPolicy.Leg.ANSWER, endedOriginMs));
     }
+  }
+
+  void tell(Crowding now) {
+    if (now != Crowding.NONE || crowding != Crowding.NONE) {
+      crowding = now;
+      sendBy(policy.soonMs());
+    }
+  }
+
+  Crowding heardCrowding() {
+    return policy.nowMs() - heardAtMs > CROWDING_LASTS_MS ? Crowding.NONE : heardNotices.crowding();
   }
 
   void sendBy(long timeMs) {
@@ -136,7 +152,8 @@ public final class Session {
     toldVersion = asker.version();
     out.model.number(Field.CONSUMED, answerer.consumed() - toldConsumed);
     toldConsumed = answerer.consumed();
-    var notices = new Notices(List.copyOf(leases), lowWatermark, ended, anyClosed, all.ownerLag());
+    var notices =
+        new Notices(List.copyOf(leases), lowWatermark, ended, anyClosed, all.ownerLag(), crowding);
     Notices before = toldNotices;
     toldNotices = notices.code(out.model, before, all.participants());
     if (toldNotices.ended() != before.ended()) {
@@ -171,6 +188,7 @@ public final class Session {
     asker.consumed(heardConsumed);
     Notices before = heardNotices;
     heardNotices = Notices.NONE.code(in.model, before, all.participants());
+    heardAtMs = policy.nowMs();
     if (heardNotices.ended() != before.ended()) {
       policy.setOrigin(in.codeOrigin(Field.ENDED_AGE, 0, policy));
     }

@@ -221,6 +221,12 @@ public final class Sessions {
     return begun.stream().mapToLong(session -> session.asker().falseMatches()).sum();
   }
 
+  List<Session> withThoseOfShards() {
+    List<Session> sessions = new ArrayList<>(begun);
+    host.shards().forEach(shard -> sessions.addAll(shard.sessions().all()));
+    return sessions;
+  }
+
   int ownerLag() {
     return ownerLag;
   }

@@ -85,8 +85,16 @@ final class Backfill {
 
   private long last = -1;
 
-  /** {@code mostBytes} bounds one epoch in a chunk, and {@code mostMatchBytes} one obligation's matches. */
-  Backfill(SavedEpochs journal, Digests digests, int mostKeptEntries, long mostBytes, long mostMatchBytes) {
+  /**
+   * {@code mostBytes} bounds one epoch in a chunk, and {@code mostMatchBytes} one obligation's
+   * matches.
+   */
+  Backfill(
+      SavedEpochs journal,
+      Digests digests,
+      int mostKeptEntries,
+      long mostBytes,
+      long mostMatchBytes) {
     this.mostMatchBytes = mostMatchBytes;
     this.mostBytes = mostBytes;
     this.journal = journal;

@@ -2,8 +2,6 @@ package obligo.monitor.settler;
 
 import static obligo.model.Epochs.FOREVER;
 
-import obligo.monitor.Budget;
-import obligo.monitor.HeapShare;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -19,6 +17,8 @@ import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Prefetch;
 import obligo.model.SavedEpochs;
+import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Gaps;
@@ -86,13 +86,19 @@ public final class Settler implements ObligationHandler {
     this.subformulas = subformulas;
     retention = new Retention(tuning);
     histories =
-        new Histories(journal, plans.digests(), retention, tuning.historyEvents(), budget.bytesFor(HeapShare.HISTORIES));
+        new Histories(
+            journal,
+            plans.digests(),
+            retention,
+            tuning.historyEvents(),
+            budget.bytesFor(HeapShare.HISTORIES));
     backfill =
         new Backfill(
             journal,
             plans.digests(),
             tuning.historyEvents() / 4,
-            Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.BACKFILL)), Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.PAST_MATCHES)));
+            Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.BACKFILL)),
+            Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.PAST_MATCHES)));
     oldStates = new OldStates(journal);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());

@@ -2,7 +2,6 @@ package obligo.monitor.router;
 
 import static obligo.monitor.plan.SamplePlans.PLANS;
 
-import obligo.monitor.Budget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +12,7 @@ import obligo.model.Event;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Address;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.ObligationHandler;

@@ -8,12 +8,12 @@ import static obligo.monitor.plan.SamplePlans.keyHigh;
 import static obligo.monitor.plan.SamplePlans.keyLow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import obligo.monitor.Budget;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;

@@ -90,6 +90,14 @@ public final class JournalReplica extends Replica {
                     + " can be dropped; or restart its processes with a larger -Xmx")
                 .formatted(pressure.stateBytes() >> 20, pressure.stateRoomBytes() >> 20));
       }
+      if (!more.stream().allMatch(batch -> pressure.hasRoomAtPeers(batch) || isSaved(batch))) {
+        return busy(
+            ("there is no room for more of its obligations at %s, or at a node that they reach"
+                    + " through it. Seal empty epochs there and here so that deadlines pass, shorten"
+                    + " or remove the rules that keep them open, or restart the processes there with"
+                    + " a larger -Xmx")
+                .formatted(cluster.nameOf(pressure.crowdedPeer().orElseThrow())));
+      }
       // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
       long lagEpochs = saved().map(SavedEpochs::next).orElse(0L) - pressure.nextEpoch();
       if (lagEpochs > MAX_LAG_EPOCHS && monitors.workingFor().toSeconds() >= 1) {

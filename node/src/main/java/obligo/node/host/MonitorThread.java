@@ -1,6 +1,5 @@
 package obligo.node.host;
 
-import obligo.monitor.HeapShare;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.Fenced;
+import obligo.monitor.HeapShare;
 import obligo.monitor.Monitor;
 import obligo.storage.Leadership;
 import org.jspecify.annotations.Nullable;

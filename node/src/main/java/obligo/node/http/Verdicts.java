@@ -2,7 +2,6 @@ package obligo.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import obligo.monitor.HeapShare;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictJson;
 import obligo.formats.VerdictQuery;
 import obligo.formats.Versions;
+import obligo.monitor.HeapShare;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
 import obligo.node.subscription.LocalTap;
@@ -37,7 +37,8 @@ final class Verdicts {
   private final Peers peers;
 
   /** Apart from the memory of other requests, so that subscribers never keep a ledger out. */
-  private final TokenQuota memory = new TokenQuota(HeapShare.SUBSCRIBERS.of(Runtime.getRuntime().maxMemory()));
+  private final TokenQuota memory =
+      new TokenQuota(HeapShare.SUBSCRIBERS.of(Runtime.getRuntime().maxMemory()));
 
   /** For each partition, the seat that last served it. */
   private final AtomicIntegerArray leaders;

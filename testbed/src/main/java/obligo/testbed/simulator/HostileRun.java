@@ -257,7 +257,10 @@ final class HostileRun {
   /** Does what a process's ingest does with a batch. Returns whether it was saved. */
   private boolean offer(int node, Batch batch) {
     NodeMonitor.Pressure pressure = ((NodeMonitor) monitorOf(node)).pressure();
-    boolean hasRoom = pressure.hasRoomForInstances(batch) && pressure.hasRoomForStates(batch);
+    boolean hasRoom =
+        pressure.hasRoomForInstances(batch)
+            && pressure.hasRoomForStates(batch)
+            && pressure.hasRoomAtPeers(batch);
     boolean isSaved = hasRoom && cluster.offer(node, batch, quotas.get(node)).isEmpty();
     refused |= !isSaved;
     require(

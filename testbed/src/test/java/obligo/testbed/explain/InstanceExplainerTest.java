@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toMap;
 import static obligo.model.Epochs.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import obligo.monitor.Budget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -25,6 +24,7 @@ import obligo.model.Batch;
 import obligo.model.EpochOffset;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.explain.ExplainedInstance;
 import obligo.monitor.explain.InstanceExplainer;
