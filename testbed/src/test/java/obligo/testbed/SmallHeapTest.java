@@ -41,6 +41,8 @@ class SmallHeapTest {
       event grant(k: int, n: int)
       event revoke(k: int, n: int)
       state granted(k) from grant to revoke
+      event debt(k: int, n: int)
+      rule owed on d: debt at b expect always[0,400] not ack(k == d.k) at here
       rule canary on p: ping at a expect not ping(k == p.k) at b
       rule answered on h: hold at b expect eventually[0,30] ack(k == h.k) at silent
       rule lasting on l: loan at a expect always[0,400] not ack(k == l.k) at here
@@ -131,6 +133,20 @@ class SmallHeapTest {
 
     assertThat(answer.body()).contains("no room for more keys of its states", "restate", "-Xmx");
     assertThat(save("b", 1, events("revoke", 1, _ -> 0, 0)).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aNodeSurvivesWithItsStatesAndItsOpenInstancesFullAtOnce() throws Exception {
+    for (String type : List.of("grant", "debt")) {
+      HttpResponse<String> answer;
+      do {
+        long epoch = NEXT_EPOCHS.getOrDefault("b", 0L);
+        answer = save("b", 1, events(type, 1_000, i -> 10_000 * epoch + i + 2, 0));
+      } while (answer.statusCode() == 200);
+    }
+
+    assertThat(save("b", 401, "").statusCode()).isEqualTo(200);
+    await(() -> save("b", 1, events("ack", 1, _ -> 0, 0)).statusCode() == 200);
   }
 
   @Test
