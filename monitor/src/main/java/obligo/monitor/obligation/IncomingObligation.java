@@ -126,8 +126,9 @@ public final class IncomingObligation extends Obligation {
     }
     // A deferral that is over before the asker has heard of it need not be mentioned.
     unsent = next == Status.REPEAT ? null : unsent;
-    deferred = next == Status.DEFERRED;
-    status = !next.isFinal() && deferred == toldDeferred ? Status.UNCHANGED : next;
+    deferred = next == Status.DEFERRED || next == Status.TOO_LARGE;
+    boolean isNews = next.isFinal() || next == Status.TOO_LARGE || deferred != toldDeferred;
+    status = isNews ? next : Status.UNCHANGED;
     enqueue();
     if (next.isFinal()) {
       end();

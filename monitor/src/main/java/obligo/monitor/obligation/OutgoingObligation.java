@@ -18,6 +18,7 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
   private boolean needsWholeKey;
   private boolean finished;
   private boolean deferred;
+  private boolean tooLarge;
   private boolean cancelled;
 
   /** Its other half, if it was asked of this node's own settler. */
@@ -41,7 +42,10 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
 
   /** Takes one answer. */
   public final void accept(@Nullable Matches matches, Status status) {
-    deferred = status == Status.UNCHANGED ? deferred : status == Status.DEFERRED;
+    if (status != Status.UNCHANGED) {
+      tooLarge = status == Status.TOO_LARGE;
+      deferred = tooLarge || status == Status.DEFERRED;
+    }
     if (isOver()) {
       return;
     }
@@ -59,6 +63,7 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     source = to;
     message = number;
     deferred = false;
+    tooLarge = false;
   }
 
   /** Null until it has been asked. */
@@ -150,6 +155,11 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
 
   public final boolean isDeferred() {
     return deferred;
+  }
+
+  /** See {@link Status#TOO_LARGE}. */
+  public final boolean isTooLarge() {
+    return tooLarge;
   }
 
   public final boolean isFinished() {

@@ -9,6 +9,8 @@ public enum Status {
   /** Its past must first be read from disk. Until it is {@link #READY}, no watermark counts. */
   DEFERRED,
   READY,
+  /** It is deferred for good, since its matches do not fit in its settler's heap. */
+  TOO_LARGE,
   /**
    * A router cannot go on with it. Its asker must ask again, with the whole key, about the rest.
    */

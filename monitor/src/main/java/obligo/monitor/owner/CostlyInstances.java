@@ -99,12 +99,22 @@ final class CostlyInstances {
     }
   }
 
+  /** Whether {@link #abandonWithdrawn} has anything to look at. */
+  boolean hasNewVersion(Plans plans) {
+    return versionChecked != plans.latestVersion();
+  }
+
+  /** For a rule that may have been withdrawn before it proved costly. */
+  void checkVersionAgain() {
+    versionChecked = 0;
+  }
+
   /**
    * Gives up the costly rules that have been changed or removed. Returns whether there are new
    * ones.
    */
   boolean abandonWithdrawn(Plans plans, long nowMs) {
-    if (versionChecked == plans.latestVersion()) {
+    if (!hasNewVersion(plans)) {
       return false;
     }
     versionChecked = plans.latestVersion();

@@ -3,8 +3,12 @@ package obligo.monitor.owner;
 import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import obligo.model.Prefetch;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
@@ -52,6 +56,10 @@ public final class InstanceEvaluator {
   private final Requester requester;
   private final GroupProgression progression;
   private final CostlyInstances costly;
+
+  /** The groups that have been told that an obligation of theirs is too large to answer. */
+  private final Set<InstanceGroup> stuck = new LinkedHashSet<>();
+
   private long now = -1;
   private long reviewedAt = -1;
   private long openedSinceReview;
@@ -112,7 +120,11 @@ public final class InstanceEvaluator {
 
   /** Ends the instances of costly rules that a new version has changed or removed. */
   public void followVersions() {
+    if (plans.areReady() && costly.hasNewVersion(plans)) {
+      forEachStuck((group, slot) -> costly.noteLate(group, slot, policy.nowMs()));
+    }
     if (plans.areReady() && costly.abandonWithdrawn(plans, policy.nowMs())) {
+      stuck.forEach(this::wake);
       obligations.forEachWaiting(each -> wake(each.group));
     }
   }
@@ -177,7 +189,13 @@ public final class InstanceEvaluator {
    * The rules that are late because of what they cost, each with the instances that are held up.
    */
   public Map<String, Long> costlyRules() {
-    return costly.lateRules(lateBeforeMs());
+    Map<String, Long> counts = new TreeMap<>(costly.lateRules(lateBeforeMs()));
+    forEachStuck(
+        (group, slot) ->
+            group
+                .ruleNumbers(slot)
+                .forEach(rule -> counts.merge(group.plan.written(rule).name(), 1L, Long::sum)));
+    return counts;
   }
 
   /** Whether some instance waits for a node that is later than the promise allows. */
@@ -261,6 +279,9 @@ public final class InstanceEvaluator {
     if (group.isLive) {
       group.isLive = false;
       groups--;
+      if (!stuck.isEmpty()) {
+        stuck.remove(group);
+      }
       for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
         obligations.release(each);
         if (each.obligation.readersSoFar == 1 && each.obligation.isDropped) {
@@ -276,6 +297,9 @@ public final class InstanceEvaluator {
     boolean hasHotKey = false;
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       hasHotKey |= !each.isReleased && each.obligation.matchCount() > COSTLY_MATCHES;
+      if (!each.isReleased && each.obligation.isTooLarge() && stuck.add(group)) {
+        costly.checkVersionAgain();
+      }
     }
     boolean mayBeCostly = hasHotKey || costly.hasAny(policy.nowMs());
     boolean isWhole = true;
@@ -293,6 +317,31 @@ public final class InstanceEvaluator {
       }
     }
     finish(group, isWhole);
+  }
+
+  /** Visits the open instances that read an obligation which is too large to answer. */
+  private void forEachStuck(ObjIntConsumer<InstanceGroup> visitor) {
+    for (InstanceGroup group : stuck) {
+      for (int slot = 0; slot < group.rules.length; slot++) {
+        RulePlan rule = group.rules[slot];
+        if (rule != null && readsTooLarge(group, rule)) {
+          visitor.accept(group, slot);
+        }
+      }
+    }
+  }
+
+  private static boolean readsTooLarge(InstanceGroup group, RulePlan rule) {
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      for (RulePlan.Request request : rule.requests()) {
+        if (!each.isReleased
+            && each.obligation.isTooLarge()
+            && request.join().equals(each.obligation.join)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean isCostly(InstanceGroup group, RulePlan rule) {

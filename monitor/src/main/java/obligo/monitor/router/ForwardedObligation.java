@@ -81,7 +81,7 @@ final class ForwardedObligation extends OutgoingObligation {
     }
     if (status == Status.FINISHED) {
       original.oneFinished();
-    } else if (status.isTruth()) {
+    } else if (status.isTruth() || status == Status.TOO_LARGE) {
       original.asked.setStatus(status);
     }
   }

@@ -107,6 +107,7 @@ final class Watch implements Runnable {
     if (held != null && (long) Long.BYTES * held.rowAt(held.size()) > bytes) {
       held = null;
       isTooLarge = true;
+      asked.setStatus(Status.TOO_LARGE);
     }
   }
 

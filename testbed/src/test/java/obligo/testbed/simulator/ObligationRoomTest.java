@@ -92,8 +92,7 @@ class ObligationRoomTest {
 
   private VirtualCluster start(int hubs) {
     List<String> names = IntStream.range(0, NODES).mapToObj(n -> "n" + n).toList();
-    var topology =
-        new Topology(names, Map.of("all_nodes", names));
+    var topology = new Topology(names, Map.of("all_nodes", names));
     var layout = new Layout(IntStream.range(0, NODES).mapToObj(n -> n % hubs).toList(), hubs);
     var plan =
         new VirtualCluster.Plan(Rules.compile(RULES, topology), layout, Tuning.DEFAULT, 0, false);

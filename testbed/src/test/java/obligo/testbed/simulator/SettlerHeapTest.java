@@ -13,6 +13,8 @@ import java.util.stream.LongStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.language.Amendment;
+import obligo.language.RuleFile;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -20,7 +22,9 @@ import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.monitor.Monitor;
 import obligo.monitor.Tuning;
+import obligo.monitor.plan.Plans;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,9 @@ class SettlerHeapTest {
   private static final List<String> FIELDS = List.of("a", "b", "c", "d", "e", "f");
   private static final String FIELD_LIST =
       FIELDS.stream().map(field -> field + ": int").collect(joining(", "));
+  private static final String EVENTS =
+      "event req(%s) event ack(%s)\n".formatted(FIELD_LIST, FIELD_LIST);
+  private static final Topology TOPOLOGY = new Topology(List.of("asker", "busy"), Map.of());
   private static final int ASKER = 0;
   private static final int BUSY = 1;
 
@@ -61,13 +68,12 @@ class SettlerHeapTest {
   }
 
   @Test
-  void anInstanceWhoseMatchesCannotFitWaitsAndOthersAreJudged() {
+  void anInstanceWhoseMatchesCannotFitWaitsAloneAndIsNamedAndEndsWithItsRule() {
+    String canary = "rule canary on r: req at asker expect once[0,1] ack(c == r.c) at busy\n";
     VirtualCluster cluster =
         start(
-            """
-            rule past on r: req at asker expect not once[0,900] ack(a == r.a, b > r.b) at busy
-            rule canary on r: req at asker expect once[0,1] ack(c == r.c) at busy
-            """);
+            canary
+                + "rule past on r: req at asker expect not once[0,900] ack(a == r.a, b > r.b) at busy");
     int epochs = 300;
     for (int epoch = 0; epoch < epochs; epoch++) {
       save(cluster, epoch, epoch == epochs - 1 ? 1 : 0, _ -> event(0, 1), ASKER);
@@ -77,6 +83,25 @@ class SettlerHeapTest {
     cluster.runFor(10_000);
 
     assertThat(verdicts).containsExactly(Verdict.MET);
+    Monitor owner = cluster.leader(ASKER).orElseThrow().monitor();
+    assertThat(owner.status().costly()).isEqualTo(Map.of("past", 1L));
+
+    var change =
+        Amendment.of(
+            cluster.plan().ruleSet(),
+            List.of(new RuleFile("rules.obl", EVENTS + canary)),
+            TOPOLOGY);
+    cluster.amend(Plans.propose(cluster.rulebook(0).version(1), change), _ -> {});
+    cluster.runFor(1_000);
+    for (int epoch = epochs; epoch < epochs + 60; epoch++) {
+      save(cluster, epoch, 0, _ -> event(0, 1), ASKER);
+      save(cluster, epoch, 0, _ -> event(1, 1), BUSY);
+      cluster.runFor(Ledger.EPOCH_MS);
+    }
+
+    assertThat(verdicts).containsExactly(Verdict.MET, Verdict.UNDECIDED);
+    assertThat(owner.status().costly()).isEmpty();
+    assertThat(owner.status().openInstances()).isZero();
   }
 
   private static String sameFields(int subset) {
@@ -102,8 +127,6 @@ class SettlerHeapTest {
   }
 
   private VirtualCluster start(String rules) {
-    String events = "event req(%s) event ack(%s)\n".formatted(FIELD_LIST, FIELD_LIST);
-    var topology = new Topology(List.of("asker", "busy"), Map.of());
     Tuning usual = Tuning.DEFAULT;
     var tuning =
         new Tuning(
@@ -119,7 +142,7 @@ class SettlerHeapTest {
             usual.routerThreads());
     var plan =
         new VirtualCluster.Plan(
-            Rules.compile(events + rules, topology),
+            Rules.compile(EVENTS + rules, TOPOLOGY),
             new Layout(List.of(0, 0), 1),
             tuning,
             0,
