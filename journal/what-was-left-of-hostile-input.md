@@ -66,6 +66,7 @@ The simulator's `starved` mode made 4,151 such replays in 600 runs with faults, 
 Histories were bounded for each index and not together, so they now share a room. And one instance that looked back on 60 million events of one key killed a process of 2,300 MiB,
 because an obligation's past is gathered whole before it is sent. The real mend is to send the instance's tests to the settler when the matches are too many, so that only counts come back.
 That is not built. Such an obligation now stays deferred, which keeps the process alive and costs that instance its verdict until the heap is larger.
+[Dividing the heap](dividing-the-heap.md) says how it came to be named.
 
 ## A failover with three million open instances
 

@@ -74,7 +74,26 @@ public record Budget(
   }
 
   /** Ingest stops here, so that the batches which are already saved still find room. */
-  long ingestLimitBytes() {
-    return heapBytes / 4;
+  long ingestLimitBytes(long stateBytes) {
+    return heapBytes / 4 - lent(stateBytes);
+  }
+
+  /** What open instances may take while states take so much. */
+  long instanceBytes(long stateBytes) {
+    return bytesFor(HeapShare.INSTANCES) - lent(stateBytes);
+  }
+
+  /** What states may take while open instances take so much. */
+  long stateBytes(long openBytes) {
+    return bytesFor(HeapShare.STATES) + Math.clamp(heapBytes / 4 - openBytes, 0, mostLent());
+  }
+
+  private long lent(long stateBytes) {
+    return Math.clamp(stateBytes - bytesFor(HeapShare.STATES), 0, mostLent());
+  }
+
+  /** An owner must keep room for the instances that start before it sees that a node is away. */
+  private long mostLent() {
+    return heapBytes / 20;
   }
 }

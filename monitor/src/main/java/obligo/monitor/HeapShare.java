@@ -11,25 +11,25 @@ public enum HeapShare {
   /** An owner's open instances. Ingest stops a little before, at a quarter of the heap. */
   INSTANCES(27),
   /** The instances that wait for an absent node, at a few bytes each. */
-  SPILLED_INSTANCES(3),
+  SPILLED_INSTANCES(4),
   /** The epochs that a node's settler has taken and its owner has not. */
-  SETTLED_EPOCHS(2),
+  SETTLED_EPOCHS(1),
   /** What other monitors have asked a settler or a router. */
   OBLIGATIONS(9),
-  /** The keys of a node's states, with their past. */
-  STATES(10),
+  /** The keys of a node's states, with their past. They may borrow some from instances. */
+  STATES(15),
   /** The recent events of all the indexes that a settler is asked about. */
   HISTORIES(10),
   /** Older events, while they are searched. */
   BACKFILL(2),
   /** What that search has found for an obligation. */
-  PAST_MATCHES(6),
+  PAST_MATCHES(4),
   /** The packets that a monitor has yet to read. */
-  INBOX(3),
+  INBOX(2),
   /** The bodies of HTTP requests, what they are decoded to, and large answers. */
   REQUESTS(10),
   /** The verdicts that subscribers have yet to read. */
-  SUBSCRIBERS(6);
+  SUBSCRIBERS(5);
 
   private final int percent;
 

@@ -153,11 +153,11 @@ public final class NodeMonitor implements Monitor {
       long nextEpoch,
       Rulebook rulebook) {
     public long openRoomBytes() {
-      return budget.ingestLimitBytes();
+      return budget.ingestLimitBytes(stateBytes);
     }
 
     public long stateRoomBytes() {
-      return budget.bytesFor(HeapShare.STATES);
+      return budget.stateBytes(openBytes);
     }
 
     /** Empty epochs can always be sealed, so that deadlines pass and make room. */
@@ -274,7 +274,7 @@ public final class NodeMonitor implements Monitor {
     policy.setOrigin(policy.nowMs());
     owner.followVersions();
     evaluator.followVersions();
-    if (evaluator.bytes() > budget.ingestLimitBytes()) {
+    if (evaluator.bytes() > budget.ingestLimitBytes(settler.stateBytes())) {
       evaluator.makeRoom();
     }
     boolean isLeft = repeat(() -> takeEpoch(owner));
@@ -302,7 +302,8 @@ public final class NodeMonitor implements Monitor {
     report(owner);
     sessions.setOwnerLag(ownerLag());
     long openBytes = evaluator.bytes();
-    boolean full = openBytes > budget.ingestLimitBytes() && !evaluator.awaitsALateNode();
+    boolean full =
+        openBytes > budget.ingestLimitBytes(settler.stateBytes()) && !evaluator.awaitsALateNode();
     boolean isCrowded = crowded.crowding() != Crowding.NONE && !evaluator.awaitsALateNode();
     pressure =
         new Pressure(
@@ -435,7 +436,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private boolean hasRoom() {
-    return !producer.congested() && evaluator.bytes() < budget.bytesFor(HeapShare.INSTANCES);
+    return !producer.congested() && evaluator.bytes() < budget.instanceBytes(settler.stateBytes());
   }
 
   /**
@@ -488,7 +489,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
-    settler.limitPast(budget.bytesFor(HeapShare.STATES) / 4);
+    settler.limitPast(budget.stateBytes(evaluator.bytes()) / 4);
     settler.save(out);
     double events = context.tuning().checkpointEpochs() * settler.eventsAnEpoch();
     long lowWatermark =

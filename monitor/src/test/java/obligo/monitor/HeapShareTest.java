@@ -16,6 +16,14 @@ class HeapShareTest {
 
   @Test
   void ingestStopsWhileSavedBatchesStillFindRoom() {
-    assertThat(Budget.DEFAULT.ingestLimitBytes()).isLessThan(HeapShare.INSTANCES.of(HEAP));
+    assertThat(Budget.DEFAULT.ingestLimitBytes(0)).isLessThan(HeapShare.INSTANCES.of(HEAP));
+  }
+
+  @Test
+  void whatStatesBorrowIsTakenFromInstances() {
+    long states = Budget.DEFAULT.stateBytes(0);
+    assertThat(states).isGreaterThan(HeapShare.STATES.of(HEAP));
+    assertThat(states + Budget.DEFAULT.instanceBytes(states))
+        .isEqualTo(HeapShare.STATES.of(HEAP) + HeapShare.INSTANCES.of(HEAP));
   }
 }

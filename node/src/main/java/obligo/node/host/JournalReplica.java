@@ -78,14 +78,14 @@ public final class JournalReplica extends Replica {
       if (!more.stream().allMatch(batch -> pressure.hasRoomForInstances(batch) || isSaved(batch))) {
         return busy(
             ("it has no room for open instances: they take %d MiB, and the limit is %d MiB, a quarter of"
-                    + " the heap. Seal empty epochs so that deadlines pass, shorten or remove the rules that"
+                    + " the heap less what its states have borrowed. Seal empty epochs so that deadlines pass, shorten or remove the rules that"
                     + " keep them open, or restart its processes with a larger -Xmx")
                 .formatted(pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20));
       }
       if (!more.stream().allMatch(batch -> pressure.hasRoomForStates(batch) || isSaved(batch))) {
         return busy(
             ("it has no room for more keys of its states: with their past they take %d MiB, and the limit"
-                    + " is %d MiB, a tenth of the heap. Turn keys off, or send an empty epoch with"
+                    + " is %d MiB, 15 to 20%% of the heap, as open instances leave room. Turn keys off, or send an empty epoch with"
                     + " \"restate\"; if another ledger is silent, end its epochs as a gap, so that the past"
                     + " can be dropped; or restart its processes with a larger -Xmx")
                 .formatted(pressure.stateBytes() >> 20, pressure.stateRoomBytes() >> 20));
