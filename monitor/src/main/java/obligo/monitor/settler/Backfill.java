@@ -36,7 +36,11 @@ final class Backfill {
     }
 
     boolean isFull() {
-      return entries >= CHUNK_ENTRIES;
+      return entries >= CHUNK_ENTRIES || (entries > 0 && bytes() > mostBytes / 2);
+    }
+
+    long bytes() {
+      return histories.values().stream().mapToLong(History::bytes).sum();
     }
 
     /** Whether it has this epoch, or could soon. */
@@ -85,10 +89,7 @@ final class Backfill {
 
   private long last = -1;
 
-  /**
-   * {@code mostBytes} bounds one epoch in a chunk, and {@code mostMatchBytes} one obligation's
-   * matches.
-   */
+  /** {@code mostBytes} bounds the chunks, and {@code mostMatchBytes} one obligation's matches. */
   Backfill(
       SavedEpochs journal,
       Digests digests,
@@ -150,6 +151,7 @@ final class Backfill {
     served.clear();
     sweptTo = chunk.next;
     while (chunks.size() > MOST_CHUNKS
+        || chunks.stream().mapToLong(Chunk::bytes).sum() > mostBytes
         || chunks.stream().mapToLong(each -> each.entries).sum() > mostKeptEntries) {
       chunks.removeFirst();
     }
