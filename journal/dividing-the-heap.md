@@ -15,7 +15,7 @@ A new case, which fills states and open instances together, killed it at the fir
 | **states have 15%, and borrow up to 5% more** | chosen. Open instances alone still get a quarter |
 
 With the shares in place the hot key still killed that process: the chunks of the journal that a settler keeps were bounded in events, and not by their share.
-Our first share for spilled instances, 3%, held 736,500 of the test's 800,000. It is 4%.
+Our first share for spilled instances, 3%, held 736,500 of the test's 800,000. With 4%, a canary of the simulator's silent ledger stopped, so they too borrow from open instances.
 
 These are the peaks of any one monitor, in MiB, by the monitors' own estimates in the simulator. The last row is where the smallest default heap, 3 GiB, begins to refuse or to read the journal.
 

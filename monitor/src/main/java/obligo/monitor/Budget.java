@@ -48,11 +48,9 @@ public record Budget(
     return share.of(heapBytes);
   }
 
-  /** What the spilled instances of one of so many nodes may take, here and at their hub. */
+  /** What the spilled instances of one of so many nodes may take at their hub. */
   long spilledBytes(int nodes) {
-    return Math.min(
-        bytesFor(HeapShare.SPILLED_INSTANCES),
-        HeapShare.spilledAtAHub(heapBytes) / Math.clamp(nodes, 1, LEAST_SHARE_OF_THE_LOG));
+    return HeapShare.spilledAtAHub(heapBytes) / Math.clamp(nodes, 2, LEAST_SHARE_OF_THE_LOG);
   }
 
   /** What one of so many nodes of a partition may have in flight. */

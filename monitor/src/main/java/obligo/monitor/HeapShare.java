@@ -10,7 +10,10 @@ import java.util.stream.Stream;
 public enum HeapShare {
   /** An owner's open instances. Ingest stops a little before, at a quarter of the heap. */
   INSTANCES(27),
-  /** The instances that wait for an absent node, at a few bytes each. */
+  /**
+   * The instances that wait for an absent node, at a few bytes each. They may borrow from open
+   * ones.
+   */
   SPILLED_INSTANCES(4),
   /** The epochs that a node's settler has taken and its owner has not. */
   SETTLED_EPOCHS(1),

@@ -369,7 +369,9 @@ public final class NodeMonitor implements Monitor {
 
   private boolean mayDeclare(EventOwner owner) {
     boolean isLive = journal.next() - producer.pending().next() <= context.tuning().lagEpochs();
+    long borrowed = owner.spilledBytes() - budget.bytesFor(HeapShare.SPILLED_INSTANCES);
     return owner.spilledBytes() <= spillStoreBytes
+        && evaluator.bytes() + borrowed < budget.instanceBytes(settler.stateBytes())
         && hasRoom()
         && crowded.crowding() != Crowding.FULL
         && (isLive || mayAskAboutThePast())
