@@ -46,10 +46,13 @@ mostly states with a handful of keys, such as "is this aisle in service".
 | --- | --- | --- | --- | --- |
 | `orders` | 1,770,537 | 22,700 | 11.47 | 11.50 |
 | `grid` | 820,269 | 3,569 | 4.83 | 4.82 |
-| `ads` | 1,920,050 | 11,303 | 15.19 | 14.76 |
+| `ads` | 1,920,194 | 0 | 14.94 | 14.76 |
 | `parcels` | 1,457,769 | 18,533 | 10.60 | 10.60 |
 | `random` | 2,061,901 | 3,427 | 14.51 | not run |
 | `random-addressed` | 2,483,808 | 1,928 | 7.32 | not run |
+
+`ads` first sent 11,303, all high counts at groups that travelled before their joins were measured, and cost 15.19. That guess is now made only for single nodes.
+Only `ads` was run again afterwards, and we do not know why it is still 1% dearer.
 
 Sending every part that can travel doubles the bytes of `orders`, `grid` and `ads`. At full size with seed 77, `grid` sent 15,097 subformulas beside 3.1 million atoms, and `random-addressed` none.
 

@@ -60,8 +60,8 @@ class BacktestSourcesTest {
   }
 
   @Test
-  void aSubformulaAboutAGroupGoesToAHub() throws IOException {
-    assertThat(explain("few_anywhere", 0, 1)).containsPattern("Sent to partition \\d, to be");
+  void aHighCountAtAGroupDoesNotTravelOnAGuess() throws IOException {
+    assertThat(explain("few_anywhere", 0, 1)).contains("no subformula");
   }
 
   @Test

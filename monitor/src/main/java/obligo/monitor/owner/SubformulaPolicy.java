@@ -112,7 +112,8 @@ final class SubformulaPolicy {
   private boolean pays(List<Subformula> parts, Join join, List<Join> left, InstanceGroup group) {
     JoinCost atoms = costOf(join);
     if (!atoms.isMeasured()) {
-      return parts.stream().anyMatch(Subformula::likelyDense);
+      return parts.stream().anyMatch(Subformula::likelyDense)
+          && parts.stream().noneMatch(Subformula::settlerAsksOthers);
     }
     double bytes = FIRST_SUBFORMULA + FURTHER_SUBFORMULA * (parts.size() - 1);
     bytes += parts.stream().anyMatch(Subformula::settlerAsksOthers) ? URGENT_TRUTH : 0;
