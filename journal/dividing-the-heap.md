@@ -15,7 +15,8 @@ A new case, which fills states and open instances together, killed it at the fir
 | **states have 15%, and borrow up to 5% more** | chosen. Open instances alone still get a quarter |
 
 With the shares in place the hot key still killed that process: the chunks of the journal that a settler keeps were bounded in events, and not by their share.
-Our first share for spilled instances, 3%, held 736,500 of the test's 800,000. With 4%, a canary of the simulator's silent ledger stopped, so they too borrow from open instances.
+Our first share for spilled instances, 3%, held 736,500 of the test's 800,000. It is 4%, and they borrow from open instances.
+With 26% of a hub's heap for them, where there had been a third, a canary of the simulator's silent ledger stopped. We first blamed the node's share. The hub's is now 34%.
 
 These are the peaks of any one monitor, in MiB, by the monitors' own estimates in the simulator. The last row is where the smallest default heap, 3 GiB, begins to refuse or to read the journal.
 
@@ -24,7 +25,7 @@ These are the peaks of any one monitor, in MiB, by the monitors' own estimates i
 | `orders`, 400 nodes, its first 41 epochs | 64 | 13 | 56 | 44 | 102 |
 | `orders`, 100 nodes, 80 epochs | 17 | 5 | 41 | 19 | 28 |
 | `random-addressed`, 100 nodes, 80 epochs | 26 | 0 | 88 | 40 | 6 |
-| limit | 768 | 461 to 614 | 307 | 207 | 438 |
+| limit | 768 | 461 to 614 | 307 | 207 | 253 |
 
 The runs are shorter than the longest deadlines of `random-addressed`, whose histories and obligations were still growing. The other workloads were not measured.
 

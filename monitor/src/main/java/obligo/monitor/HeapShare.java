@@ -47,12 +47,12 @@ public enum HeapShare {
 
   /** A hub has no settler. It keeps its nodes' spilled instances in most of the shares of one. */
   static long spilledAtAHub(long heapBytes) {
-    return sum(heapBytes, SPILLED_INSTANCES, SETTLED_EPOCHS, STATES, BACKFILL, PAST_MATCHES);
+    return sum(heapBytes, SPILLED_INSTANCES, SETTLED_EPOCHS, STATES, HISTORIES, PAST_MATCHES);
   }
 
   /** Its routers have the remaining one. */
   static long obligationsAtAHub(long heapBytes) {
-    return sum(heapBytes, OBLIGATIONS, HISTORIES);
+    return sum(heapBytes, OBLIGATIONS, BACKFILL);
   }
 
   private static long sum(long heapBytes, HeapShare... shares) {
