@@ -1,6 +1,7 @@
 # Obligations, routers and settlers
 
-This work is not finished. The last section says what is left.
+This describes the engine as it was at 731214a. [A rendezvous that answers](a-rendezvous-that-answers.md), [routers on threads](routers-on-threads.md) and
+[recovering from overload](recovering-from-overload.md) take up what it left.
 
 ## The problem
 
@@ -76,7 +77,7 @@ Other wrong guesses:
 - Scanning ranges of watermarks took 60% of the time until its results were kept.
 - An event that triggers 300 rules with a key each cost the square of that, until dependencies were indexed by join.
 
-## What is left
+## What was left
 
 1. **The hubs' processor time.** Every ask about a group passes through one of 8 threads, twice. More partitions, or routers on the nodes, are untried.
 2. **Bytes through the router.** An owner sends it a whole 96-bit digest, and it asks the member afresh. A dictionary of keys at the router, and asks that point
