@@ -13,6 +13,14 @@ final class Connection {
   /** An acknowledgement waits this long for a packet to ride on. */
   private static final int ACKNOWLEDGE_MS = 650;
 
+  /**
+   * A peer that leaves a message unread for so long is behind, and is sent fewer and larger ones.
+   * Much of what it spends on a message does not depend on its size, so that helps it to catch up.
+   */
+  private static final int BEHIND_AFTER_MS = 900;
+
+  private static final int BEHIND_PAUSE_MS = 500;
+
   private static final int FIRST_PROBE_MS = 1_000;
   private static final int LONGEST_PROBE_MS = 2_500;
   private static final int GREETING_MS = 200;
@@ -32,6 +40,10 @@ final class Connection {
   private long probeAfterMs = GREETING_MS;
   private long requestedMs = Long.MIN_VALUE / 2;
   private long silentSinceMs = NEVER;
+  private long writtenMs;
+
+  /** Whether a message that was due is waiting because the peer is behind. */
+  private boolean paused;
 
   /** Whether a packet must leave even if it has no segment. */
   private boolean owesPacket;
@@ -126,7 +138,9 @@ final class Connection {
     if (header.request() == Packet.Request.REPLY || stream.hasHole()) {
       ask(stream.hasNext() ? Packet.Request.NOTHING : Packet.Request.RESEND, nowMs);
     }
-    if (stream.hasSegmentToSend() || (blocked && stream.hasRoom())) {
+    if (stream.hasSegmentToSend()
+        || (blocked && stream.hasRoom())
+        || (paused && !isPeerBehind(nowMs))) {
       sendBy(nowMs);
     }
   }
@@ -166,7 +180,7 @@ final class Connection {
     if (losesState) {
       transport.restarted(peer);
     }
-    if (blocked) {
+    if (blocked || paused) {
       sendBy(nowMs);
     }
   }
@@ -181,11 +195,20 @@ final class Connection {
     sendBy(requestedMs);
   }
 
+  private boolean isPeerBehind(long nowMs) {
+    return unreadMs(nowMs) > BEHIND_AFTER_MS;
+  }
+
   private void send(long nowMs) {
     boolean isOpen = transport.fencingToken() != 0 && fencingToken != 0;
     transport.listener().enclose(peer, logMessages::add);
     blocked = !(isOpen && stream.hasRoom()) && transport.listener().hasMessage(peer);
-    if (isOpen && stream.hasRoom() && transport.listener().hasMessage(peer)) {
+    boolean canWrite = isOpen && stream.hasRoom() && transport.listener().hasMessage(peer);
+    paused = canWrite && isPeerBehind(nowMs) && nowMs < writtenMs + BEHIND_PAUSE_MS;
+    if (paused) {
+      sendBy(writtenMs + BEHIND_PAUSE_MS);
+    } else if (canWrite) {
+      writtenMs = nowMs;
       stream.write(transport.listener().takeMessage(peer), nowMs);
     } else if (blocked && fencingToken == 0 && transport.fencingToken() != 0) {
       probeAtMs = Math.min(probeAtMs, nowMs);
