@@ -35,11 +35,24 @@ At 57d2ca0, on 40 machines of 8 cores, the hubs of `orders` kept up with three r
 **`ads` still fell behind**, with four routers, and got through about 45% of its load. No thread was busy for more than 0.6 of the time. The hubs' machines lost up to 2.8 of their 8 cores to other tenants, and the
 collector took 0.8. We infer that a step then lasts as long as its slowest router, and that the slowest hub holds up every owner. [Results](../docs/results.md) has the later runs.
 
-Next to try, in this order:
+## Fewer messages for a hub that is behind
 
-1. A node whose hub is behind should send fewer and larger messages. Today up to 48 of them queue, each with its fixed cost, so catching up is no cheaper than keeping up.
-2. Keep waiting obligations in arrays. They are two objects of 168 bytes together, 750,000 of them live at each hub of `ads`, and they last just long enough to be promoted.
-3. Let routers run on without waiting for each other.
+Up to 48 messages from each node used to queue at a slow hub, each with its fixed cost, so catching up was no cheaper than keeping up. We simulated `ads` on 400 nodes with 240,000 events a second,
+hubs that were nearly always busy, and a slow first 10 s. Each row is one run.
+
+| design | worst delay, s | median delay at second 15, s |
+| --- | --- | --- |
+| as it was | 15.6 | 5.4 |
+| a session waits longer, the more of its messages the router has not said that it read | 11.4 | 2.4 |
+| **a stream sends one message in 500 ms, once its oldest has gone unacknowledged for 900** (36c2c7a) | 11.5 | 2.4 |
+
+The second row was dropped before it was committed. A router has no reason to write to an idle node, so that node would have slowed its feeds, and everybody's watermarks with them.
+The third goes by acknowledgements, which always come. In all three runs the hubs stayed saturated afterwards, and the median delay of the last seconds was 350 to 500 ms.
+
+## Next to try
+
+1. Keep waiting obligations in arrays. They are two objects of 168 bytes together, 750,000 of them live at each hub of `ads`, and they last just long enough to be promoted.
+2. Let routers run on without waiting for each other.
 
 ## A wrong guess
 
