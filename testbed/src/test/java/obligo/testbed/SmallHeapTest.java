@@ -141,8 +141,11 @@ class SmallHeapTest {
       HttpResponse<String> answer;
       do {
         long epoch = NEXT_EPOCHS.getOrDefault("b", 0L);
-        answer = save("b", 1, events(type, 1_000, i -> 10_000 * epoch + i + 2, 0));
+        int count = type.equals("grant") ? 10_000 : 1_000;
+        answer = save("b", 1, events(type, count, i -> 10_000 * epoch + i + 2, 0));
       } while (answer.statusCode() == 200);
+      assertThat(answer.body())
+          .contains(type.equals("grant") ? "keys of its states" : "no room for open instances");
     }
 
     assertThat(save("b", 401, "").statusCode()).isEqualTo(200);
@@ -157,7 +160,7 @@ class SmallHeapTest {
     }
     // Ten thousand million comparisons, which would take minutes.
     for (int epoch = 0; epoch < 50; epoch++) {
-      save("b", 1, events("ack", 10_000, _ -> 1, 0));
+      assertThat(save("b", 1, events("ack", 10_000, _ -> 1, 0)).statusCode()).isEqualTo(200);
     }
     save("b", 20, "");
     for (int epoch = 0; epoch < 10; epoch++) {

@@ -76,6 +76,7 @@ enum Attack {
       "b",
       100,
       "on r: req at c1 expect eventually[0,30] ack(n == r.id) at b"),
+  /** The answerer's room for obligations fills before the asker's room for instances. */
   LONG_DEADLINE(
       Harm.FULLNESS,
       "c1",
@@ -108,7 +109,15 @@ enum Attack {
       "on r: req at c1 expect seen(id == r.id) at here state seen(id) from req to pong"),
   /** One acknowledgement breaks every request before it, at the node of the canaries. */
   FLOOD_OF_FAILURES(
-      Harm.FLOOD, "a", 60, "c0", 1, "on r: req at a expect always[0,300] not ack(k == r.k) at c0");
+      Harm.FLOOD, "a", 60, "c0", 1, "on r: req at a expect always[0,300] not ack(k == r.k) at c0"),
+  /** No other node is asked, so only the owner's own room can bring a refusal. */
+  LONG_DEADLINE_AT_HOME(
+      Harm.FULLNESS,
+      "c1",
+      200,
+      "b",
+      0,
+      "on r: req at c1 expect always[0,300] not ack(n == r.id) at here");
 
   /** The only epoch of a flood that has acknowledgements. */
   static final int FLOOD_EPOCH = 200;

@@ -257,15 +257,14 @@ final class HostileRun {
   /** Does what a process's ingest does with a batch. Returns whether it was saved. */
   private boolean offer(int node, Batch batch) {
     NodeMonitor.Pressure pressure = ((NodeMonitor) monitorOf(node)).pressure();
-    boolean hasRoom =
-        pressure.hasRoomForInstances(batch)
-            && pressure.hasRoomForStates(batch)
-            && pressure.hasRoomAtPeers(batch);
+    boolean hasOwnRoom = pressure.hasRoomForInstances(batch) && pressure.hasRoomForStates(batch);
+    boolean hasRoom = hasOwnRoom && pressure.hasRoomAtPeers(batch);
     boolean isSaved = hasRoom && cluster.offer(node, batch, quotas.get(node)).isEmpty();
     refused |= !isSaved;
     require(
         isSaved
-            || (attack.harm == Harm.FULLNESS && node == asker && !hasRoom)
+            || (attack.harm == Harm.FULLNESS && node == asker && !hasOwnRoom)
+            || (attack == Attack.LONG_DEADLINE && node == asker && !hasRoom)
             || (attack.harm == Harm.EXCESS && (node == asker || node == answerer)),
         Invariant.REFUSALS_ARE_NEEDED,
         NODES.get(node) + " was refused");

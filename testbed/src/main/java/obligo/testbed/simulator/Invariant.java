@@ -37,9 +37,15 @@ public enum Invariant {
 
   /** A rule that is late because of its cost is named in its owner's status, and no other is. */
   COSTLY_RULES_ARE_NAMED,
-  /** No monitor's heap grows beyond its budget, however long a node or its ledger is away. */
+  /**
+   * No monitor's heap grows beyond two thirds of its process's, however long a node or its ledger
+   * is away.
+   */
   HEAPS_ARE_BOUNDED,
-  /** A ledger is refused only when it is over a limit, or has filled its own node's room. */
+  /**
+   * A ledger is refused only when it is over a limit, or has filled a room of its own node or of
+   * the one that it asks.
+   */
   REFUSALS_ARE_NEEDED,
   /** After every node has closed, every monitor reports that it is done. */
   MONITORS_COME_TO_REST

@@ -16,7 +16,7 @@ class HostileInputTest {
   private final long firstSeed = ThreadLocalRandom.current().nextLong(1L << 40);
 
   /**
-   * All of them take minutes on two cores: run {@code ./obligo simulate --mode hostile --seeds 14}.
+   * All of them take minutes on two cores: run {@code ./obligo simulate --mode hostile --seeds 15}.
    */
   @Test
   void hotKeysAndSilentLedgersDelayNoCanaryAndFillNoHeap() {
@@ -26,6 +26,11 @@ class HostileInputTest {
   @Test
   void floodsOfEventsKeysAndFailuresDelayNoCanaryAndFillNoHeap() {
     assertAttacksFail(Attack.ENDLESS_EPOCHS, Attack.EVER_MORE_KEYS, Attack.FLOOD_OF_FAILURES);
+  }
+
+  @Test
+  void longDeadlinesAreRefusedBeforeTheyFillASettlerOrTheirOwner() {
+    assertAttacksFail(Attack.LONG_DEADLINE, Attack.LONG_DEADLINE_AT_HOME);
   }
 
   @Test

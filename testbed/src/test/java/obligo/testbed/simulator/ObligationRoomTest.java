@@ -26,6 +26,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Many owners, each far from full, ask one settler about a long future. */
 class ObligationRoomTest {
   private static final long HEAP_BYTES = 8 << 20;
+
+  /** A process needs the last third of its heap for itself. */
+  private static final long MOST_BYTES = HEAP_BYTES / 3 * 2;
+
   private static final int SETTLER = 0;
   private static final int QUIET = 1;
   private static final int NODES = 42;
@@ -58,8 +62,8 @@ class ObligationRoomTest {
       cluster.runFor(Ledger.EPOCH_MS);
       if (epoch == BUSY_EPOCHS) {
         assertThat(verdicts.size()).as("the canary is on time").isGreaterThan(epoch - 5);
-        assertThat(weigh(cluster, SETTLER)).isLessThan(HEAP_BYTES);
-        assertThat(weigh(cluster, NODES)).isLessThan(HEAP_BYTES);
+        assertThat(weigh(cluster, SETTLER)).isLessThan(MOST_BYTES);
+        assertThat(weigh(cluster, NODES)).isLessThan(MOST_BYTES);
       }
     }
     cluster.runFor(10_000);
