@@ -44,3 +44,8 @@ At first a quiet owner was refused too, for a moment: once the heavy flows throu
 
 Letting the part travel as a subformula does not help by itself, since the settler's evaluator gathers the same matches. Slices need an owner that can test and drop matches before a watermark covers them.
 Neither is built. The settler now answers `TOO_LARGE`, so that the owner names the rule as costly and can end its instances when it is withdrawn.
+
+## What the fault check then found
+
+Cutting the share for requests from an eighth to a tenth also cut what one request may take, from 32 to 25 MiB in a heap of 768. The check's `huge-texts` sends single events of 8 MB,
+which were then refused for good. One request may now take five twelfths of the share instead of a third, which is 32 MiB again.

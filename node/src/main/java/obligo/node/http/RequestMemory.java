@@ -30,7 +30,7 @@ final class RequestMemory implements AutoCloseable {
       return;
     }
     // Less than the half that a token may hold, or others' requests could keep it out for ever.
-    long limit = capacity / 3;
+    long limit = capacity / 12 * 5;
     if (reserved > limit) {
       throw Problem.tooLarge(
           "a request may take %d MiB of this process's memory once it is decoded; send less at a time"
