@@ -22,6 +22,9 @@ import obligo.monitor.plan.NodeSet;
  * most share one queue, which stays in the processor's cache where hundreds would not. A dependency
  * moves to a queue for just its own nodes if those fall out of step or are late. It begins there if
  * it must wait long, or if each node's progress matters to it.
+ *
+ * <p>No watermark ends a subformula. Those are here only to be counted if their nodes are late, in
+ * queues that watermarks leave alone, since a costly rule may have very many that are overdue.
  */
 final class WatermarkWaiters implements Runnable {
   /** Those that wait for one set of nodes. */
@@ -29,6 +32,7 @@ final class WatermarkWaiters implements Runnable {
     final NodeSet nodes;
     final WaitQueue queue = new WaitQueue(source);
     private final boolean byNode;
+    private final boolean ofFormulas;
 
     /** The first watermark that the nodes have owed for these obligations. */
     private long owed = Long.MAX_VALUE;
@@ -36,6 +40,7 @@ final class WatermarkWaiters implements Runnable {
     private ForNodes(Name name) {
       this.nodes = name.nodes;
       this.byNode = name.byNode;
+      this.ofFormulas = name.ofFormulas;
     }
 
     Watermarks watermarks() {
@@ -58,17 +63,20 @@ final class WatermarkWaiters implements Runnable {
     }
 
     private void advance(long highestOfAll) {
-      if (queue.firstDue() <= highestOfAll) {
+      if (!ofFormulas && queue.firstDue() <= highestOfAll) {
         wakeArrived(queue, byNode ? advanced.highest(nodes) : advanced.lowest(nodes, 0));
       }
     }
   }
 
-  private record Name(NodeSet nodes, boolean byNode) {
+  private record Name(NodeSet nodes, boolean byNode, boolean ofFormulas) {
     // A record's own are slow until the optimising compiler gets to them.
     @Override
     public boolean equals(Object other) {
-      return other instanceof Name that && byNode == that.byNode && nodes.equals(that.nodes);
+      return other instanceof Name that
+          && byNode == that.byNode
+          && ofFormulas == that.ofFormulas
+          && nodes.equals(that.nodes);
     }
 
     @Override
@@ -111,7 +119,7 @@ final class WatermarkWaiters implements Runnable {
   /** Has a dependency wait for an epoch, in place of whatever it waited for. */
   void add(Dependency dependency, long due) {
     OwnedObligation asked = dependency.obligation;
-    if (asked.isReadByNode() || due - asked.due() > LONGEST_SHARED_WAIT) {
+    if (asked.isFormula() || asked.isReadByNode() || due - asked.due() > LONGEST_SHARED_WAIT) {
       separately(asked).add(dependency, due);
     } else if (dueOf(dependency) != due) {
       shared.add(dependency, due);
@@ -145,7 +153,8 @@ final class WatermarkWaiters implements Runnable {
   }
 
   private ForNodes separately(OwnedObligation asked) {
-    return separate.computeIfAbsent(new Name(asked.nodes(), asked.isReadByNode()), ForNodes::new);
+    return separate.computeIfAbsent(
+        new Name(asked.nodes(), asked.isReadByNode(), asked.isFormula()), ForNodes::new);
   }
 
   /** Watermarks have come. */
