@@ -46,8 +46,6 @@ class Network:
         share = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         for receiver in receivers:
             others = ", ".join(sender for sender in senders if sender != receiver)
-            if not others:
-                continue  # The senders are all on the receiver's own host, which cannot be cut off from itself.
             sh(f"ip netns exec {receiver} nft -f -",
                f"table ip faults {{ chain lose {{ type filter hook input priority 0; ip saddr {{ {others} }} {only} {share} drop; }}; }}\n")
 
