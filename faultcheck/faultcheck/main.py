@@ -28,6 +28,7 @@ from .suite import run_suite
 from .workload import topology
 
 LOG_PROCESSES_A_SITE = 3
+PLACEMENTS = 4
 
 
 def parse_options():
@@ -109,6 +110,24 @@ def drive(options):
     driver.halt()
 
 
+def place_apart(options, folder, journal, hosts):
+    """Cuts are made between hosts, so no two processes may share one. Only `obligo place` knows how many there will be."""
+    sites = ["main", *(f"site{n}" for n in range(1, options.sites))]
+    machines, wanted = [], [sites[n % len(sites)] for n in range(options.nodes + LOG_PROCESSES_A_SITE * len(sites))]
+    for _ in range(PLACEMENTS):
+        machines += [f"m{n},{site},{hosts.add_host()}" for n, site in enumerate(wanted, len(machines))]
+        prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.rendezvous,
+                options.router_threads)
+        deployment = Deployment(folder)
+        crowds = Counter((process["host"], process["site"]) for process in deployment.processes.values())
+        wanted = [site for (_, site), count in crowds.items() for _ in range(count - 1)]
+        if not wanted:
+            return deployment
+        shutil.rmtree(folder / "workload")
+        shutil.rmtree(folder / "cluster")
+    raise SystemExit(f"processes still share a host among {len(machines)} machines")
+
+
 def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
     print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
@@ -119,11 +138,7 @@ def run_here(options, folder):
           f"{f' --router-threads {options.router_threads}' if options.router_threads else ''}"
           f"{f' --rendezvous {options.rendezvous}' if options.rendezvous else ''}", flush=True)
     hosts = network.Network()
-    sites = ["main", *(f"site{n}" for n in range(1, options.sites))]
-    machines = [f"m{n},{sites[n % len(sites)]},{hosts.add_host()}" for n in range(options.nodes + LOG_PROCESSES_A_SITE * len(sites))]
-    prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.rendezvous,
-            options.router_threads)
-    deployment, recorder = Deployment(folder), Recorder(folder / "record")
+    deployment, recorder = place_apart(options, folder, journal, hosts), Recorder(folder / "record")
     cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded)
     driver_type, nemesis_type = (HostileDriver, Assault) if options.scenario in ATTACKS else (Driver, Nemesis)
     driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain)
