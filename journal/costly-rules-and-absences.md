@@ -57,3 +57,12 @@ no shortage of time to bring that about, so it gives costly rules a tiny allowan
 - The changes of a node's states are kept back to the floor, which stands still while a node is away. That is 8 bytes a change.
 - Watches on one hot key of a state are not charged, and the estimate of a case's heap leaves its sightings out.
 - The log's heap is bounded only through its owners' shares. With over 32 nodes in a partition those add up to more than a third of it.
+
+## Overdue subformulas
+
+At 80054f8 the fault check's `hot-key` failed on a busy machine: another rule on the same nodes was up to 2.5 s late. It would have been easy to blame the load. We first guessed that the cause was waking
+all the readers of a hot obligation in each epoch, and built a list that skipped those in the costly queue. The scenario still failed with that, so it was dropped before it was committed.
+
+A profile then showed five sixths of the owner's time in `WatermarkWaiters`. The costly rule's instances had travelled as subformulas, and their settler was far behind with them. Each watermark made
+the owner look at every one that was overdue, though no watermark can end a subformula. They now wait in queues that watermarks leave alone. In one run at a load average of 60, the other rule's worst delay was then 451 ms.
+`OverdueSubformulasTest` counts the owner's work. Obligations that are deferred or not yet covered are still looked at again and again, which shows in the profiles of owners that are late.
