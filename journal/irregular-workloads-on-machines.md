@@ -45,7 +45,8 @@ A process that has few events still costs about a tenth of a core, in a thousand
 `place` counted that as 5,000 events a second, and now counts 10,000. We found no thread in it that was worth more than a fiftieth of a core, and left them.
 So **400 processes take about 50 cores before they monitor anything**, which is half of the aim for everything.
 
-Quiet processes now run at a lower priority beside a busy one, since the busiest monitors waited for up to a fifth of their time. We did not measure that change by itself.
+Quiet processes now run at a lower priority beside a busy one, since the busiest monitors waited for up to a fifth of their time. One pair of full-size runs of `orders` showed
+no gain in the delay of verdicts. With it the median was 398 ms against 348, and the p99 of acknowledgements 201 ms against 907.
 
 ## Wrong guesses
 
