@@ -30,7 +30,7 @@ Both paths are in the code, and the tuning `subformulas` forces either.
 
 All figures are from the simulator with unlimited processors: 400 nodes, 2 million events a second, 5,000 rules, 80 epochs, seed 2 (`meridian`: 4 s, seed 12).
 Tuning was done on seed 1. The new engine was measured just before a8261ee; the fixes since have not been measured. Every run's verdicts were right: by the
-reference evaluator's checksum, and for `meridian` by its own checker. There has been no full-size run on real machines.
+reference evaluator's checksum, and for `meridian` by its own checker. There had been no full-size run on real machines.
 
 | workload | bytes an event, before | now | budget | share of central bytes | of messages | delay p99.9 / max, ms | cores at hub 0, before | now |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
