@@ -8,5 +8,13 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>obligo-golden</artifactId>
-  <description>The golden files that pin each format, for the tests of other modules. Not shipped.</description>
+  <description>The golden files that pin each format, and the mark of a known bug, for the tests of other modules. Not shipped.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
 </project>
