@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
  * How much heap and work one monitor may spend, so that no rule and no ledger can take it all. Work
  * is counted, in units of some ten nanoseconds: about one comparison of two events.
  *
- * @param heapBytes the whole of its process's heap, which {@link HeapShare} divides
+ * @param heap its account with its process's heap, which {@link HeapShare} divides
  * @param workAStep what costly instances may take of one step. The rest waits for later steps, so
  *     that other rules are served in between
  * @param workAnEpoch what they may take in an epoch's time. Instances that wait are progressed less
@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  *     the units assume. In virtual time it stands still, so that a run repeats exactly
  */
 public record Budget(
-    long heapBytes,
+    ProcessHeap.Account heap,
     long workAStep,
     long workAnEpoch,
     long failuresInFlight,
@@ -28,12 +28,15 @@ public record Budget(
   /** However many nodes share a partition of the log, each may fill this part of its room. */
   private static final int LEAST_SHARE_OF_THE_LOG = 32;
 
+  /** What is above one share is taken from instances, once several of those seats lead. */
+  private static final int STATE_SHARES_OF_ALL_SEATS = 2;
+
   /** That of a process with the smallest heap that is chosen by default. */
   public static final Budget DEFAULT = forHeap(3L << 30);
 
-  /** A budget for virtual time. */
+  /** A budget for virtual time, and for a monitor that has a process to itself. */
   public Budget(long heapBytes, long workAStep, long workAnEpoch, long failuresInFlight) {
-    this(heapBytes, workAStep, workAnEpoch, failuresInFlight, () -> 0);
+    this(new ProcessHeap(heapBytes, 1).open(), workAStep, workAnEpoch, failuresInFlight, () -> 0);
   }
 
   public static Budget forHeap(long maxHeapBytes) {
@@ -41,16 +44,32 @@ public record Budget(
   }
 
   public Budget timedBy(LongSupplier nanoTime) {
-    return new Budget(heapBytes, workAStep, workAnEpoch, failuresInFlight, nanoTime);
+    return new Budget(heap, workAStep, workAnEpoch, failuresInFlight, nanoTime);
   }
 
+  /** The same for a monitor that shares its process. */
+  public Budget drawingOn(ProcessHeap.Account account) {
+    return new Budget(account, workAStep, workAnEpoch, failuresInFlight, stopwatchNanos);
+  }
+
+  /** The whole of its process's heap. */
+  public long heapBytes() {
+    return heap.heapBytes();
+  }
+
+  /** What it may hold of a share now. That of a pooled one changes, so ask again at each use. */
   public long bytesFor(HeapShare share) {
-    return share.of(heapBytes);
+    return heap.roomIn(share, 0);
+  }
+
+  /** Tells the process's other monitors how much of a pooled share it holds now, in all. */
+  public void charge(HeapShare share, long bytes) {
+    heap.charge(share, bytes);
   }
 
   /** What the spilled instances of one of so many nodes may take at their hub. */
   long spilledBytes(int nodes) {
-    return HeapShare.spilledAtAHub(heapBytes) / Math.clamp(nodes, 2, LEAST_SHARE_OF_THE_LOG);
+    return HeapShare.PENDING_SETS.of(heapBytes()) / Math.clamp(nodes, 2, LEAST_SHARE_OF_THE_LOG);
   }
 
   /** What one of so many nodes of a partition may have in flight. */
@@ -73,25 +92,32 @@ public record Budget(
 
   /** Ingest stops here, so that the batches which are already saved still find room. */
   long ingestLimitBytes(long stateBytes) {
-    return heapBytes / 4 - lent(stateBytes);
+    long room = instanceBytes(stateBytes);
+    return room - Math.min(room / 4, HeapShare.INSTANCES.of(heapBytes()) - heapBytes() / 4);
   }
 
-  /** What open instances may take while states take so much. */
+  /**
+   * What open instances may take while states take so much. They can wait in the journal, so they
+   * also give way to what a failover has brought to this process and cannot wait.
+   */
   long instanceBytes(long stateBytes) {
-    return bytesFor(HeapShare.INSTANCES) - lent(stateBytes);
+    long lent = Math.clamp(stateBytes - HeapShare.STATES.of(heapBytes()), 0, mostLent());
+    long brought = heap.heldByOthers(HeapShare.STATES) + heap.heldByOthers(HeapShare.OBLIGATIONS);
+    return heap.roomIn(HeapShare.INSTANCES, lent + brought);
   }
 
-  /** What states may take while open instances take so much. */
+  /**
+   * What states may take while open instances take so much. Keys must be in memory wherever their
+   * node is led, so those of all the process's seats must fit there at once.
+   */
   long stateBytes(long openBytes) {
-    return bytesFor(HeapShare.STATES) + Math.clamp(heapBytes / 4 - openBytes, 0, mostLent());
-  }
-
-  private long lent(long stateBytes) {
-    return Math.clamp(stateBytes - bytesFor(HeapShare.STATES), 0, mostLent());
+    long share = HeapShare.STATES.of(heapBytes());
+    long alone = share + Math.clamp(heapBytes() / 4 - openBytes, 0, mostLent());
+    return Math.min(alone, STATE_SHARES_OF_ALL_SEATS * share / heap.seats());
   }
 
   /** An owner must keep room for the instances that start before it sees that a node is away. */
   private long mostLent() {
-    return heapBytes / 20;
+    return heapBytes() / 20;
   }
 }

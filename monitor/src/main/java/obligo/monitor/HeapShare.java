@@ -1,61 +1,70 @@
 package obligo.monitor;
 
-import java.util.stream.Stream;
-
 /**
- * How a process's heap is divided among the things that input can make grow. The shares add up to
- * less than the whole, so all may be full at once. The rest is for compiled rules, the epoch in
- * hand and the collector.
+ * How a process's heap is divided among the things that input can make grow. A process holds either
+ * journals or partitions of the log, and in each kind the shares add up to less than the whole, so
+ * all may be full at once. The rest is for compiled rules, the epoch in hand and the collector.
  */
 public enum HeapShare {
-  /** An owner's open instances. Ingest stops a little before, at a quarter of the heap. */
-  INSTANCES(27),
+  /** Open instances, with their answers. Ingest stops a little before, at a quarter of the heap. */
+  INSTANCES(27, Holder.ANY, Division.POOLED),
   /**
    * The instances that wait for an absent node, at a few bytes each. They may borrow from open
    * ones.
    */
-  SPILLED_INSTANCES(4),
+  SPILLED_INSTANCES(4, Holder.NODE, Division.EQUAL),
   /** The epochs that a node's settler has taken and its owner has not. */
-  SETTLED_EPOCHS(1),
-  /** What other monitors have asked a settler or a router. */
-  OBLIGATIONS(9),
+  SETTLED_EPOCHS(1, Holder.NODE, Division.EQUAL),
+  /** What other monitors have asked a settler. */
+  OBLIGATIONS(9, Holder.NODE, Division.POOLED),
   /** The keys of a node's states, with their past. They may borrow some from instances. */
-  STATES(15),
+  STATES(15, Holder.NODE, Division.POOLED),
   /** The recent events of all the indexes that a settler is asked about. */
-  HISTORIES(10),
+  HISTORIES(10, Holder.NODE, Division.POOLED),
   /** Older events, while they are searched. */
-  BACKFILL(2),
-  /** What that search has found for an obligation. */
-  PAST_MATCHES(4),
+  BACKFILL(2, Holder.NODE, Division.EQUAL),
+  /** What that search has found. */
+  PAST_MATCHES(4, Holder.NODE, Division.EQUAL),
+  /** The pending sets in a replica of the log, with their copies in snapshots and grants. */
+  PENDING_SETS(26, Holder.LOG, Division.EQUAL),
+  /** What other monitors have asked a hub's routers. */
+  ROUTED_OBLIGATIONS(11, Holder.LOG, Division.POOLED),
+  /** The events that a hub's routers have been fed. */
+  RENDEZVOUS(8, Holder.LOG, Division.EQUAL),
   /** The packets that a monitor has yet to read. */
-  INBOX(2),
+  INBOX(2, Holder.ANY, Division.EQUAL),
   /** The bodies of HTTP requests, what they are decoded to, and large answers. */
-  REQUESTS(10),
+  REQUESTS(10, Holder.ANY, Division.EQUAL),
   /** The verdicts that subscribers have yet to read. */
-  SUBSCRIBERS(5);
+  SUBSCRIBERS(5, Holder.ANY, Division.EQUAL);
 
+  /** The kind of process that has a share. */
+  enum Holder {
+    NODE,
+    LOG,
+    ANY
+  }
+
+  /** How the replicas in one process divide a share among them. */
+  enum Division {
+    /** Each has the same part, whether it leads or not. */
+    EQUAL,
+    /** A monitor has what the others leave, and {@linkplain Budget#charge says} what it holds. */
+    POOLED
+  }
+
+  final Holder holder;
+  final Division division;
   private final int percent;
 
-  HeapShare(int percent) {
+  HeapShare(int percent, Holder holder, Division division) {
     this.percent = percent;
+    this.holder = holder;
+    this.division = division;
   }
 
-  /** In bytes. */
+  /** In bytes, for the whole process. */
   public long of(long heapBytes) {
     return heapBytes / 100 * percent;
-  }
-
-  /** A hub has no settler. It keeps its nodes' spilled instances in most of the shares of one. */
-  static long spilledAtAHub(long heapBytes) {
-    return sum(heapBytes, SPILLED_INSTANCES, SETTLED_EPOCHS, STATES, HISTORIES, PAST_MATCHES);
-  }
-
-  /** Its routers have the remaining one. */
-  static long obligationsAtAHub(long heapBytes) {
-    return sum(heapBytes, OBLIGATIONS, BACKFILL);
-  }
-
-  private static long sum(long heapBytes, HeapShare... shares) {
-    return Stream.of(shares).mapToLong(share -> share.of(heapBytes)).sum();
   }
 }

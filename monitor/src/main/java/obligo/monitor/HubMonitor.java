@@ -89,7 +89,7 @@ public final class HubMonitor implements Monitor {
     sessions =
         new Sessions(layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, host);
     transport = sessions.transport();
-    room = new ObligationRoom(sessions, HeapShare.obligationsAtAHub(context.budget().heapBytes()));
+    room = new ObligationRoom(sessions, context.budget(), HeapShare.ROUTED_OBLIGATIONS);
     routes = new Routes(layout, self, tuning, sessions, null);
     evaluator =
         new InstanceEvaluator(

@@ -114,7 +114,7 @@ public final class NodeMonitor implements Monitor {
         new Sessions(
             layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, new SessionHost());
     transport = sessions.transport();
-    room = new ObligationRoom(sessions, budget.bytesFor(HeapShare.OBLIGATIONS));
+    room = new ObligationRoom(sessions, budget, HeapShare.OBLIGATIONS);
     crowded = room.worstHeard();
     routes = new Routes(layout, self, tuning, sessions, local);
     evaluator =
@@ -302,6 +302,8 @@ public final class NodeMonitor implements Monitor {
     report(owner);
     sessions.setOwnerLag(ownerLag());
     long openBytes = evaluator.bytes();
+    budget.charge(HeapShare.INSTANCES, openBytes);
+    budget.charge(HeapShare.STATES, settler.stateBytes());
     boolean full =
         openBytes > budget.ingestLimitBytes(settler.stateBytes()) && !evaluator.awaitsALateNode();
     boolean isCrowded = crowded.crowding() != Crowding.NONE && !evaluator.awaitsALateNode();
@@ -487,7 +489,7 @@ public final class NodeMonitor implements Monitor {
     return (loggedInstances != null && loggedInstances.skips())
         || owner.prepareToSave(
             policy.epoch() - context.tuning().checkpointEpochs(),
-            budget.bytesFor(HeapShare.INSTANCES) / 512);
+            HeapShare.INSTANCES.of(budget.heapBytes()) / 512);
   }
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {

@@ -2,6 +2,7 @@ package obligo.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -10,8 +11,10 @@ class HeapShareTest {
 
   @Test
   void allSharesTogetherLeaveATenthOfTheHeapFree() {
-    assertThat(Stream.of(HeapShare.values()).mapToLong(share -> share.of(HEAP)).sum())
-        .isLessThan(HEAP / 10 * 9);
+    for (HeapShare.Holder other : List.of(HeapShare.Holder.NODE, HeapShare.Holder.LOG)) {
+      Stream<HeapShare> shares = Stream.of(HeapShare.values()).filter(it -> it.holder != other);
+      assertThat(shares.mapToLong(share -> share.of(HEAP)).sum()).isLessThan(HEAP / 10 * 9);
+    }
   }
 
   @Test
@@ -25,5 +28,30 @@ class HeapShareTest {
     assertThat(states).isGreaterThan(HeapShare.STATES.of(HEAP));
     assertThat(states + Budget.DEFAULT.instanceBytes(states))
         .isEqualTo(HeapShare.STATES.of(HEAP) + HeapShare.INSTANCES.of(HEAP));
+  }
+
+  @Test
+  void aMonitorHasTheRoomThatTheOthersInItsProcessLeave() {
+    var heap = new ProcessHeap(HEAP, 3);
+    long share = HeapShare.INSTANCES.of(HEAP);
+    Budget first = Budget.DEFAULT.drawingOn(heap.open());
+    assertThat(first.instanceBytes(0)).isEqualTo(share);
+    first.charge(HeapShare.INSTANCES, share);
+
+    try (ProcessHeap.Account account = heap.open()) {
+      Budget successor = Budget.DEFAULT.drawingOn(account);
+      assertThat(successor.instanceBytes(0)).isEqualTo(share / 6);
+      assertThat(first.instanceBytes(0) + successor.instanceBytes(0)).isEqualTo(share);
+      successor.charge(HeapShare.STATES, HEAP / 10);
+      assertThat(first.instanceBytes(0)).isEqualTo(share - share / 6 - HEAP / 10);
+    }
+    assertThat(first.instanceBytes(0)).isEqualTo(share);
+  }
+
+  @Test
+  void theStatesOfAllSeatsFitInOneProcess() {
+    Budget budget = Budget.DEFAULT.drawingOn(new ProcessHeap(HEAP, 3).open());
+    assertThat(3 * budget.stateBytes(0))
+        .isLessThan(HeapShare.STATES.of(HEAP) + HeapShare.INSTANCES.of(HEAP));
   }
 }

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 
 /**
  * Bounds what other monitors' obligations take of this one's heap. An obligation is never turned
@@ -29,12 +31,14 @@ public final class ObligationRoom {
   public record Crowded(int participant, Crowding crowding) {}
 
   private final Sessions main;
-  private final long roomBytes;
+  private final Budget budget;
+  private final HeapShare share;
   private long reviewAtMs = Long.MIN_VALUE;
 
-  public ObligationRoom(Sessions main, long roomBytes) {
+  public ObligationRoom(Sessions main, Budget budget, HeapShare share) {
     this.main = main;
-    this.roomBytes = Math.max(LEAST_BYTES, roomBytes);
+    this.budget = budget;
+    this.share = share;
   }
 
   /** Tells the owners that must stop. They go on when they are told so no longer. */
@@ -82,6 +86,8 @@ public final class ObligationRoom {
       bytes += (long) BYTES_AN_INCOMING * session.answerer().size();
       bytes += bytesAnOutgoing * session.asker().size();
     }
+    budget.charge(share, bytes);
+    long roomBytes = Math.max(LEAST_BYTES, budget.bytesFor(share));
     return bytes > roomBytes
         ? Crowding.FULL
         : bytes > roomBytes / 4 * 3 ? Crowding.TIGHT : Crowding.NONE;

@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import obligo.model.SavedEpochs;
+import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Retention;
 import obligo.monitor.plan.Digests;
@@ -27,7 +29,7 @@ final class Histories {
   private final Digests digests;
   private final Retention retention;
   private final int mostEntries;
-  private final long mostBytes;
+  private final Budget heap;
   private final List<History> active = new ArrayList<>();
   private @Nullable History[] byIndex = new History[0];
 
@@ -35,11 +37,10 @@ final class Histories {
    * Makes none yet.
    *
    * @param mostEntries for each index; what does not fit is read from the journal when asked for
-   * @param mostBytes the same for all of them together
    */
   Histories(
-      SavedEpochs journal, Digests digests, Retention retention, int mostEntries, long mostBytes) {
-    this.mostBytes = mostBytes;
+      SavedEpochs journal, Digests digests, Retention retention, int mostEntries, Budget heap) {
+    this.heap = heap;
     this.journal = journal;
     this.digests = digests;
     this.retention = retention;
@@ -121,13 +122,20 @@ final class Histories {
    * indexes, so this must follow each that has taken it.
    */
   void makeRoomIfGrown(History history, long bytesBefore) {
-    long excess = history.bytes() > bytesBefore ? bytes() - mostBytes : 0;
+    if (history.bytes() > bytesBefore) {
+      makeRoom();
+    }
+  }
+
+  private void makeRoom() {
+    long excess = bytes() - heap.bytesFor(HeapShare.HISTORIES);
     while (excess > 0) {
       History largest = Collections.max(active, Comparator.comparingLong(History::bytes));
       long before = largest.bytes();
       largest.halve();
       excess = largest.bytes() < before ? excess - (before - largest.bytes()) : 0;
     }
+    heap.charge(HeapShare.HISTORIES, bytes());
   }
 
   private long bytes() {
@@ -153,6 +161,7 @@ final class Histories {
       }
     }
     active.removeIf(each -> isIdle(each, next));
+    makeRoom(); // Another monitor may have come to this process.
   }
 
   private static boolean isIdle(History history, long next) {

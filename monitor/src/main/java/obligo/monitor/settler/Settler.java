@@ -85,13 +85,7 @@ public final class Settler implements ObligationHandler {
     this.journal = journal;
     this.subformulas = subformulas;
     retention = new Retention(tuning);
-    histories =
-        new Histories(
-            journal,
-            plans.digests(),
-            retention,
-            tuning.historyEvents(),
-            budget.bytesFor(HeapShare.HISTORIES));
+    histories = new Histories(journal, plans.digests(), retention, tuning.historyEvents(), budget);
     backfill =
         new Backfill(
             journal,

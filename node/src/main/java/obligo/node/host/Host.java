@@ -17,6 +17,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
+import obligo.monitor.ProcessHeap;
 import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
@@ -89,14 +90,16 @@ public final class Host implements AutoCloseable {
     store = opened;
     var _ = opened.unreadable().thenAccept(unreadable::complete);
     calls.listen(opened::serve);
-    for (Address seat : cluster.seats().heldBy(name)) {
+    List<Address> seats = cluster.seats().heldBy(name);
+    var heap = new ProcessHeap(Runtime.getRuntime().maxMemory(), seats.size());
+    for (Address seat : seats) {
       replicas.put(
           seat.participant(),
           cluster.layout().isHub(seat.participant())
               ? new PartitionReplica(
-                  cluster, seat, deployment.settings(), opened, packets.wire(seat))
+                  cluster, seat, deployment.settings(), opened, heap, packets.wire(seat))
               : new JournalReplica(
-                  cluster, seat, deployment.settings(), opened, packets.wire(seat)));
+                  cluster, seat, deployment.settings(), opened, heap, packets.wire(seat)));
     }
     for (Replica replica : replicas.values()) {
       var _ = replica.monitors.unreadable().thenAccept(unreadable::complete);

@@ -16,6 +16,7 @@ import obligo.monitor.Address;
 import obligo.monitor.Monitor;
 import obligo.monitor.MonitorStatus;
 import obligo.monitor.NodeMonitor;
+import obligo.monitor.ProcessHeap;
 import obligo.monitor.Wire;
 import obligo.node.baseline.CentralEstimate;
 import obligo.node.deployment.Cluster;
@@ -51,8 +52,14 @@ public final class JournalReplica extends Replica {
   private long events;
   private long batches;
 
-  JournalReplica(Cluster cluster, Address address, Settings settings, Store store, Wire wire) {
-    super(cluster, address, settings.tuning(), store);
+  JournalReplica(
+      Cluster cluster,
+      Address address,
+      Settings settings,
+      Store store,
+      ProcessHeap heap,
+      Wire wire) {
+    super(cluster, address, settings.tuning(), store, heap);
     epochMs = settings.tuning().epochMs();
     central = new CentralEstimate(() -> rulebook().versions().getLast().ruleSet());
     journal =
@@ -63,11 +70,11 @@ public final class JournalReplica extends Replica {
             () -> newQuota(settings),
             monitors);
     monitors.start(
-        (term, inbox) -> {
+        (term, inbox, budget) -> {
           SavedEpochs saved = journal.epochs(inbox, inbox::wake);
           epochs = saved;
           return new NodeMonitor(
-              context(term, cluster.rulebook()), cluster.offset().internal(saved), wire);
+              context(term, cluster.rulebook(), budget), cluster.offset().internal(saved), wire);
         });
   }
 

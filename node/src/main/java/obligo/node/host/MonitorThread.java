@@ -11,9 +11,11 @@ import java.util.function.IntFunction;
 import obligo.formats.UnreadableData;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
+import obligo.monitor.Budget;
 import obligo.monitor.Fenced;
 import obligo.monitor.HeapShare;
 import obligo.monitor.Monitor;
+import obligo.monitor.ProcessHeap;
 import obligo.storage.Leadership;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,12 +46,13 @@ final class MonitorThread implements Leadership, AutoCloseable {
   /** Makes a monitor, on its thread. */
   @FunctionalInterface
   interface Factory {
-    Monitor create(long term, Inbox inbox);
+    Monitor create(long term, Inbox inbox, Budget budget);
   }
 
   private record Running(Monitor monitor, Inbox inbox) {}
 
   private final String name;
+  private final ProcessHeap heap;
   private final IntFunction<String> names;
   private final LongAdder failures = new LongAdder();
   private final LongAdder droppedPackets = new LongAdder();
@@ -81,7 +84,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
     }
   }
 
-  MonitorThread(int participant, IntFunction<String> names) {
+  MonitorThread(int participant, IntFunction<String> names, ProcessHeap heap) {
+    this.heap = heap;
     this.name = names.apply(participant);
     this.names = names;
   }
@@ -219,10 +223,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
   /** Returns when the lead has changed or the monitor has thrown. */
   private void runMonitor(Factory factory, long change) throws InterruptedException {
     Inbox inbox = new Inbox(INBOX_BYTES);
-    try {
+    try (ProcessHeap.Account account = heap.open()) {
       long ownTerm = term;
       if (ownTerm != NO_TERM) {
-        Monitor monitor = factory.create(ownTerm, inbox);
+        Budget budget = Budget.DEFAULT.drawingOn(account).timedBy(System::nanoTime);
+        Monitor monitor = factory.create(ownTerm, inbox, budget);
         running = new Running(monitor, inbox);
         while (changes == change) {
           step(monitor, inbox);

@@ -10,6 +10,7 @@ import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.monitor.Address;
 import obligo.monitor.HubMonitor;
+import obligo.monitor.ProcessHeap;
 import obligo.monitor.Wire;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Settings;
@@ -35,8 +36,14 @@ public final class PartitionReplica extends Replica {
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
 
-  PartitionReplica(Cluster cluster, Address address, Settings settings, Store store, Wire wire) {
-    super(cluster, address, settings.tuning(), store);
+  PartitionReplica(
+      Cluster cluster,
+      Address address,
+      Settings settings,
+      Store store,
+      ProcessHeap heap,
+      Wire wire) {
+    super(cluster, address, settings.tuning(), store, heap);
     log =
         store.openPartition(
             group(),
@@ -45,7 +52,7 @@ public final class PartitionReplica extends Replica {
             monitors);
     tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(settings.tuning().epochMs()));
     monitors.start(
-        (term, inbox) -> {
+        (term, inbox, budget) -> {
           tally.resume();
           Partition proposer = log.proposer(term);
           Partition onOwnThread =
@@ -56,7 +63,7 @@ public final class PartitionReplica extends Replica {
                         inbox.execute(() -> onReply.accept(reply));
                         tally.stamp();
                       });
-          return new HubMonitor(context(term, log.rulebook()), onOwnThread, wire);
+          return new HubMonitor(context(term, log.rulebook(), budget), onOwnThread, wire);
         });
   }
 

@@ -12,6 +12,7 @@ import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.MonitorContext;
 import obligo.monitor.MonitorStatus;
+import obligo.monitor.ProcessHeap;
 import obligo.monitor.Tuning;
 import obligo.node.deployment.Cluster;
 import obligo.node.report.ObligationCounter;
@@ -37,12 +38,12 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   private final Store store;
   private volatile @Nullable ClockThrottle throttle;
 
-  Replica(Cluster cluster, Address address, Tuning tuning, Store store) {
+  Replica(Cluster cluster, Address address, Tuning tuning, Store store, ProcessHeap heap) {
     this.store = store;
     this.cluster = cluster;
     this.address = address;
     this.tuning = tuning;
-    this.monitors = new MonitorThread(address.participant(), cluster::nameOf);
+    this.monitors = new MonitorThread(address.participant(), cluster::nameOf, heap);
   }
 
   abstract ReplicaStatus status();
@@ -96,7 +97,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     return new Group(address.participant(), cluster.seats().of(address.participant()));
   }
 
-  MonitorContext context(long term, Rulebook rulebook) {
+  MonitorContext context(long term, Rulebook rulebook, Budget budget) {
     // A lone replica's term starts again when its disk is lost, and it has no rival to fence.
     long rank = group().seats().size() == 1 ? 0 : term;
     boolean alone = cluster.seats().of(address.participant()).size() == 1;
@@ -117,7 +118,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         rulebook,
         cluster.planCache(),
         tuning,
-        Budget.forHeap(Runtime.getRuntime().maxMemory()).timedBy(System::nanoTime),
+        budget,
         task -> Spare.compileSoon(rulesCompiled(), task),
         RouterThreads::runAll,
         fresh,

@@ -13,6 +13,7 @@ import obligo.monitor.Address;
 import obligo.monitor.Fenced;
 import obligo.monitor.Monitor;
 import obligo.monitor.MonitorStatus;
+import obligo.monitor.ProcessHeap;
 import obligo.node.Await;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,7 +64,8 @@ class MonitorThreadTest {
     }
   }
 
-  private final MonitorThread thread = new MonitorThread(0, String::valueOf);
+  private final MonitorThread thread =
+      new MonitorThread(0, String::valueOf, new ProcessHeap(1L << 30, 1));
   private final List<Probe> made = new CopyOnWriteArrayList<>();
 
   @BeforeEach
@@ -71,7 +73,7 @@ class MonitorThreadTest {
     // The lead may come before there is a way to make a monitor.
     thread.gained(0);
     thread.start(
-        (term, inbox) -> {
+        (term, inbox, _) -> {
           made.add(new Probe(term, inbox));
           return made.getLast();
         });

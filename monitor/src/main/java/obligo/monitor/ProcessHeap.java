@@ -1,0 +1,88 @@
+package obligo.monitor;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * One process's heap, and what each of the monitors that run there holds of it. Any thread may call
+ * it.
+ */
+public final class ProcessHeap {
+  /** The monitors that do not lead yet can count on this part of a pooled share between them. */
+  private static final int RESERVED_PART = 2;
+
+  private final long bytes;
+  private final int seats;
+  private final List<Account> accounts = new ArrayList<>();
+
+  /** {@code seats} is how many replicas the process holds. It may come to lead them all. */
+  public ProcessHeap(long bytes, int seats) {
+    this.bytes = bytes;
+    this.seats = Math.max(1, seats);
+  }
+
+  /** What each replica may hold of a share, whether it leads or not. */
+  public long partOf(HeapShare share) {
+    return share.of(bytes) / seats;
+  }
+
+  /** For a monitor that is about to start. Close it when that has stopped. */
+  public synchronized Account open() {
+    accounts.add(new Account());
+    return accounts.getLast();
+  }
+
+  /** What one monitor holds, by share. */
+  public final class Account implements AutoCloseable {
+    private final long[] held = new long[HeapShare.values().length];
+
+    private Account() {}
+
+    @Override
+    public void close() {
+      synchronized (ProcessHeap.this) {
+        accounts.remove(this);
+      }
+    }
+
+    long heapBytes() {
+      return bytes;
+    }
+
+    int seats() {
+      return seats;
+    }
+
+    void charge(HeapShare share, long total) {
+      synchronized (ProcessHeap.this) {
+        held[share.ordinal()] = total;
+      }
+    }
+
+    /** What it may hold of a share, if it must also leave so many bytes of that free. */
+    long roomIn(HeapShare share, long less) {
+      if (share.division == HeapShare.Division.EQUAL) {
+        return partOf(share) - less;
+      }
+      // However much the others hold, a successor has room to get on with its work.
+      long reserve = partOf(share) / RESERVED_PART;
+      long taken = ofOthers(each -> Math.max(reserve, each.held[share.ordinal()]));
+      return Math.max(reserve, share.of(bytes) - less - taken);
+    }
+
+    long heldByOthers(HeapShare share) {
+      return ofOthers(each -> each.held[share.ordinal()]);
+    }
+
+    private long ofOthers(ToLongFunction<Account> amount) {
+      synchronized (ProcessHeap.this) {
+        long sum = 0;
+        for (Account each : accounts) {
+          sum += each.equals(this) ? 0 : amount.applyAsLong(each);
+        }
+        return sum;
+      }
+    }
+  }
+}
