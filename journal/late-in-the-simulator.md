@@ -17,7 +17,7 @@ Afterwards 600 fresh seeds each of `healthy` and `changing_healthy` held, and 1,
 **Still late.** In seed 2800 of `changing_healthy` the first epoch's verdicts take 507 ms. The change comes as the ledgers begin, so the partition counts as idle and names a limit
 with no margin. Owners are past that when they hear of it, and start again.
 
-**The audit does not know one exception.** In seed 1312 an instance of a costly rule becomes undecided when the rule is changed, as [changing rules](../docs/changing-rules.md) says it does.
+**The audit does not know one exception.** In seed 1312 an instance of a costly rule becomes undecided when the rule is changed, as [changing rules](../docs/changing-rules.md) then said. That was a [defect](w4-a-change-of-rules-gave-up-instances.md).
 The audit calls that wrong. We left it so, since an audit that excused the reason would believe any monitor that gave it.
 
 ## A review of the routers' threads

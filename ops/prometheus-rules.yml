@@ -55,7 +55,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "A rule of {{ $labels.owner }} is late because of what it costs, and ./obligo status names it. Narrow its key or its window, or remove it"
+          summary: "A rule of {{ $labels.owner }} is late because of what it costs, and ./obligo status names it. Narrow its key or its window, or remove it. To give up its open instances too, add --abandon RULE to ./obligo rules apply"
 
       # No node is behind another when all ledgers stop together.
       - alert: ObligoNoEpochs

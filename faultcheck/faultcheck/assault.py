@@ -99,11 +99,11 @@ class Assault(Nemesis):
     def _play(self):
         time.sleep(self._attack.epochs * EPOCH_S)
 
-    def _apply(self, addition=""):
+    def _apply(self, addition="", abandon=()):
         """Sends the next version of the rules until it is answered."""
         business, caller, replies = self._deployment.business, Caller(self._deployment), []
         files = [{"name": "rules.obl", "text": business.text(self._version + 1) + addition}]
-        body = json.dumps({"topology": business.topology(1), "files": files, "base": self._version}).encode()
+        body = json.dumps({"topology": business.topology(1), "files": files, "base": self._version, "abandon": abandon}).encode()
 
         def answered():
             replies.append(caller.call(self._random.choice(self._everyone), "/v1/rules", self._deployment.tokens["operator"], body, 30))
@@ -117,9 +117,9 @@ class Assault(Nemesis):
                                  canary_epoch=self._ledgers["r1"].position()[0])
         return reply
 
-    def _change_rules(self):
+    def _change_rules(self, abandon=()):
         """Returns once the new version has had some epochs, or should have had."""
-        reply = self._apply()
+        reply = self._apply(abandon=abandon)
         start = reply.json().get("start", 0)
         time.sleep(min(20, max(0, start - self._ledgers["r1"].position()[0]) * EPOCH_S) + CALM_S)
 
@@ -163,7 +163,7 @@ class Assault(Nemesis):
         self._play()
         time.sleep(12)
         self._recorder.write("removals", rule="costly")
-        self._change_rules()
+        self._change_rules(abandon=["costly"])
         time.sleep(CALM_S)
 
     dense_windows = hot_key

@@ -29,7 +29,7 @@ public enum Format {
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
    * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 4),
+  VERDICT_RECORDS(Scope.STORED, 'R', 5),
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 1),

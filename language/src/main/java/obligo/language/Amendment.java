@@ -27,15 +27,22 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
   /** The replicas and monitors of a process share one compilation, and the memory that it takes. */
   private static final List<Known> KNOWN = new ArrayList<>();
 
+  /** A change under which all open instances finish. */
+  public static Amendment of(RuleSet base, List<RuleFile> sources, Topology topology) {
+    return of(base, sources, topology, List.of());
+  }
+
   /**
    * Compiles all of the new rules, and finds what they have in common with the old.
    *
+   * @param abandoned see {@link Rulebook.Version#abandoned}
    * @throws BadInput if they are wrong, or a running cluster cannot go over to them
    */
-  public static Amendment of(RuleSet base, List<RuleFile> sources, Topology topology) {
+  public static Amendment of(
+      RuleSet base, List<RuleFile> sources, Topology topology, List<String> abandoned) {
     var compilation = new Compilation(Declarations.after(base, topology));
     RuleSet next = compilation.compile(sources);
-    Difference difference = Difference.between(base, next);
+    Difference difference = Difference.between(base, next).abandoning(abandoned);
     var original = new TextPatch.Original(Revision.textOf(base));
     String groups = TopologyJson.toText(topology);
     var revision =
@@ -45,7 +52,8 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
             sources.stream()
                 .map(file -> new Revision.File(file.name(), original.patchTo(file.text())))
                 .toList(),
-            runs(base.rules(), compilation.passages()));
+            runs(base.rules(), compilation.passages()),
+            difference.abandoned());
     byte[] bytes = RevisionCodec.write(revision);
     // Once these bytes are in the log, nothing can refuse them any more.
     RuleSet received = RevisionCodec.read(bytes).applyTo(base);
@@ -56,12 +64,10 @@ public record Amendment(RuleSet next, Difference difference, byte[] bytes) {
   }
 
   /**
-   * The rule set that a change's bytes make of its base. This is quick: it compiles nothing yet.
-   *
-   * @throws BadInput if they are damaged
+   * The rule set that a change, read from these bytes, makes of its base. This is quick: it
+   * compiles nothing yet.
    */
-  static Deferred<RuleSet> read(byte[] bytes, Supplier<RuleSet> base) {
-    Revision revision = RevisionCodec.read(bytes);
+  static Deferred<RuleSet> outcomeOf(Revision revision, byte[] bytes, Supplier<RuleSet> base) {
     synchronized (KNOWN) {
       KNOWN.removeIf(known -> known.ruleSet.refersTo(null));
       for (Known known : KNOWN) {

@@ -18,6 +18,7 @@ import obligo.model.Topology;
  * @param declared the events that are new
  * @param changed those that ask something else, or ask it of other nodes
  * @param reworded those of which only the description or the labels differ
+ * @param abandoned see {@link Rulebook.Version#abandoned}
  */
 public record Difference(
     List<String> declared,
@@ -25,7 +26,8 @@ public record Difference(
     List<String> changed,
     List<String> reworded,
     List<String> removed,
-    List<Group> groups) {
+    List<Group> groups,
+    List<String> abandoned) {
 
   /** A group whose members differ. */
   public record Group(String name, List<String> joining, List<String> leaving) {}
@@ -58,11 +60,18 @@ public record Difference(
         changed,
         reworded,
         List.copyOf(left.keySet()),
-        groups(before.topology(), after.topology()));
+        groups(before.topology(), after.topology()),
+        List.of());
+  }
+
+  /** The names are sorted, so that a request that is made again has the same bytes. */
+  Difference abandoning(List<String> names) {
+    return new Difference(
+        declared, added, changed, reworded, removed, groups, List.copyOf(new TreeSet<>(names)));
   }
 
   public boolean changesNothing() {
-    return List.of(declared, added, changed, reworded, removed, groups).stream()
+    return List.of(declared, added, changed, reworded, removed, groups, abandoned).stream()
         .allMatch(List::isEmpty);
   }
 

@@ -21,8 +21,10 @@ import obligo.model.Topology;
  * @param digest of the outcome
  * @param topology as JSON, or empty if it is the same
  * @param runs which give all the declarations, and the rules in their order
+ * @param abandoned see {@link Rulebook.Version#abandoned}
  */
-record Revision(long digest, String topology, List<File> files, List<Run> runs) {
+record Revision(
+    long digest, String topology, List<File> files, List<Run> runs, List<String> abandoned) {
   record File(String name, TextPatch patch) {}
 
   sealed interface Run {}

@@ -16,11 +16,12 @@ import obligo.model.BadInput;
  * The bytes of a {@link Revision}.
  *
  * <pre>
- * revision = deflate(digest topology count file... count run...)
- * topology = text                                     empty if it is the same
- * file     = name {@link TextPatch patch}
- * run      = 0 first count                            rules that are kept
- *          | (file + 1) from to count                 text that makes so many rules
+ * revision  = deflate(digest topology count file... count run... count abandoned...)
+ * topology  = text                                     empty if it is the same
+ * file      = name {@link TextPatch patch}
+ * run       = 0 first count                            rules that are kept
+ *           | (file + 1) from to count                 text that makes so many rules
+ * abandoned = text                                     a rule's name
  * </pre>
  */
 final class RevisionCodec {
@@ -48,6 +49,8 @@ final class RevisionCodec {
             write(plain, file + 1, from, to, count);
       }
     }
+    plain.writeVarint(revision.abandoned().size());
+    revision.abandoned().forEach(plain::writeText);
     byte[] packed = deflate(plain);
     if (packed.length > MAX_BYTES || plain.size() > MAX_PLAIN_BYTES) {
       throw new BadInput(
@@ -73,8 +76,12 @@ final class RevisionCodec {
               ? new Revision.Kept(in.readInt(), in.readInt())
               : new Revision.Written(file, in.readInt(), in.readInt(), in.readInt()));
     }
+    List<String> abandoned = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      abandoned.add(in.readText());
+    }
     in.expectEnd();
-    return new Revision(digest, topology, files, runs);
+    return new Revision(digest, topology, files, runs, List.copyOf(abandoned));
   }
 
   private static void write(ByteWriter out, int... numbers) {

@@ -1,6 +1,8 @@
 package obligo.language;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import obligo.model.Schema;
 import obligo.model.Topology;
 
@@ -17,5 +19,10 @@ public record RuleSet(
     List<RuleFile> sources) {
   public RuleSet {
     sources = PackedFiles.of(sources);
+  }
+
+  /** It is made anew at each call. */
+  public Map<String, Rule> rulesByName() {
+    return rules.stream().collect(Collectors.toMap(Rule::name, rule -> rule));
   }
 }

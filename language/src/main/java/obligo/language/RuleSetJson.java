@@ -23,7 +23,12 @@ public final class RuleSetJson {
 
   /** The change from a rule set to this one, or else {@link obligo.model.BadInput}. */
   public static Amendment readAmendment(RuleSet base, Json object) {
-    return Amendment.of(base, sources(object), TopologyJson.from(object.get("topology")));
+    List<String> abandoned =
+        object.find("abandon").map(Json::elements).orElse(List.of()).stream()
+            .map(Json::text)
+            .toList();
+    return Amendment.of(
+        base, sources(object), TopologyJson.from(object.get("topology")), abandoned);
   }
 
   public static List<RuleFile> sources(Json object) {

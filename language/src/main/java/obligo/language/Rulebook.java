@@ -1,7 +1,11 @@
 package obligo.language;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import obligo.model.BadInput;
 import obligo.model.Deferred;
 import obligo.model.Schema;
 
@@ -16,8 +20,12 @@ public record Rulebook(List<Version> versions) {
    * @param number counts from 1
    * @param notice no owner gets to this epoch without knowing the version. It is before {@code
    *     start} if journals must begin to keep more
+   * @param abandoned the names of the rules whose open instances the operator gave up with this
+   *     version. That holds for each earlier form of such a rule that has been changed or removed,
+   *     by this version or before it
    */
-  public record Version(int number, long notice, long start, Deferred<RuleSet> compilation) {
+  public record Version(
+      int number, long notice, long start, Deferred<RuleSet> compilation, List<String> abandoned) {
     /** This may take a while before the start, so only a spare thread should ask then. */
     public RuleSet ruleSet() {
       return compilation.get();
@@ -25,18 +33,19 @@ public record Rulebook(List<Version> versions) {
   }
 
   public static Rulebook of(RuleSet first) {
-    return new Rulebook(List.of(new Version(1, 0, 0, Deferred.of(first))));
+    return new Rulebook(List.of(new Version(1, 0, 0, Deferred.of(first), List.of())));
   }
 
   /**
    * This book with one more version, which must start after the last one does.
    *
    * @param change the bytes of an {@link Amendment} from the last one
-   * @throws obligo.model.BadInput if they are damaged
+   * @throws BadInput if they are damaged
    */
   public Rulebook extend(long notice, long start, byte[] change) {
-    Deferred<RuleSet> next = Amendment.read(change, this::compileAll);
-    Version version = new Version(version() + 1, notice, start, next);
+    Revision revision = RevisionCodec.read(change);
+    Deferred<RuleSet> next = Amendment.outcomeOf(revision, change, this::compileAll);
+    Version version = new Version(version() + 1, notice, start, next, revision.abandoned());
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
 
@@ -55,6 +64,30 @@ public record Rulebook(List<Version> versions) {
       last--;
     }
     return versions.get(last);
+  }
+
+  /**
+   * Checks that each rule which a change abandons has a form that the change no longer has.
+   *
+   * @param base the number of the version that it follows
+   * @throws BadInput if one has none, since the operator would wait for room in vain
+   */
+  public void checkAbandoned(int base, Amendment change) {
+    Set<String> unknown = new TreeSet<>(change.difference().abandoned());
+    Map<String, Rule> next = change.next().rulesByName();
+    for (int number = base; number >= 1 && !unknown.isEmpty(); number--) {
+      for (Rule old : version(number).ruleSet().rules()) {
+        Rule successor = next.get(old.name());
+        if (successor == null || !successor.meansTheSameAs(old)) {
+          unknown.remove(old.name());
+        }
+      }
+    }
+    if (!unknown.isEmpty()) {
+      throw new BadInput(
+          "only a rule that is changed or removed, now or earlier, can be abandoned, and these are not: "
+              + String.join(", ", unknown));
+    }
   }
 
   /** Oldest first, so that a long history needs no deep recursion. Returns the newest. */

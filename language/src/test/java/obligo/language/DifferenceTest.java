@@ -31,7 +31,8 @@ class DifferenceTest {
                 List.of("grouped"),
                 List.of("told"),
                 List.of(),
-                List.of(new Difference.Group("crew", List.of(), List.of("b")))));
+                List.of(new Difference.Group("crew", List.of(), List.of("b"))),
+                List.of()));
     assertThat(Difference.between(after, after).changesNothing()).isTrue();
   }
 

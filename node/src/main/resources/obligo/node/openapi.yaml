@@ -227,6 +227,9 @@ paths:
               properties:
                 base: {type: integer, description: The version that it replaces. It must be the newest.}
                 dry_run: {type: boolean, description: Only say what would change.}
+                abandon:
+                  $ref: "#/components/schemas/Names"
+                  description: Rules whose open instances become undecided. Each must be changed or removed, by this change or an earlier one.
                 topology: {$ref: "#/components/schemas/Topology"}
                 files: {$ref: "#/components/schemas/RuleFiles"}
             example:
@@ -462,7 +465,7 @@ components:
         version: {type: integer, description: The newest.}
         versions:
           type: array
-          items: {type: object, required: [version, start, rules], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}}}
+          items: {type: object, required: [version, start, rules, abandoned], properties: {version: {type: integer}, start: {type: integer, format: int64}, rules: {type: integer}, abandoned: {$ref: "#/components/schemas/Names"}}}
 
     RuleChange:
       type: object
@@ -473,13 +476,14 @@ components:
         extra_look_back: {type: integer, format: int64, description: How many epochs further back the new rules read. They may start that much later.}
         difference:
           type: object
-          required: [declared, added, changed, reworded, removed, groups]
+          required: [declared, added, changed, reworded, removed, groups, abandoned]
           properties:
             declared: {$ref: "#/components/schemas/Names"}
             added: {$ref: "#/components/schemas/Names"}
             changed: {$ref: "#/components/schemas/Names"}
             reworded: {$ref: "#/components/schemas/Names"}
             removed: {$ref: "#/components/schemas/Names"}
+            abandoned: {$ref: "#/components/schemas/Names"}
             groups:
               type: array
               items: {type: object, required: [name, joining, leaving], properties: {name: {type: string}, joining: {$ref: "#/components/schemas/Names"}, leaving: {$ref: "#/components/schemas/Names"}}}
@@ -724,7 +728,7 @@ components:
         open_instances: {type: [integer, "null"], format: int64}
 
     CostlyRules:
-      description: Rules that are late because of what they cost. If one is changed or removed, the open instances of that owner become undecided.
+      description: Rules that are late because of what they cost. A change that names one in `abandon` makes its open instances undecided.
       type: array
       items:
         type: object

@@ -41,6 +41,7 @@ class SmallHeapTest {
       event grant(k: int, n: int)
       event revoke(k: int, n: int)
       state granted(k) from grant to revoke
+      event pledge(k: int, n: int)
       event debt(k: int, n: int)
       rule owed on d: debt at b expect always[0,400] not ack(k == d.k) at here
       rule canary on p: ping at a expect not ping(k == p.k) at b
@@ -48,7 +49,9 @@ class SmallHeapTest {
       rule lasting on l: loan at a expect always[0,400] not ack(k == l.k) at here
       """;
   private static final String HOT_RULE =
-      "rule hot on r: req at a expect always[0,50] not ack(k == r.k, n > r.n) at b";
+      "rule hot on r: req at a expect always[0,50] not ack(k == r.k, n > r.n) at b\n";
+  private static final String RULE_OF_A_DAY =
+      "rule redeemed on p: pledge at a expect eventually[0,864000] ack(k == p.k) at b\n";
 
   @TempDir static Path temp;
   private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -63,7 +66,7 @@ class SmallHeapTest {
   static void start() throws Exception {
     Path rules = Files.createDirectories(temp.resolve("rules"));
     Files.writeString(rules.resolve("topology.json"), "{\"nodes\": [\"a\", \"b\", \"silent\"]}");
-    Files.writeString(rules.resolve("rules.obl"), KEPT_RULES + HOT_RULE);
+    Files.writeString(rules.resolve("rules.obl"), KEPT_RULES + HOT_RULE + RULE_OF_A_DAY);
     Path data = temp.resolve("data");
     var command =
         new ProcessBuilder(
@@ -124,6 +127,24 @@ class SmallHeapTest {
   }
 
   @Test
+  void aFullNodeSaysHowToAbandonARuleAndThatMakesRoom() throws Exception {
+    HttpResponse<String> answer;
+    do {
+      long epoch = NEXT_EPOCHS.getOrDefault("a", 0L);
+      answer = save("a", 1, events("pledge", 1_000, i -> -2 - 1_000 * epoch - i, 0));
+    } while (answer.statusCode() == 200);
+    assertThat(answer.body()).contains("rules apply FOLDER --abandon RULE");
+
+    assertThat(apply("--abandon=redeemed")).as("a rule that stays in force").isEqualTo(2);
+    takeOut(RULE_OF_A_DAY);
+    assertThat(apply("--abandon=redeemed")).isZero();
+
+    await(() -> save("a", 1, events("loan", 1, _ -> -1, 0)).statusCode() == 200);
+    assertThat(get("/v1/rules")).contains("\"abandoned\":[\"redeemed\"]");
+    assertThat(save("a", 401, "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void keysOfAStateAreRefusedBeforeTheyFillTheHeapAndCanStillBeTurnedOff() throws Exception {
     HttpResponse<String> answer;
     do {
@@ -171,18 +192,26 @@ class SmallHeapTest {
 
     await(() -> get("/v1/verdicts?rule=canary").contains("\"met\""));
     await(() -> status().costly().stream().anyMatch(each -> each.rule().equals("hot")));
-    Files.writeString(temp.resolve("rules/rules.obl"), KEPT_RULES);
-    assertThat(
-            Obligo.commandLine()
-                .execute(
-                    "rules",
-                    "apply",
-                    temp.resolve("rules").toString(),
-                    "--data=" + temp.resolve("data")))
-        .isZero();
+    takeOut(HOT_RULE);
+    assertThat(apply("--abandon=hot")).isZero();
     await(() -> get("/v1/verdicts?rule=hot").lines().count() == 20_000);
-    assertThat(get("/v1/verdicts?rule=hot&only=undecided")).contains("too costly");
+    assertThat(get("/v1/verdicts?rule=hot&only=undecided")).contains("an operator abandoned");
     assertThat(status().costly()).isEmpty();
+  }
+
+  private static void takeOut(String rule) throws IOException {
+    Path file = temp.resolve("rules/rules.obl");
+    Files.writeString(file, Files.readString(file).replace(rule, ""));
+  }
+
+  private static int apply(String option) {
+    return Obligo.commandLine()
+        .execute(
+            "rules",
+            "apply",
+            temp.resolve("rules").toString(),
+            option,
+            "--data=" + temp.resolve("data"));
   }
 
   private static String events(String type, int count, LongFunction<Object> key, long firstN) {

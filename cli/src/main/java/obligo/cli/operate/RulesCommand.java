@@ -3,6 +3,7 @@ package obligo.cli.operate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -77,6 +78,13 @@ public final class RulesCommand implements Subcommand {
         description = "Apply rules that look over 600 epochs further back, and so start as late.")
     boolean allowLateStart;
 
+    @Option(
+        names = "--abandon",
+        paramLabel = "RULE",
+        description =
+            "End the open instances of a rule that is changed or removed, now or earlier, as undecided. May be repeated.")
+    List<String> abandon = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
       RuleSet rules = WorkloadFolder.load(folder).ruleSet();
@@ -102,13 +110,16 @@ public final class RulesCommand implements Subcommand {
       return 0;
     }
 
-    private static RuleChange post(Operator operator, int base, RuleSet rules, boolean dryRun) {
+    private RuleChange post(Operator operator, int base, RuleSet rules, boolean dryRun) {
       String body =
           Json.write(
               out -> {
                 out.writeStartObject()
                     .writeNumberProperty("base", base)
                     .writeBooleanProperty("dry_run", dryRun);
+                out.writeArrayPropertyStart("abandon");
+                abandon.forEach(out::writeString);
+                out.writeEndArray();
                 RuleSetJson.write(rules, out);
                 out.writeEndObject();
               });
@@ -126,6 +137,7 @@ public final class RulesCommand implements Subcommand {
       list("~ rule %s", difference.changed());
       list("~ rule %s (description or labels only)", difference.reworded());
       list("- rule %s", difference.removed());
+      list("! rule %s: its open instances become undecided", difference.abandoned());
       if (change.extraLookBack() > 0) {
         System.out.printf(
             "the rules look %d epochs further back, so they may start that much later%n",
@@ -168,8 +180,12 @@ public final class RulesCommand implements Subcommand {
       List<String> texts = RuleSetJson.sources(version).stream().map(RuleFile::text).toList();
       for (RuleVersions.Version each : versions.versions()) {
         System.out.printf(
-            "# version %d, from epoch %d: %d rules%s%n",
-            each.version(), each.start(), each.rules(), each.version() == shown ? " (shown)" : "");
+            "# version %d, from epoch %d: %d rules%s%s%n",
+            each.version(),
+            each.start(),
+            each.rules(),
+            each.abandoned().isEmpty() ? "" : ", abandons " + String.join(" ", each.abandoned()),
+            each.version() == shown ? " (shown)" : "");
       }
       if (into == null) {
         System.out.printf("# topology: %s%n%n", topology);

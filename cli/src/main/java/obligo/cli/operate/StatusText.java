@@ -128,7 +128,10 @@ record StatusText(ClusterStatus status, boolean all) {
       out.append("  and " + (status.costly().size() - shown) + " more; see --all\n");
     }
     out.append(
-        "Change or remove such a rule to free its nodes. Its open instances become undecided.\n");
+        """
+        To free its nodes, change or remove such a rule with './obligo rules apply FOLDER --abandon RULE'.
+        Its open instances then become undecided.
+        """);
   }
 
   private String waitingByRule(Node node) {

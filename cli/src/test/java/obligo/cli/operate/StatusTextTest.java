@@ -41,7 +41,8 @@ class StatusTextTest {
 
             Late because of what they cost:
               rule hot holds up 30 instances of r0
-            Change or remove such a rule to free its nodes. Its open instances become undecided.
+            To free its nodes, change or remove such a rule with './obligo rules apply FOLDER --abandon RULE'.
+            Its open instances then become undecided.
             """);
   }
 

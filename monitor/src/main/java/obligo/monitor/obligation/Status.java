@@ -19,7 +19,7 @@ public enum Status {
   TRUE,
   FALSE,
   UNKNOWN,
-  /** Unknown, because its rules were too costly to judge and have been withdrawn. */
+  /** Unknown, because an operator has abandoned its rules. */
   ABANDONED;
 
   public boolean isFinal() {

@@ -5,17 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
-import obligo.monitor.plan.Plan;
-import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
 
 /**
@@ -25,9 +21,6 @@ import obligo.monitor.plan.RulePlan;
 final class CostlyInstances {
   /** One instance, since the time at which it was queued. */
   record Task(InstanceGroup group, int slot, long sinceMs) {}
-
-  /** A rule of one version. */
-  private record Numbered(Plan plan, int rule) {}
 
   private static final long ORDINARY_WORK = 64;
 
@@ -45,15 +38,6 @@ final class CostlyInstances {
    * slow or shared, and the threads that other rules need are waiting for it too.
    */
   private static final int PRICE_OF_AN_OVERRUN = 5;
-
-  /** A rule counts as costly for so long after it was last late, which gives an operator time. */
-  private static final int REPUTATION_MS = 60_000;
-
-  /** When each rule was last late. */
-  private final Map<Numbered, Long> late = new LinkedHashMap<>();
-
-  private final Set<Numbered> abandoned = new HashSet<>();
-  private int versionChecked;
 
   private final SequencedMap<RulePlan, Queue<Task>> byRule = new LinkedHashMap<>();
 
@@ -93,47 +77,9 @@ final class CostlyInstances {
     }
   }
 
-  void noteLate(InstanceGroup group, int slot, long nowMs) {
-    for (int rule : group.ruleNumbers(slot)) {
-      versionChecked = late.put(new Numbered(group.plan, rule), nowMs) == null ? 0 : versionChecked;
-    }
-  }
-
-  /** Whether {@link #abandonWithdrawn} has anything to look at. */
-  boolean hasNewVersion(Plans plans) {
-    return versionChecked != plans.latestVersion();
-  }
-
-  /** For a rule that may have been withdrawn before it proved costly. */
-  void checkVersionAgain() {
-    versionChecked = 0;
-  }
-
-  /**
-   * Gives up the costly rules that have been changed or removed. Returns whether there are new
-   * ones.
-   */
-  boolean abandonWithdrawn(Plans plans, long nowMs) {
-    if (!hasNewVersion(plans)) {
-      return false;
-    }
-    versionChecked = plans.latestVersion();
-    late.values().removeIf(timeMs -> timeMs < nowMs - REPUTATION_MS);
-    boolean anyNew =
-        abandoned.addAll(
-            late.keySet().stream()
-                .filter(each -> plans.isWithdrawn(each.plan, each.rule))
-                .toList());
-    paidUntilMs = anyNew ? Double.NEGATIVE_INFINITY : paidUntilMs;
-    return anyNew;
-  }
-
-  /** Whether all the rules that an instance is judged for have been given up. */
-  boolean isAbandoned(InstanceGroup group, int slot) {
-    return !abandoned.isEmpty()
-        && group.plan.version().number() < versionChecked
-        && group.ruleNumbers(slot).stream()
-            .allMatch(rule -> abandoned.contains(new Numbered(group.plan, rule)));
+  /** Lets the next turn come at once, however long the last ones took. */
+  void forgiveDebt() {
+    paidUntilMs = Double.NEGATIVE_INFINITY;
   }
 
   /** Whether any rule {@link #isBehind}. */

@@ -199,7 +199,7 @@ public final class EventOwner {
     return reopen(epochInstances, IntStream.range(0, epochInstances.size()));
   }
 
-  /** Wakes the instances with no deadline whose rules a new version may have removed. */
+  /** Wakes the instances that a new version may have abandoned, or ended for want of a deadline. */
   public void followVersions() {
     if (versionSeen != plans.latestVersion()) {
       versionSeen = plans.latestVersion();

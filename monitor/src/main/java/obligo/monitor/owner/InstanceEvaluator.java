@@ -15,7 +15,6 @@ import obligo.monitor.Tuning;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.IncomingObligation;
-import obligo.monitor.obligation.Status;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
@@ -60,6 +59,7 @@ public final class InstanceEvaluator {
   /** The groups that have been told that an obligation of theirs is too large to answer. */
   private final Set<InstanceGroup> stuck = new LinkedHashSet<>();
 
+  private int abandoningSeen;
   private long now = -1;
   private long reviewedAt = -1;
   private long openedSinceReview;
@@ -96,6 +96,7 @@ public final class InstanceEvaluator {
     spillStore = new SpillStore(laggingNodes);
     requester =
         new Requester(
+            plans,
             plans.singletons(nodes),
             routes,
             templates,
@@ -118,13 +119,15 @@ public final class InstanceEvaluator {
     open(instance);
   }
 
-  /** Ends the instances of costly rules that a new version has changed or removed. */
+  /**
+   * Once an operator has abandoned rules, brings back what has left memory, so that it can end, and
+   * wakes the subformulas that wait here. The owners wake their own groups.
+   */
   public void followVersions() {
-    if (plans.areReady() && costly.hasNewVersion(plans)) {
-      forEachStuck((group, slot) -> costly.noteLate(group, slot, policy.nowMs()));
-    }
-    if (plans.areReady() && costly.abandonWithdrawn(plans, policy.nowMs())) {
-      stuck.forEach(this::wake);
+    if (abandoningSeen != plans.lastAbandoning()) {
+      abandoningSeen = plans.lastAbandoning();
+      costly.forgiveDebt();
+      spillStore.recallAll();
       obligations.forEachWaiting(each -> wake(each.group));
     }
   }
@@ -297,8 +300,8 @@ public final class InstanceEvaluator {
     boolean hasHotKey = false;
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       hasHotKey |= !each.isReleased && each.obligation.matchCount() > COSTLY_MATCHES;
-      if (!each.isReleased && each.obligation.isTooLarge() && stuck.add(group)) {
-        costly.checkVersionAgain();
+      if (!each.isReleased && each.obligation.isTooLarge()) {
+        stuck.add(group);
       }
     }
     boolean mayBeCostly = hasHotKey || costly.hasAny(policy.nowMs());
@@ -307,7 +310,7 @@ public final class InstanceEvaluator {
     for (int slot = 0; slot < group.rules.length; slot++) {
       RulePlan rule = group.rules[slot];
       if (rule != null
-          && (costly.isAbandoned(group, slot) || (mayBeCostly && isCostly(group, rule)))) {
+          && (group.isAbandoned(slot, plans) || (mayBeCostly && isCostly(group, rule)))) {
         costly.add(group, slot, policy.nowMs());
         isWhole = false;
       } else if (rule != null) {
@@ -358,9 +361,6 @@ public final class InstanceEvaluator {
     }
     long before = progression.work();
     begin(group);
-    if (task.sinceMs() < lateBeforeMs()) {
-      costly.noteLate(group, slot, policy.nowMs());
-    }
     RulePlan rule = requireNonNull(group.rules[slot]);
     progress(group, slot);
     costly.charge(rule, progression.work() - before, policy.nowMs());
@@ -369,19 +369,16 @@ public final class InstanceEvaluator {
   }
 
   /**
-   * Removing a rule that is too costly is how an operator frees the nodes, so its instances end
-   * unjudged. They still take turns, or their verdicts would hold up those of other rules.
+   * The instances that an operator has abandoned end unjudged. They still take turns with the
+   * costly ones, or their verdicts would hold up those of other rules.
    */
   private void progress(InstanceGroup group, int slot) {
-    // A rule may be late only where its subformulas are judged. This is how its owner finds out.
-    if (plans.latestVersion() > group.plan.version().number()
-        && progression.readsAny(
-            group, requireNonNull(group.rules[slot]), each -> each.truth == Status.ABANDONED)) {
-      costly.noteLate(group, slot, policy.nowMs());
-    }
-    if (costly.isAbandoned(group, slot)) {
+    if (group.isAbandoned(slot, plans)) {
       progression.countWork(FailureWindow.WORK_OF_A_FAILURE);
       group.retire(slot, Reasons.ABANDONED, progression);
+      if (group.rules[slot] == null && group.open > 0) {
+        wake(group); // Only a turn of all that are left shows which obligations nobody reads.
+      }
     } else {
       group.progress(slot, progression);
     }

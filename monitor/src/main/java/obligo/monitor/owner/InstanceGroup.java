@@ -74,6 +74,13 @@ abstract class InstanceGroup {
   /** The numbers of the rules that an instance is judged for. */
   abstract List<Integer> ruleNumbers(int slot);
 
+  /** Whether an instance is open, and an operator has given up all the rules that it is for. */
+  final boolean isAbandoned(int slot, Plans plans) {
+    return plan.version().number() < plans.lastAbandoning()
+        && rules[slot] != null
+        && ruleNumbers(slot).stream().allMatch(rule -> plans.isAbandoned(plan, rule));
+  }
+
   /** Reads what a turn will, besides its rules and answers: see {@link obligo.model.Prefetch}. */
   long prefetch() {
     return bindings.length;

@@ -27,7 +27,7 @@ import obligo.monitor.plan.Subformula;
  */
 final class Reasons {
   static final String RETIRED = "the rule was changed or removed";
-  static final String ABANDONED = "the rule was changed or removed while it was too costly";
+  static final String ABANDONED = "an operator abandoned the rule's open instances";
   static final String LOST = "the triggering event was lost with a disk";
 
   private static final int MOST_ITEMS = 4;

@@ -9,6 +9,7 @@ import java.util.Set;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Subformula;
 import obligo.monitor.plan.Template;
@@ -22,6 +23,7 @@ final class Requester {
   /** From this epoch on, even a subformula that reads the whole past may travel. */
   private static final int EARLY_EPOCHS = 1_000;
 
+  private final Plans plans;
   private final NodeSet[] singletons;
   private final Routes routes;
   private final TemplateCache templates;
@@ -43,6 +45,7 @@ final class Requester {
 
   /** {@code singletons} has a set of one for each node, at the place of its number. */
   Requester(
+      Plans plans,
       NodeSet[] singletons,
       Routes routes,
       TemplateCache templates,
@@ -50,6 +53,7 @@ final class Requester {
       Obligations obligations,
       LaggingNodes laggingNodes,
       SpillStore spillStore) {
+    this.plans = plans;
     this.singletons = singletons;
     this.routes = routes;
     this.templates = templates;
@@ -93,7 +97,8 @@ final class Requester {
   }
 
   private void prepare(InstanceGroup group) {
-    for (RulePlan rule : group.rules) {
+    for (int slot = 0; slot < group.rules.length; slot++) {
+      RulePlan rule = group.isAbandoned(slot, plans) ? null : group.rules[slot];
       for (int i = 0; rule != null && i < rule.requests().length; i++) {
         merge(rule.requests()[i], group);
       }

@@ -111,6 +111,18 @@ final class SpillStore {
     return sectionOf(nodes).items.computeIfAbsent(from, _ -> new ArrayList<>(1));
   }
 
+  /** Has every item resumed, wherever its nodes are. Those that must still wait come back. */
+  void recallAll() {
+    for (Section section : sections.values()) {
+      var waiting = new ArrayList<>(section.items.values());
+      section.items.clear();
+      for (int i = 0; i < waiting.size(); i++) {
+        // Keys before any epoch are due at once, and these keep the items in their order.
+        section.items.put((long) i - waiting.size() - 1, waiting.get(i));
+      }
+    }
+  }
+
   /**
    * Resumes some of what can be, oldest first, and has the lagging nodes say when the rest can.
    * Returns its work, or 0. Parked obligations are sent even if there is no room, since their

@@ -29,6 +29,11 @@ public final class Plans {
   private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
   private final List<Plan> compiled = new ArrayList<>();
   private final Set<String> globalRules = new HashSet<>();
+
+  /** By a rule's name, the newest version that abandons it. */
+  private final Map<String, Rulebook.Version> abandonedBy = new HashMap<>();
+
+  private int lastAbandoning;
   private int versionsScanned;
   private Rulebook rulebook;
   private Deferred<Plan> newest;
@@ -46,6 +51,7 @@ public final class Plans {
     this.spare = spare;
     newest = planning(rulebook.version());
     version(rulebook.version());
+    rulebook.versions().forEach(this::noteAbandoned);
   }
 
   /** What to ask of the log for a change. This takes a while, so keep it off a monitor's thread. */
@@ -65,6 +71,7 @@ public final class Plans {
   public void follow(Rulebook longer) {
     if (longer.version() > rulebook.version()) {
       rulebook = longer;
+      longer.versions().forEach(this::noteAbandoned);
       newest = planning(longer.version());
       spare.accept(newest::get);
     }
@@ -137,9 +144,25 @@ public final class Plans {
     return plan.rules().get(number).reach().bounded() ? FOREVER : lastEpochOf(plan, number);
   }
 
-  /** Whether a later version has changed or removed this rule. */
-  public boolean isWithdrawn(Plan plan, int number) {
-    return lastEpochOf(plan, number) != FOREVER;
+  /** The newest version with which an operator abandoned any rule, or 0. */
+  public int lastAbandoning() {
+    return lastAbandoning;
+  }
+
+  /** Whether an operator has given up this rule's instances: see {@link Rulebook.Version}. */
+  public boolean isAbandoned(Plan plan, int number) {
+    if (plan.version().number() >= lastAbandoning) {
+      return false;
+    }
+    Rulebook.Version asking = abandonedBy.get(plan.written(number).name());
+    return asking != null && lastEpochOf(plan, number) < asking.start();
+  }
+
+  private void noteAbandoned(Rulebook.Version version) {
+    for (String rule : version.abandoned()) {
+      abandonedBy.put(rule, version);
+      lastAbandoning = version.number();
+    }
   }
 
   private long lastEpochOf(Plan plan, int number) {
@@ -147,7 +170,9 @@ public final class Plans {
     for (Rulebook.Version later :
         rulebook.versions().subList(plan.version().number(), latestVersion())) {
       Rule successor =
-          rulesByName.computeIfAbsent(later.number(), _ -> byName(later)).get(rule.name());
+          rulesByName
+              .computeIfAbsent(later.number(), _ -> later.ruleSet().rulesByName())
+              .get(rule.name());
       if (successor == null || !successor.meansTheSameAs(rule)) {
         return later.start() - 1;
       }
@@ -157,7 +182,8 @@ public final class Plans {
 
   /** Whether a later version could leave some open instance of this plan undecided. */
   public boolean mayRetire(Plan plan) {
-    return !plan.bounded() && plan.version().number() < latestVersion();
+    int version = plan.version().number();
+    return version < (plan.bounded() ? lastAbandoning : latestVersion());
   }
 
   /** The names of the rules that no event triggers, in any version. */
@@ -168,12 +194,6 @@ public final class Plans {
           .forEach(rule -> globalRules.add(rule.name()));
     }
     return globalRules;
-  }
-
-  private static Map<String, Rule> byName(Rulebook.Version version) {
-    Map<String, Rule> rules = new HashMap<>();
-    version.ruleSet().rules().forEach(rule -> rules.put(rule.name(), rule));
-    return rules;
   }
 
   private Deferred<Plan> planning(int number) {

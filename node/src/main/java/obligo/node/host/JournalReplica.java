@@ -39,6 +39,10 @@ public final class JournalReplica extends Replica {
   /** A ledger that ended an epoch no longer ago than this counts as sending. */
   private static final long SENDING_MS = 2000;
 
+  private static final String HOW_TO_ABANDON =
+      "give up the instances of the rule that keeps them open, which become undecided: shorten it or"
+          + " take it out, and run './obligo rules apply FOLDER --abandon RULE'";
+
   /** A monitor's status, with what was saved just before it was taken. */
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
 
@@ -85,9 +89,10 @@ public final class JournalReplica extends Replica {
       if (!more.stream().allMatch(batch -> pressure.hasRoomForInstances(batch) || isSaved(batch))) {
         return busy(
             ("it has no room for open instances: they take %d MiB, and the limit is %d MiB, a quarter of"
-                    + " the heap less what its states have borrowed. Seal empty epochs so that deadlines pass, shorten or remove the rules that"
-                    + " keep them open, or restart its processes with a larger -Xmx")
-                .formatted(pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20));
+                    + " the heap less what its states have borrowed. Seal empty epochs so that deadlines pass;"
+                    + " restart its processes with a larger -Xmx; or %s")
+                .formatted(
+                    pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20, HOW_TO_ABANDON));
       }
       if (!more.stream().allMatch(batch -> pressure.hasRoomForStates(batch) || isSaved(batch))) {
         return busy(
@@ -100,10 +105,9 @@ public final class JournalReplica extends Replica {
       if (!more.stream().allMatch(batch -> pressure.hasRoomAtPeers(batch) || isSaved(batch))) {
         return busy(
             ("there is no room for more of its obligations at %s, or at a node that they reach"
-                    + " through it. Seal empty epochs there and here so that deadlines pass, shorten"
-                    + " or remove the rules that keep them open, or restart the processes there with"
-                    + " a larger -Xmx")
-                .formatted(cluster.nameOf(pressure.crowdedPeer().orElseThrow())));
+                    + " through it. Seal empty epochs there and here so that deadlines pass; restart"
+                    + " the processes there with a larger -Xmx; or %s")
+                .formatted(cluster.nameOf(pressure.crowdedPeer().orElseThrow()), HOW_TO_ABANDON));
       }
       // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
       long lagEpochs = saved().map(SavedEpochs::next).orElse(0L) - pressure.nextEpoch();

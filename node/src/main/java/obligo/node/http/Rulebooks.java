@@ -121,6 +121,7 @@ final class Rulebooks {
     }
     Rulebook.Version base = rulebook.version((int) wanted);
     Amendment amendment = RuleSetJson.readAmendment(base.ruleSet(), body);
+    rulebook.checkAbandoned(base.number(), amendment);
     Difference difference = amendment.difference();
     if (!difference.declared().isEmpty() && host.cluster().vocabulary().allowsUndeclared()) {
       throw Problem.badRequest(
@@ -140,6 +141,9 @@ final class Rulebooks {
       case Proposal.Enacted(int version, long internalStart) -> {
         long start = host.cluster().offset().external(internalStart);
         LOG.info("Version {} of the rules starts at epoch {}", version, start);
+        if (!difference.abandoned().isEmpty()) {
+          LOG.warn("Version {} abandons the open instances of {}", version, difference.abandoned());
+        }
         yield new RuleChange(version, start, proposal.extraLookBack(), difference);
       }
       case Proposal.Stale(int version) -> throw stale(version);

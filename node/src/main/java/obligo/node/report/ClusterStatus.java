@@ -18,8 +18,7 @@ public record ClusterStatus(
     List<Partition> partitions,
     List<CostlyRule> costly) {
   /**
-   * A rule that is late because of what it costs. If it is changed or removed, the open instances
-   * of this owner become undecided.
+   * A rule that is late because of what it costs. A change of rules can abandon its open instances.
    *
    * @param owner the node or the partition whose instances are held up
    */

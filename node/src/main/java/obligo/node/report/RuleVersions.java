@@ -10,8 +10,11 @@ import obligo.model.EpochOffset;
  * @param version the newest, which a change must name as its base
  */
 public record RuleVersions(int version, List<Version> versions) {
-  /** A version, the first epoch whose instances it starts, and how many rules it has. */
-  public record Version(int version, long start, int rules) {}
+  /**
+   * A version, the first epoch whose instances it starts, how many rules it has, and the rules
+   * whose open instances were given up with it.
+   */
+  public record Version(int version, long start, int rules, List<String> abandoned) {}
 
   public static RuleVersions of(Rulebook rulebook, EpochOffset offset) {
     return new RuleVersions(
@@ -22,7 +25,8 @@ public record RuleVersions(int version, List<Version> versions) {
                     new Version(
                         each.number(),
                         offset.external(each.start()),
-                        each.ruleSet().rules().size()))
+                        each.ruleSet().rules().size(),
+                        each.abandoned()))
             .toList());
   }
 }

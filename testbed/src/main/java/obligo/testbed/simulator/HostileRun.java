@@ -304,7 +304,12 @@ final class HostileRun {
         if (!removed && attack.harm == Harm.COSTLY) {
           removed = true;
           epochs = epoch + EPOCHS_AFTER_REMOVAL;
-          var change = Amendment.of(rules, List.of(new RuleFile("rules.obl", CANARIES)), TOPOLOGY);
+          var change =
+              Amendment.of(
+                  rules,
+                  List.of(new RuleFile("rules.obl", CANARIES)),
+                  TOPOLOGY,
+                  List.of("hostile"));
           cluster.amend(Plans.propose(cluster.rulebook(0).version(1), change), _ -> {});
         }
       }
@@ -335,7 +340,9 @@ final class HostileRun {
       report(Invariant.EXACTLY_ONE_VERDICT, instance + " has two");
     } else if (!isRight(instance, verdict)) {
       report(Invariant.VERDICTS_ARE_RIGHT, instance + " is " + verdict);
-    } else if (removed && evidence != null && !evidence.reason().contains("too costly")) {
+    } else if (removed
+        && evidence != null
+        && !evidence.reason().contains("an operator abandoned")) {
       report(Invariant.EVIDENCE_IS_TRUE, instance + " ended because " + evidence.reason());
     } else if (isCanary) {
       long decidable = instance.epoch() + (instance.rule() == 0 ? CANARY_EPOCHS : 0);

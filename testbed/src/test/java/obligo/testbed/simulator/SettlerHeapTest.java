@@ -90,7 +90,8 @@ class SettlerHeapTest {
         Amendment.of(
             cluster.plan().ruleSet(),
             List.of(new RuleFile("rules.obl", EVENTS + canary)),
-            TOPOLOGY);
+            TOPOLOGY,
+            List.of("past"));
     cluster.amend(Plans.propose(cluster.rulebook(0).version(1), change), _ -> {});
     cluster.runFor(1_000);
     for (int epoch = epochs; epoch < epochs + 60; epoch++) {

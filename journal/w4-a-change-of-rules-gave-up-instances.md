@@ -1,0 +1,14 @@
+# W4: a change of rules gave up instances that the events decide
+
+**How it showed.** A routine change logged 81,861 of 100,000 provable `broken` as `undecided`, while `status` named no rule. Seed 1312 of `changing_healthy` showed the same.
+
+**Cause.** An owner abandoned a changed or removed rule's instances if one of them had been 300 ms late, in the minute before the change or at any time after it.
+
+**Fix.** Lateness plays no part any more. A change may name rules to `abandon`. The names are part of the change's logged bytes, so every monitor that has the
+version has the request, and `Plans.isAbandoned` is a function of the log alone. It covers each form of the rule that was changed or removed by then.
+Instances in the spill store are brought back to be ended, and a new leader asks nothing for those that are abandoned.
+
+**Tests.** `AbandoningTest`. Its first case fails on the old code. The hostile simulations, `SettlerHeapTest`, `SmallHeapTest` and the fault check's
+`hot-key` and `dense-windows` now ask for what they used to get unasked, within the same limits.
+
+**Cost.** `verdict-records` is version 5. Removing a costly rule no longer frees its nodes unless the operator adds `--abandon`.

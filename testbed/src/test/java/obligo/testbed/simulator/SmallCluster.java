@@ -1,0 +1,159 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import obligo.backtest.Conditions;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualTime;
+import obligo.language.Amendment;
+import obligo.language.RuleFile;
+import obligo.language.Rulebook;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.monitor.Address;
+import obligo.monitor.Budget;
+import obligo.monitor.NodeMonitor;
+import obligo.monitor.Tuning;
+import obligo.monitor.plan.Plans;
+import obligo.verdicts.Proposal;
+
+/**
+ * A few nodes and one hub in virtual time, whose ledgers and operator a test plays by hand. Events
+ * are {@code req} and {@code ack}, and the group {@code others} is every node but the first.
+ */
+final class SmallCluster {
+  static final int REQ = 0;
+  static final int ACK = 1;
+
+  private static final String EVENTS = "event req(k: int, n: int) event ack(k: int, n: int)\n";
+
+  private record Logged(String rule, long epoch, Verdict verdict) {}
+
+  final VirtualCluster virtual;
+  private final Topology topology;
+  private final List<Logged> logged = new ArrayList<>();
+  private int term;
+
+  SmallCluster(List<String> nodes, String rules, Budget budget) {
+    topology = new Topology(nodes, Map.of("others", nodes.subList(1, nodes.size())));
+    var layout = new Layout(Collections.nCopies(nodes.size(), 0), 1);
+    var conditions =
+        new Conditions() {
+          @Override
+          public Budget budget() {
+            return budget;
+          }
+        };
+    virtual =
+        new VirtualCluster(
+            new VirtualCluster.Plan(
+                Rules.compile(EVENTS + rules, topology), layout, Tuning.DEFAULT, 0, false),
+            new VirtualTime(),
+            conditions,
+            (rule, _, epoch, _, verdict, _) ->
+                logged.add(new Logged(nameOf(rule, epoch), epoch, verdict)));
+    virtual.start();
+    virtual.runFor(1_000);
+  }
+
+  /** So many events of a type, with the key of each by its place. Their {@code n} is 0. */
+  static List<Event> events(int type, int count, LongUnaryOperator key) {
+    return LongStream.range(0, count)
+        .mapToObj(i -> new Event(type, new long[] {key.applyAsLong(i), 0}, Event.NO_TEXTS))
+        .toList();
+  }
+
+  long nextEpoch(int node) {
+    return virtual.journal(node).position().epoch();
+  }
+
+  /** Saves a node's next epoch, whether or not there is room. */
+  void seal(int node, List<Event> events) {
+    virtual.save(node, Batch.sealed(nextEpoch(node), events));
+  }
+
+  /** Saves it only if ingest would. */
+  boolean offer(int node, List<Event> events) {
+    boolean hasRoom = hasRoom(node, events);
+    if (hasRoom) {
+      seal(node, events);
+    }
+    return hasRoom;
+  }
+
+  boolean hasRoom(int node, List<Event> events) {
+    Batch batch = Batch.sealed(nextEpoch(node), events);
+    NodeMonitor.Pressure pressure = monitor(node).pressure();
+    return pressure.hasRoomForInstances(batch) && pressure.hasRoomAtPeers(batch);
+  }
+
+  void tick() {
+    virtual.runFor(Ledger.EPOCH_MS);
+  }
+
+  /** Lets so many epochs pass, which these nodes seal empty. */
+  void idle(int epochs, int... nodes) {
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      for (int node : nodes) {
+        seal(node, List.of());
+      }
+      tick();
+    }
+  }
+
+  /** Makes a new version, and returns its first epoch. */
+  long change(String rules, String... abandoned) {
+    Rulebook.Version base = virtual.rulebook(0).versions().getLast();
+    var change =
+        Amendment.of(
+            base.ruleSet(),
+            List.of(new RuleFile("rules.obl", EVENTS + rules)),
+            topology,
+            List.of(abandoned));
+    List<Proposal.Outcome> outcomes = new ArrayList<>();
+    virtual.amend(Plans.propose(base, change), outcomes::add);
+    for (int waitedMs = 0; outcomes.isEmpty() && waitedMs < 5_000; waitedMs++) {
+      virtual.runFor(1);
+    }
+    assertThat(outcomes).singleElement().isInstanceOf(Proposal.Enacted.class);
+    return virtual.rulebook(0).versions().getLast().start();
+  }
+
+  /** Gives every participant a new monitor. */
+  void restartAll() {
+    term++;
+    for (int participant = 0; participant < virtual.plan().layout().participants(); participant++) {
+      virtual.lead(new Address(participant, 0), term);
+    }
+  }
+
+  NodeMonitor monitor(int node) {
+    return (NodeMonitor) virtual.leader(node).orElseThrow().monitor();
+  }
+
+  List<Verdict> verdictsOf(String rule) {
+    return verdictsOf(rule, 0, Long.MAX_VALUE);
+  }
+
+  /** Those of the instances from one epoch up to another, which is left out. */
+  List<Verdict> verdictsOf(String rule, long from, long end) {
+    return logged.stream()
+        .filter(each -> each.rule.equals(rule) && each.epoch >= from && each.epoch < end)
+        .map(Logged::verdict)
+        .toList();
+  }
+
+  private String nameOf(int rule, long epoch) {
+    return virtual.rulebook(0).inForceAt(epoch).ruleSet().rules().get(rule).name();
+  }
+}
