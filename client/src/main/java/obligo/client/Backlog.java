@@ -2,10 +2,12 @@ package obligo.client;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import obligo.model.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger's batches in order: those that wait for an acknowledgement, and before them the newest
@@ -15,11 +17,17 @@ final class Backlog {
   /** What an entry costs beside its bytes, so that empty batches are bounded too. */
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
-  /** An encoded batch, which covers the positions from {@code start} up to {@code next}. */
+  /**
+   * An encoded batch, which covers the positions from {@code start} up to {@code next}.
+   *
+   * @param restate an earlier batch that says {@code restate} at {@code start} and has no events. A
+   *     node's position does not show whether it has lost that one, so it goes again with this
+   */
   record Entry(
       Position start,
       Position next,
       byte[] bytes,
+      byte @Nullable [] restate,
       long queuedNanos,
       CompletableFuture<Position> saved) {
     long cost() {
@@ -35,6 +43,19 @@ final class Backlog {
 
   Backlog(long keepBytes) {
     this.keepBytes = keepBytes;
+  }
+
+  /** The batches that a request for these entries must hold. */
+  static List<byte[]> batchesOf(List<Entry> entries) {
+    List<byte[]> batches = new ArrayList<>();
+    for (Entry entry : entries) {
+      byte[] restate = entry.restate();
+      if (restate != null && (batches.isEmpty() || !Arrays.equals(batches.getLast(), restate))) {
+        batches.add(restate);
+      }
+      batches.add(entry.bytes());
+    }
+    return batches;
   }
 
   void add(Entry entry) {

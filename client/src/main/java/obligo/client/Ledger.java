@@ -75,15 +75,23 @@ public final class Ledger implements AutoCloseable {
     private final Position start;
     private final Position next;
     private final byte[] bytes;
+    private final boolean isEmptyRestate;
 
     private Encoded(Batch batch, BatchBytes codec) {
       start = batch.start();
       next = batch.next();
       bytes = codec.encode(batch);
+      isEmptyRestate = batch.restate() && next.equals(start);
     }
 
     private Entry entry() {
-      return new Entry(start, next, bytes, System.nanoTime(), new CompletableFuture<>());
+      return entryAfter(null);
+    }
+
+    private Entry entryAfter(@Nullable Encoded emptyRestate) {
+      byte[] restate =
+          emptyRestate != null && emptyRestate.start.equals(start) ? emptyRestate.bytes : null;
+      return new Entry(start, next, bytes, restate, System.nanoTime(), new CompletableFuture<>());
     }
   }
 
@@ -103,6 +111,7 @@ public final class Ledger implements AutoCloseable {
   private final Backlog backlog;
   private volatile Codecs codecs;
   private Position position;
+  private volatile @Nullable Encoded lastEmptyRestate;
   private @Nullable RuntimeException failure;
   private boolean failureThrown;
 
@@ -206,7 +215,7 @@ public final class Ledger implements AutoCloseable {
 
   /** Sends what this ledger has encoded, as {@link #send(Batch)} does. */
   public CompletableFuture<Position> send(Encoded batch) {
-    Entry entry = batch.entry();
+    Entry entry = batch.entryAfter(lastEmptyRestate);
     synchronized (this) {
       await(
           () -> backlog.isEmpty() || backlog.waitingBytes() + entry.cost() <= options.bufferBytes(),
@@ -220,6 +229,9 @@ public final class Ledger implements AutoCloseable {
         position = entry.next();
       }
       backlog.add(entry);
+      if (batch.isEmptyRestate) {
+        lastEmptyRestate = batch;
+      }
       notifyAll();
     }
     return entry.saved().copy();
@@ -277,6 +289,15 @@ public final class Ledger implements AutoCloseable {
   private Schema newestSchema() {
     Schema told =
         SchemaJson.fromText(new Operator(endpoints).get("/v1/schema?confirm=true")).schema();
+    if (!told.agreesWith(vocabulary().schema())) {
+      // What is encoded already would be read as events of other types.
+      var undone =
+          new BadInput(
+              "a restore has undone events that this ledger knows, and others have their numbers."
+                  + " Open another ledger");
+      fail(undone);
+      throw undone;
+    }
     synchronized (this) {
       codecs = new Codecs(vocabulary().widened(told));
       return vocabulary().schema();
@@ -306,7 +327,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void deliver(List<Entry> entries) {
-    byte[] body = codecs.requests.write(node, entries.stream().map(Entry::bytes).toList());
+    byte[] body = codecs.requests.write(node, Backlog.batchesOf(entries));
     var request =
         endpoints
             .request()

@@ -26,6 +26,9 @@ class LedgerTest {
   /** Room for two of this test's batches, and not for three. */
   private static final int TWO_BATCHES_BYTES = 500;
 
+  private static final Batch EMPTY_RESTATE =
+      new Batch(1, 0, List.of(), Batch.End.MORE, 1, true, false);
+
   private final StubJournal journal = new StubJournal();
   @AutoClose private final StubProcess leader = new StubProcess(journal);
   @AutoClose private final StubProcess follower = new StubProcess(leader.redirectHere());
@@ -159,6 +162,42 @@ class LedgerTest {
       send(ledger, 5, 6);
     }
     assertThat(journal.saved()).isEqualTo(epochs(0, 6));
+  }
+
+  @Test
+  void sendsAnEmptyRestateAgainToANodeThatWasRestoredToJustBeforeIt() {
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      sendOneByOne(ledger, 0, 1);
+      ledger.send(EMPTY_RESTATE).join();
+      sendOneByOne(ledger, 1, 2);
+      journal.restore(1);
+      send(ledger, 2, 3);
+    }
+    assertThat(journal.saved()).containsExactly(epoch(0), EMPTY_RESTATE, epoch(1), epoch(2));
+  }
+
+  @Test
+  void doesSoWhenTheNodesPositionDoesNotShowTheLoss() {
+    try (Ledger ledger = open(Options.DEFAULT.withKeepBytes(0))) {
+      sendOneByOne(ledger, 0, 1);
+      ledger.send(EMPTY_RESTATE).join();
+      journal.restore(1);
+      send(ledger, 1, 2);
+    }
+    assertThat(journal.saved()).containsExactly(epoch(0), EMPTY_RESTATE, epoch(1));
+  }
+
+  @Test
+  void stopsIfARestoreHasGivenTheNumberOfAnEventToAnother() {
+    journal.declare("refund");
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      var refund = ledger.event("refund").build();
+      journal.declare("chargeback", "dispute");
+
+      assertThatThrownBy(() -> ledger.event("dispute")).hasMessageContaining("restore");
+      assertThatThrownBy(() -> ledger.seal(List.of(refund))).hasMessageContaining("restore");
+    }
+    assertThat(journal.saved()).isEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import obligo.formats.BatchRequest;
 import obligo.formats.NodeBatch;
@@ -11,7 +12,9 @@ import obligo.formats.SchemaJson;
 import obligo.formats.Vocabulary;
 import obligo.model.Batch;
 import obligo.model.Event;
+import obligo.model.EventType;
 import obligo.model.Position;
+import obligo.model.Schema;
 
 /** The node {@code r0} as its leader serves it, in memory. */
 final class StubJournal implements HttpHandler {
@@ -47,6 +50,20 @@ final class StubJournal implements HttpHandler {
 
   synchronized void loseDisk() {
     saved = List.of();
+  }
+
+  /** Goes back to a copy that was made when it had so many batches. */
+  synchronized void restore(int batches) {
+    saved = saved.subList(0, batches);
+  }
+
+  /** Declares these events after the first, in place of any that it had there. */
+  synchronized void declare(String... names) {
+    List<EventType> types = new ArrayList<>(VOCABULARY.schema().types());
+    for (String name : names) {
+      types.add(EventType.of(types.size(), name, new LinkedHashMap<>()));
+    }
+    vocabulary = new Vocabulary(new Schema(types), VOCABULARY.topology());
   }
 
   @Override

@@ -9,6 +9,12 @@ public record Schema(List<EventType> types) {
     return types.get(id);
   }
 
+  /** Whether one of the two only adds to the other. Only a restore can make that false. */
+  public boolean agreesWith(Schema other) {
+    int common = Math.min(types.size(), other.types.size());
+    return types.subList(0, common).equals(other.types.subList(0, common));
+  }
+
   public Optional<EventType> type(String name) {
     return types.stream().filter(type -> type.name().equals(name)).findFirst();
   }
