@@ -49,6 +49,9 @@ public final class Subscriber implements AutoCloseable {
   private volatile @Nullable Cursor cursor;
   private volatile boolean closed;
 
+  /** The last version that the present stream has told of. */
+  private int versionTold;
+
   public Subscriber(Endpoints endpoints, VerdictQuery query) {
     this.endpoints = endpoints;
     this.query = query;
@@ -167,6 +170,7 @@ public final class Subscriber implements AutoCloseable {
 
   private void learn(Version version) {
     versions.add(version);
+    versionTold = version.number();
     vocabulary = vocabulary().widened(version.schema());
   }
 
@@ -181,6 +185,9 @@ public final class Subscriber implements AutoCloseable {
     }
     if (frame.next() <= next) {
       return false;
+    }
+    if (versions.areUndoneAfter(versionTold, frame.block())) {
+      versions.dropAfter(versionTold);
     }
     consumer.accept(frame.select(next, VerdictFilter.ALL));
     cursor = before.with(frame.partition(), frame.end());

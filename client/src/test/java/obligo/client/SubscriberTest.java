@@ -134,6 +134,21 @@ class SubscriberTest {
   }
 
   @Test
+  void forgetsAVersionThatARestoreHasUndone() {
+    var beforeRestore = new ByteArrayOutputStream();
+    beforeRestore.writeBytes(new VerdictFrame.Start(2, StubJournal.VOCABULARY).encode());
+    beforeRestore.writeBytes(VERSION.encode());
+    beforeRestore.writeBytes(new Version(2, 20, List.of("undone"), VERSION.schema()).encode());
+    beforeRestore.writeBytes(frame(0, 0).encode());
+    first.behave(exchange -> send(exchange, beforeRestore.toByteArray()));
+    List<LoggedVerdict> all = new ArrayList<>();
+
+    subscriber(VerdictQuery.ALL).forEach(all::add);
+
+    assertThat(all).hasSize(80).allMatch(each -> each.rule().equals("settled"));
+  }
+
+  @Test
   void printsLinesOfJson() {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     subscriber(VerdictQuery.ALL).printTo(lines);

@@ -73,6 +73,13 @@ public final class VerdictBlock {
     new Reader().replay(sink);
   }
 
+  /** The latest epoch of its verdicts, or -1 if it has none. This reads them all. */
+  public long newestEpoch() {
+    long[] newest = {-1};
+    replay((_, _, epoch, _, _, _) -> newest[0] = Math.max(newest[0], epoch));
+    return newest[0];
+  }
+
   public Reader reader() {
     return new Reader();
   }

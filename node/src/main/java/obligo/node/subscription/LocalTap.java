@@ -18,7 +18,6 @@ import obligo.formats.VerdictQuery;
 import obligo.formats.Versions;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
-import obligo.model.VerdictSink;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.PartitionReplica;
 import obligo.storage.LogPartition;
@@ -156,10 +155,9 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     if (version.compilation().isReady()) {
       return true;
     }
-    long[] newest = {-1};
-    VerdictSink note = (_, _, epoch, _, _, _) -> newest[0] = Math.max(newest[0], epoch);
-    blocks.forEach(block -> new VerdictBlock(block.bytes()).replay(note));
-    return newest[0] >= cluster.offset().external(version.start());
+    long start = cluster.offset().external(version.start());
+    return blocks.stream()
+        .anyMatch(block -> new VerdictBlock(block.bytes()).newestEpoch() >= start);
   }
 
   private VerdictFrame.Version frameOf(Rulebook.Version version) {

@@ -3,10 +3,8 @@ package obligo.node.subscription;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +14,7 @@ import java.util.concurrent.TimeoutException;
 import obligo.formats.CursorRefused;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
+import obligo.formats.Versions;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +28,15 @@ public final class Subscription implements AutoCloseable {
   /** A frame of a subscriber that is behind: one read of the log, and the block that ends it. */
   private static final long FULL_FRAME_BYTES = 192 << 10;
 
+  /** A frame, and the last version that its replica had told of by then. */
+  private record Queued(VerdictFrame frame, int versionTold) {}
+
+  private static final Queued KEEP_ALIVE = new Queued(new VerdictFrame.KeepAlive(), 0);
+
   private final int partitions;
-  private final BlockingQueue<VerdictFrame> queue = new ArrayBlockingQueue<>(QUEUED_FRAMES);
+  private final BlockingQueue<Queued> queue = new ArrayBlockingQueue<>(QUEUED_FRAMES);
   private final List<Tail> tails = new ArrayList<>();
-  private final Set<VerdictFrame.Version> versions = new HashSet<>();
+  private final Versions versions = new Versions();
   private volatile @Nullable Exception failure;
   private volatile boolean closed;
   private int ended;
@@ -81,21 +85,38 @@ public final class Subscription implements AutoCloseable {
         return new VerdictFrame.Refusal(String.valueOf(refused.getMessage()));
       }
       requireNoFailure();
-      VerdictFrame frame =
+      Queued queued =
           Optional.ofNullable(queue.poll(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS))
-              .orElseGet(VerdictFrame.KeepAlive::new);
-      if (frame instanceof VerdictFrame.End) {
+              .orElse(KEEP_ALIVE);
+      VerdictFrame frame = queued.frame();
+      if (undoesAVersion(queued)) {
+        // The stream cannot take a version back. The subscriber's cursor is good for a new one.
+        throw new IOException(
+            "a restore has undone a version of the rules that this read has sent");
+      } else if (frame instanceof VerdictFrame.End) {
         ended++;
-      } else if (!(frame instanceof VerdictFrame.Version version) || versions.add(version)) {
+      } else if (!(frame instanceof VerdictFrame.Version version)) {
+        return frame;
+      } else if (!versions.has(version)) {
+        versions.add(version);
         return frame;
       }
     }
     return new VerdictFrame.End();
   }
 
+  private boolean undoesAVersion(Queued queued) {
+    return switch (queued.frame()) {
+      case VerdictFrame.Version version -> versions.replaces(version);
+      case VerdictFrame.Verdicts verdicts ->
+          versions.areUndoneAfter(queued.versionTold(), verdicts.block());
+      default -> false;
+    };
+  }
+
   /** Whether more verdicts follow at once, so that a flush can wait. */
   public boolean hasVerdictsReady() {
-    return queue.peek() instanceof VerdictFrame.Verdicts;
+    return queue.peek() instanceof Queued(VerdictFrame.Verdicts _, _);
   }
 
   @Override
@@ -112,8 +133,8 @@ public final class Subscription implements AutoCloseable {
     return closed;
   }
 
-  void put(VerdictFrame frame) throws InterruptedException {
-    while (!closed && !queue.offer(frame, 1, TimeUnit.SECONDS)) {
+  void put(VerdictFrame frame, int versionTold) throws InterruptedException {
+    while (!closed && !queue.offer(new Queued(frame, versionTold), 1, TimeUnit.SECONDS)) {
       // The subscriber is slow, and this is its backpressure.
     }
   }

@@ -78,6 +78,7 @@ final class Tail implements Runnable {
   private void copy(Tap.Frames frames) throws IOException, InterruptedException {
     try (frames) {
       opened.complete(null);
+      int versionTold = 0;
       while (!subscription.closed()) {
         VerdictFrame frame = frames.next();
         if (frame instanceof VerdictFrame.Start) {
@@ -88,9 +89,11 @@ final class Tail implements Runnable {
         }
         if (frame instanceof VerdictFrame.Verdicts verdicts) {
           advance(verdicts);
+        } else if (frame instanceof VerdictFrame.Version version) {
+          versionTold = version.number();
         }
         if (!(frame instanceof VerdictFrame.KeepAlive)) {
-          subscription.put(frame);
+          subscription.put(frame, versionTold);
         }
         heardNanos = System.nanoTime();
         if (frame instanceof VerdictFrame.End) {

@@ -16,6 +16,7 @@ import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
+import obligo.model.Schema;
 import obligo.model.Verdict;
 import obligo.node.Await;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class SubscriptionTest {
   private static final Duration LONG = Duration.ofMinutes(1);
+  private static final VerdictFrame FIRST = version(1, "first");
   private static final Tap DOWN =
       _ -> {
         throw new IOException("down");
@@ -105,6 +107,63 @@ class SubscriptionTest {
 
     assertThat(frame).isInstanceOf(VerdictFrame.Verdicts.class);
     assertThat(subscription.next()).isInstanceOf(VerdictFrame.KeepAlive.class);
+  }
+
+  @Test
+  void aReadEndsBeforeItWouldNameAVerdictByAVersionThatARestoreHasUndone() {
+    subscription.add(
+        partition(0),
+        List.of(restored(List.of(FIRST, version(2, "undone")), List.of(FIRST, verdictAt(10)))),
+        LONG);
+
+    assertThatThrownBy(this::numbersByPartition).hasMessageContaining("restore");
+  }
+
+  @Test
+  void aReadEndsWhenAVersionThatItHasSentIsReplaced() {
+    subscription.add(
+        partition(0),
+        List.of(
+            restored(List.of(FIRST, version(2, "undone")), List.of(FIRST, version(2, "other")))),
+        LONG);
+
+    assertThatThrownBy(this::numbersByPartition).hasMessageContaining("restore");
+  }
+
+  @Test
+  void aReplicaThatHasYetToSendAVersionDoesNotEndTheRead() throws Exception {
+    subscription.add(
+        partition(0),
+        List.of(restored(List.of(FIRST, version(2, "later")), List.of(FIRST, verdictAt(9)))),
+        LONG);
+
+    assertThat(numbersByPartition().getFirst()).containsExactly(0L);
+  }
+
+  private static VerdictFrame.Version version(int number, String rule) {
+    return new VerdictFrame.Version(
+        number, 10L * (number - 1), List.of(rule), new Schema(List.of()));
+  }
+
+  private static VerdictFrame verdictAt(long epoch) {
+    var block = new VerdictBlock.Builder();
+    block.accept(0, 0, epoch, 0, Verdict.MET, null);
+    return new VerdictFrame.Verdicts(0, 0, 1, block.build());
+  }
+
+  /** A replica that sends some frames and fails, and then sends others and ends. */
+  private static Tap restored(List<VerdictFrame> before, List<VerdictFrame> after) {
+    var opened = new AtomicInteger();
+    return _ -> {
+      boolean isRestored = opened.getAndIncrement() > 0;
+      var frames = (isRestored ? after : before).iterator();
+      return () -> {
+        if (!frames.hasNext() && !isRestored) {
+          throw new IOException("stopped");
+        }
+        return frames.hasNext() ? frames.next() : new VerdictFrame.End();
+      };
+    };
   }
 
   @Test
