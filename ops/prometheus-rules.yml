@@ -50,6 +50,12 @@ groups:
         annotations:
           summary: "{{ $labels.replica }} got a malformed message, and reads no more from its sender, whom its log names. Restart either"
 
+      - alert: ObligoLateMatch
+        expr: sum by (replica) (increase(obligo_late_matches_total[10m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.replica }} got a match after a watermark had denied it, so a verdict may be wrong. This is a defect, and the process's log names the epoch"
+
       - alert: ObligoRuleCostly
         expr: obligo_costly_rules > 0
         for: 1m

@@ -109,7 +109,7 @@ public final class NodeMonitor implements Monitor {
     producer = Reports.open(context);
     settler = new Settler(self, journal, plans, tuning, budget, this::judge);
     settled = new SettledEpochs(journal, budget.bytesFor(HeapShare.SETTLED_EPOCHS));
-    local = new LocalSource(settler, gaps);
+    local = new LocalSource(settler, gaps, context.traffic()::lateMatch);
     sessions =
         new Sessions(
             layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, new SessionHost());

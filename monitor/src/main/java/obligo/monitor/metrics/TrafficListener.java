@@ -31,6 +31,12 @@ public interface TrafficListener {
    */
   default void bitsSent(Content content, Object subject, long bits) {}
 
+  /**
+   * A match has come for an epoch that a watermark had already covered, and was not believed. Only
+   * a defect can cause that. A hub's shards say so on their own threads.
+   */
+  default void lateMatch(String what) {}
+
   /** The owner has sent the verdict log a message of so many bytes. */
   default void recordsSent(int bytes) {}
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Lets an owner ask its own node's settler, with no messages in between. */
 public final class LocalSource extends ObligationSource implements IncomingObligation.Outbox {
@@ -16,7 +17,8 @@ public final class LocalSource extends ObligationSource implements IncomingOblig
   private Map<Integer, Gaps> knownGaps = Map.of();
   private long messages;
 
-  public LocalSource(ObligationHandler settler, GapTable gaps) {
+  public LocalSource(ObligationHandler settler, GapTable gaps, Consumer<String> onLateMatch) {
+    super(onLateMatch);
     this.gaps = gaps;
     this.settler = settler;
   }
@@ -59,7 +61,7 @@ public final class LocalSource extends ObligationSource implements IncomingOblig
       unadmitted.clear();
     }
     for (IncomingObligation each : answered) {
-      requireNonNull(each.asker).accept(each.takeMatches(), each.takeStatus());
+      answer(requireNonNull(each.asker), each.takeMatches(), each.takeStatus());
     }
     answered.clear();
     if (!settler.gaps().equals(knownGaps)) {

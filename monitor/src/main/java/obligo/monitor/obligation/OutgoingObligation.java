@@ -40,8 +40,14 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
   /** It has gone again with its whole key, since its fingerprint may have met another's. */
   public void onRepeated() {}
 
+  /** Whether a match is of an epoch of which it has been told that it has had every match. */
+  final boolean isUnderWatermark(Matches matches, int match) {
+    boolean namesNode = template().selector(matches.slot(match)).byNode();
+    return matches.epoch(match) <= (namesNode ? through(matches.node(match)) : through());
+  }
+
   /** Takes one answer. */
-  public final void accept(@Nullable Matches matches, Status status) {
+  final void accept(@Nullable Matches matches, Status status) {
     if (status != Status.UNCHANGED) {
       tooLarge = status == Status.TOO_LARGE;
       deferred = tooLarge || status == Status.DEFERRED;
@@ -185,16 +191,25 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
 
   /** The same for one of its nodes. */
   public final long through(int node) {
-    return throughAt(source == null ? Watermarks.UNCOVERED : source.watermarks().at(node, message));
+    return through(node, watermarks());
+  }
+
+  /** The same under some watermarks that its source has sent. */
+  public final long through(int node, Watermarks told) {
+    return throughAt(told.at(node, message));
   }
 
   /**
    * The same for each of its slowest nodes, in ascending order. It takes so many, if it has them.
    */
   public final void listSlowest(long most, LongArrayList through) {
+    listSlowest(most, watermarks(), through);
+  }
+
+  /** The same under some watermarks that its source has sent. */
+  public final void listSlowest(long most, Watermarks told, LongArrayList through) {
     through.clear();
-    Watermarks.Spread spread =
-        (source == null ? Watermarks.NONE : source.watermarks()).spreadOf(nodes());
+    Watermarks.Spread spread = told.spreadOf(nodes());
     for (int pair = 0; pair < spread.size(); pair++) {
       long epoch = throughAt(spread.at(pair, message));
       int at = through.size();
@@ -206,6 +221,10 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
       }
     }
     through.size((int) Math.min(through.size(), most));
+  }
+
+  private Watermarks watermarks() {
+    return source == null ? Watermarks.NONE : source.watermarks();
   }
 
   private long throughAt(long watermark) {

@@ -86,6 +86,7 @@ public final class Asker extends ObligationSource {
   private long falseMatches;
 
   Asker(Session session, FlushPolicy policy, GapTable gaps, int fingerprintBits, SpareBits spare) {
+    super(session::lateMatch);
     this.spare = spare;
     this.gaps = gaps;
     this.session = session;
@@ -404,7 +405,7 @@ public final class Asker extends ObligationSource {
   private void apply(Answer answer, boolean keysAgree) {
     OutgoingObligation asked = answer.asked;
     if (answer.status != Status.REPEAT && (keysAgree || !answer.isChecked)) {
-      asked.accept(answer.matches, answer.status);
+      answer(asked, answer.matches, answer.status);
       return;
     }
     long answerOriginMs = policy.originMs();

@@ -110,6 +110,10 @@ public final class Session {
     sendBy(policy.nowMs() + LAZY_MS);
   }
 
+  void lateMatch(String what) {
+    all.lateMatch(what + ", from participant " + peer);
+  }
+
   long messagesWritten() {
     return written;
   }

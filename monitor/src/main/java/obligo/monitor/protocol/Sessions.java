@@ -321,6 +321,10 @@ public final class Sessions {
     return peer == self ? TrafficListener.NONE : host.traffic();
   }
 
+  void lateMatch(String what) {
+    host.traffic().lateMatch(what);
+  }
+
   void countWork(int units) {
     work += units;
   }

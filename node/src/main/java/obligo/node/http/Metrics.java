@@ -51,6 +51,7 @@ final class Metrics {
     UNSENT("obligo_unsent_messages", "Messages dropped for want of a connection or of room."),
     UNDELIVERED("obligo_dropped_packets", "Packets that were malformed, or found the inbox full."),
     FAILURES("obligo_monitor_failures", "Monitors that failed and were replaced."),
+    LATE_MATCHES("obligo_late_matches", "Matches that a watermark had denied. Each is a defect."),
     VERDICTS("obligo_verdicts", "Verdicts logged while this process led the partition."),
     CPU("process_cpu_seconds", "CPU time used.");
 
@@ -218,6 +219,7 @@ final class Metrics {
 
     void replica(Replica replica) {
       add(Counted.FAILURES, replica.monitorFailures(), "replica", replica.name());
+      add(Counted.LATE_MATCHES, replica.lateMatches(), "replica", replica.name());
       add(Gauged.SPOILED, replica.spoiledStreams(), "replica", replica.name());
       add(Counted.UNDELIVERED, replica.droppedPackets(), "replica", replica.name());
       switch (replica) {

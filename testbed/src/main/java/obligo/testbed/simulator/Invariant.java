@@ -17,6 +17,9 @@ public enum Invariant {
   /** Promise 3: no instance has two verdicts, and no verdict lacks an instance. */
   EXACTLY_ONE_VERDICT,
 
+  /** No match comes for an epoch that its node's watermark has already covered. */
+  WATERMARKS_ARE_KEPT,
+
   /** Promise 4: with all nodes healthy, met and broken come within five epochs. */
   VERDICTS_ARE_ON_TIME,
 

@@ -8,6 +8,7 @@ import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.testbed.oracle.Dice;
 
 /** The links, disks and clocks of a simulated cluster that is spread over sites. */
@@ -20,6 +21,7 @@ final class Network implements Conditions {
   private final Capacity capacity;
   private final Dice dice;
   private final List<Fault.Partition> partitions = new ArrayList<>();
+  private final List<Violation> lateMatches = new ArrayList<>();
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
     this.budget = budget;
@@ -35,6 +37,21 @@ final class Network implements Conditions {
 
   void heal(Fault.Partition partition) {
     partitions.remove(partition);
+  }
+
+  /** One for each match that a monitor has refused. */
+  List<Violation> lateMatches() {
+    return lateMatches;
+  }
+
+  @Override
+  public TrafficListener listenerOf(Address seat) {
+    return new TrafficListener() {
+      @Override
+      public void lateMatch(String what) {
+        lateMatches.add(new Violation(Invariant.WATERMARKS_ARE_KEPT, "at " + seat + ", " + what));
+      }
+    };
   }
 
   @Override

@@ -96,6 +96,7 @@ final class Run {
       return resultOf(List.of(failure(String.valueOf(e.getMessage()), cause.getStackTrace())));
     }
     violations.addAll(0, auditor.check(log, ledgers, cluster.rulebook(0)));
+    violations.addAll(network.lateMatches());
     violations.addAll(operators.check());
     return resultOf(violations);
   }
