@@ -6,7 +6,7 @@ import obligo.monitor.obligation.Subscription;
 
 /** One node's feed to one rendezvous. */
 final class Member implements Subscription {
-  private static final long LONG_WAIT_EPOCHS = 256;
+  private static final long MOST_EPOCHS_COUNTED = 256;
 
   private final Rendezvous rendezvous;
   private final NodeLink link;
@@ -21,7 +21,7 @@ final class Member implements Subscription {
   /** The epoch after the last one that it has fed. */
   private long next;
 
-  /** Whether it has fed anything since its session began. */
+  /** Whether the feed of a state has sent its first keys since its session began. */
   private boolean isEstablished;
 
   // These number its keys across all sessions. The node counts from the start of this one.
@@ -68,10 +68,10 @@ final class Member implements Subscription {
     if (isEstablished || !rendezvous.terms().index().ofState()) {
       rendezvous.countFed(
           keys.digests().size(),
-          Math.clamp(through + 1 - Math.max(next, first), 0, LONG_WAIT_EPOCHS));
+          Math.clamp(through + 1 - Math.max(next, first), 0, MOST_EPOCHS_COUNTED));
     }
     next = Math.max(next, through + 1);
-    isEstablished = true;
+    isEstablished |= keys.restartsAt() != Feed.Keys.CONTINUES;
   }
 
   void wantBits(double wanted) {
@@ -121,22 +121,14 @@ final class Member implements Subscription {
     firstFetchable = 0;
   }
 
-  /**
-   * Asks the node about an obligation that has waited, and that may have been said to have no
-   * match.
-   */
+  /** Asks the node about an obligation that has waited, since one of its feeds has had a fit. */
   void forwardWaiting(RoutedObligation routed) {
-    ForwardedObligation forward = link.forward(routed, resumePoint(routed));
-    forward.holdEpoch();
-    // A feed that began while its node was catching up is behind the node's old watermark.
-    if (!isEstablished || next <= link.watermark()) {
-      forward.holdCoverage();
+    if (routed.tick > link.publishedTick()) {
+      // Another of its feeds may have yet to begin, so nothing is ruled out.
+      link.forward(routed, 0).holdCoverage();
+    } else {
+      // All its feeds have begun, and what they have ruled out may have been published.
+      link.forward(routed, link.watermark() + 1).holdEpoch();
     }
-  }
-
-  /** An obligation that has waited for long asks only about what the feed has not ruled out. */
-  private long resumePoint(RoutedObligation routed) {
-    boolean isOld = routed.asked.from() < next - LONG_WAIT_EPOCHS;
-    return isOld && routed.tick <= link.publishedTick() ? Math.min(next, link.watermark() + 1) : 0;
   }
 }

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settles obligations against one node's journal. After any call, every obligation that is not
  * deferred has been given all its matches up to {@link #through}. That is what makes silence about
- * those epochs a proof.
+ * those epochs a proof. It says nothing about a later epoch.
  */
 public final class Settler implements ObligationHandler {
   private static final long LEAST_BACKFILL_BYTES = 1 << 20;
@@ -52,6 +52,7 @@ public final class Settler implements ObligationHandler {
   private final long spareEpochs;
   private final OldStates oldStates;
   private final WatchTable watches = new WatchTable();
+  private final UpcomingWindows upcoming = new UpcomingWindows();
   private final List<Watch> deferred = new ArrayList<>();
   private final Set<EventFeed> eventFeeds = new LinkedHashSet<>();
   private final Set<StateFeed> stateFeeds = new LinkedHashSet<>();
@@ -158,6 +159,7 @@ public final class Settler implements ObligationHandler {
     }
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
+    matches += upcoming.reach(through(), states);
     retention.advanceTo(next);
     histories.trim(next, eventFeeds);
     backfill.trim(next);
@@ -169,6 +171,7 @@ public final class Settler implements ObligationHandler {
     closed = true;
     Gaps before = states.gaps();
     announce(states.addGap(next, FOREVER), next, before);
+    matches += upcoming.reach(through(), states);
   }
 
   @Override
@@ -243,7 +246,7 @@ public final class Settler implements ObligationHandler {
       eventFeeds.add(feed);
       return feed;
     }
-    var feed = new StateFeed(terms, states, () -> histories.horizon(index, next));
+    var feed = new StateFeed(terms, states, this::through, () -> histories.horizon(index, next));
     stateFeeds.add(feed);
     return feed;
   }
@@ -393,7 +396,8 @@ public final class Settler implements ObligationHandler {
       }
     }
     if (template.readsState()) {
-      watch.readStates(states);
+      watch.readStates(states, 0, through());
+      upcoming.add(watch, through());
     }
     if (!watch.finishIfSatisfied() && asked.last() > through()) {
       watches.add(watch);

@@ -18,6 +18,7 @@ final class StateFeed implements Feed {
 
   private final Terms terms;
   private final States states;
+  private final LongSupplier watermark;
   private final LongSupplier horizon;
   private LongArrayList unsent = new LongArrayList();
 
@@ -25,9 +26,10 @@ final class StateFeed implements Feed {
   private long allowance = -1;
 
   /** {@code horizon} gives the first epoch that the rendezvous is likely to be asked about. */
-  StateFeed(Terms terms, States states, LongSupplier horizon) {
+  StateFeed(Terms terms, States states, LongSupplier watermark, LongSupplier horizon) {
     this.terms = terms;
     this.states = states;
+    this.watermark = watermark;
     this.horizon = horizon;
   }
 
@@ -46,7 +48,8 @@ final class StateFeed implements Feed {
   public Keys take() {
     LongArrayList digests = unsent;
     unsent = new LongArrayList();
-    if (allowance >= 0) {
+    // A settler that replays its journal has old keys, which are not those of the epochs to be fed.
+    if (allowance >= 0 || watermark.getAsLong() < terms.from()) {
       return sorted(Keys.CONTINUES, digests);
     }
     long from = Math.max(terms.from(), Math.max(horizon.getAsLong(), states.firstHeld()));

@@ -1,6 +1,9 @@
 package obligo.monitor.settler;
 
+import static obligo.model.Epochs.FOREVER;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Set;
 import obligo.language.State;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Matches;
@@ -30,6 +33,9 @@ final class Watch implements Runnable {
   @Nullable DigestTable<Watch> table;
   int handle;
 
+  /** The watches with which it waits for the window of a state to begin, if it does. */
+  @Nullable Set<Watch> upcoming;
+
   /** While it is deferred: what has been found so far, and the first epoch not yet searched. */
   @Nullable Matches held;
 
@@ -53,6 +59,9 @@ final class Watch implements Runnable {
   public void run() {
     if (table != null) {
       table.remove(handle);
+    }
+    if (upcoming != null) {
+      upcoming.remove(this);
     }
   }
 
@@ -88,17 +97,18 @@ final class Watch implements Runnable {
     }
   }
 
-  /** Takes a key that has just changed. A change before the window gives its value at the start. */
+  /** Takes a key that has just changed. Its value at the start of a window is read, not offered. */
   void offer(States.Key key, long epoch) {
     Template template = asked.template();
     for (int slot = 0; slot < template.selectors(); slot++) {
       Selector selector = template.selector(slot);
       if (selector.index().ofState()
           && selector.index().state().id() == key.state.id()
+          && epoch > asked.first(selector)
           && epoch <= asked.last(selector)
           && asked.mayHaveKey(key.high, key.low)) {
         asked.bindTo(key.high, key.low);
-        reportState(slot, Math.max(epoch, asked.first(selector)), key.value());
+        reportState(slot, epoch, key.value());
       }
     }
   }
@@ -119,13 +129,28 @@ final class Watch implements Runnable {
     return replayed != null && epoch < replayed.next;
   }
 
-  /** Reports all that its states have been so far. */
-  void readStates(States present) {
+  /** The first epoch after this one in which the window of a state begins, or {@code FOREVER}. */
+  long nextWindowAfter(long epoch) {
+    long next = FOREVER;
+    for (int slot = 0; slot < asked.template().selectors(); slot++) {
+      Selector selector = asked.template().selector(slot);
+      if (selector.index().ofState() && asked.first(selector) > epoch) {
+        next = Math.min(next, asked.first(selector));
+      }
+    }
+    return next;
+  }
+
+  /**
+   * Reports all that its states have been so far, in the windows that begin in these epochs. The
+   * settler must have reached them: a key's present value says nothing of a later epoch.
+   */
+  void readStates(States present, long from, long through) {
     Template template = asked.template();
     for (int slot = 0; slot < template.selectors(); slot++) {
       Selector selector = template.selector(slot);
-      if (selector.index().ofState()) {
-        long first = asked.first(selector);
+      long first = asked.first(selector);
+      if (selector.index().ofState() && first >= from && first <= through) {
         long last = asked.last(selector);
         if (replayed != null
             && first < present.firstHeld()

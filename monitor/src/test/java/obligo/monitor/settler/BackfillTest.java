@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class BackfillTest {
   private static final int EPOCHS = 2_000;
 
-  private static final class Journal implements SavedEpochs {
+  static final class Journal implements SavedEpochs {
     int reads;
 
     @Override
