@@ -1,6 +1,7 @@
 package obligo.monitor.owner;
 
 import obligo.model.Epochs;
+import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.Join;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ final class Dependency {
   /** The watermark that it waits for, while it is in a bucket. */
   long due;
 
-  /** For a group that is read node by node: a sum of their watermarks when it was last judged. */
-  long progress;
+  /** For a group that is read node by node: the last watermarks that had no news for it. */
+  Watermarks seen = Watermarks.NONE;
 
   /** While its group is being progressed: the first watermark that any instance needs. */
   long awaited;

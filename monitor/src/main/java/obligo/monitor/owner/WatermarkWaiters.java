@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
-import obligo.model.Epochs;
 import obligo.model.Prefetch;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Matches;
@@ -58,7 +57,9 @@ final class WatermarkWaiters implements Runnable {
 
     private void add(Dependency dependency, long due) {
       owed = Math.min(queue.isEmpty() ? Long.MAX_VALUE : owed, dependency.obligation.due());
-      dependency.progress = byNode ? progressOf(dependency, due) : 0;
+      // Until a node gets there, to keep the watermarks would only take up the heap.
+      boolean isReached = byNode && source.watermarks().highest(nodes) >= due;
+      dependency.seen = isReached ? source.watermarks() : Watermarks.NONE;
       queue.add(dependency, due);
     }
 
@@ -95,6 +96,7 @@ final class WatermarkWaiters implements Runnable {
   private final IntConsumer countLooks;
   private final GapTable gaps;
   private final LongArrayList slowest = new LongArrayList();
+  private final LongArrayList slowestBefore = new LongArrayList();
   private final WaitQueue shared;
   private final Map<Name, ForNodes> separate = new LinkedHashMap<>();
 
@@ -200,33 +202,36 @@ final class WatermarkWaiters implements Runnable {
 
   private boolean hasArrived(Dependency dependency) {
     OwnedObligation asked = dependency.obligation;
-    return asked.isReadByNode()
-        ? progressOf(dependency, dependency.due) != dependency.progress
-        : asked.through() >= dependency.due;
+    return asked.through() >= dependency.due || (asked.isReadByNode() && hasMoved(dependency));
   }
 
   /**
-   * A sum that changes whenever a node that matters gets to this epoch, or further within the
-   * window. Those with matches do. The others matter only by being among the slowest: see {@link
-   * Answers}.
+   * Whether a node that matters has got to the awaited epoch, or further, since the dependency last
+   * saw the watermarks. Those with matches matter. The others matter only by being among the
+   * slowest: see {@link Answers}.
    */
-  private long progressOf(Dependency dependency, long due) {
+  private boolean hasMoved(Dependency dependency) {
     OwnedObligation asked = dependency.obligation;
-    Matches matches = asked.matches;
-    int matched = asked.matchCount();
-    asked.listSlowest(dependency.join.mostNodes() + matched + gaps.nodes().length, slowest);
-    long sum = 0;
+    Watermarks seen = dependency.seen;
+    dependency.seen = advanced;
+    long most = dependency.join.mostNodes() + asked.matchCount() + gaps.nodes().length;
+    asked.listSlowest(most, seen, slowestBefore);
+    asked.listSlowest(most, advanced, slowest);
     for (int i = 0; i < slowest.size(); i++) {
-      sum += beyond(slowest.getLong(i), due);
+      if (slowest.getLong(i) >= dependency.due && slowest.getLong(i) != slowestBefore.getLong(i)) {
+        return true;
+      }
     }
-    for (int i = 0; matches != null && slowest.size() < asked.nodes().size() && i < matched; i++) {
-      sum += beyond(asked.through(matches.node(i)), due);
+    Matches matches = asked.matches;
+    for (int i = 0; matches != null && most < asked.nodes().size() && i < matches.size(); i++) {
+      if (asked.template().selector(matches.slot(i)).byNode()) {
+        long through = asked.through(matches.node(i), advanced);
+        if (through >= dependency.due && through != asked.through(matches.node(i), seen)) {
+          return true;
+        }
+      }
     }
-    return sum;
-  }
-
-  private static long beyond(long through, long due) {
-    return through < due ? 0 : Math.min(through - due + 1, Epochs.MAX);
+    return false;
   }
 
   private static void prefetch(List<Dependency> all, int from) {
