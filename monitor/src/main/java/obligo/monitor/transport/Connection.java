@@ -113,8 +113,12 @@ final class Connection {
   void receive(
       int fromReplica, Packet.Header header, Packet.@Nullable Segment segment, long nowMs) {
     meet(header.from(), fromReplica, nowMs);
-    if (header.from() < fencingToken || header.to() > transport.fencingToken()) {
-      return; // One of the two has been replaced.
+    if (header.to() > transport.fencingToken()) {
+      transport.noteSuperseded();
+      return;
+    }
+    if (header.from() < fencingToken) {
+      return; // Its sender has been replaced.
     }
     silentSinceMs = NEVER;
     if (header.to() < transport.fencingToken() || header.generation() < generation) {

@@ -60,6 +60,7 @@ public final class Transport {
   private final Map<Integer, String> spoiled = new TreeMap<>();
   private final Map<Integer, String> malformedLogMessages = new TreeMap<>();
   private int fencingToken;
+  private boolean isSuperseded;
   private long dueMs = Long.MAX_VALUE;
 
   public Transport(int self, int participants, Wire wire, Listener listener) {
@@ -204,6 +205,15 @@ public final class Transport {
     Map<Integer, String> all = new TreeMap<>(malformedLogMessages);
     all.putAll(spoiled);
     return all;
+  }
+
+  /** Whether a peer knows of a later lease than this monitor's, so that nobody listens to it. */
+  public boolean isSuperseded() {
+    return isSuperseded;
+  }
+
+  void noteSuperseded() {
+    isSuperseded = true;
   }
 
   void restarted(int peer) {
