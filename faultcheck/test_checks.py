@@ -8,11 +8,11 @@ import unittest
 from pathlib import Path
 from types import SimpleNamespace
 
-from faultcheck.checks import check
+from faultcheck.checks import check, declared_fields
 from faultcheck.oracle import Oracle
 from faultcheck.record import Record
 from faultcheck.rules import Business
-from faultcheck.trace import position_after
+from faultcheck.trace import Instance, position_after
 from faultcheck.workload import Workload, topology
 
 SHAPE = topology(4)
@@ -29,13 +29,18 @@ class Spoiling(unittest.TestCase):
         for node in SHAPE["nodes"]:
             batches = [workload.batch(node, number) for number in range(60)]
             self.streams[f"batches-{node}"] = [{"at": n, "due": n, "batch": batch} for n, batch in enumerate(batches)]
-            self.streams[f"exchanges-{node}"] = [self.exchange("send", n + 0.1, position_after(b)) for n, b in enumerate(batches)]
+            self.streams[f"exchanges-{node}"] = [self.exchange("send", n + 0.1, position_after(b), first=(b["epoch"], b["offset"]))
+                                                 for n, b in enumerate(batches)]
         self.owed = Oracle(Business(SHAPE["groups"]), self.record()).judge()
-        self.lines = [{**instance._asdict(), "verdict": owed.allowed[0], "version": 1} for instance, owed in self.owed.items()]
+        triggers = {(node, entry["batch"]["epoch"], index): declared_fields(event)
+                    for node in SHAPE["nodes"] for entry in self.streams[f"batches-{node}"]
+                    for index, event in enumerate(entry["batch"]["events"], entry["batch"]["offset"])}
+        self.lines = [{**instance._asdict(), "verdict": owed.allowed[0], "version": 1, "trigger": triggers.get(instance[1:])}
+                      for instance, owed in self.owed.items()]
         self.met = next(line for line in self.lines if line["verdict"] == "met")
 
-    def exchange(self, kind, began, position, status=200):
-        return {"at": began + 0.1, "began": began, "kind": kind, "status": status, "end": position,
+    def exchange(self, kind, began, position, status=200, first=(0, 0)):
+        return {"at": began + 0.1, "began": began, "kind": kind, "status": status, "first": first, "end": position,
                 "reply": json.dumps({"epoch": position[0], "offset": position[1]})}
 
     def record(self):
@@ -48,7 +53,8 @@ class Spoiling(unittest.TestCase):
 
     def assert_caught(self, *names, at=100):
         self.subscribe("last", at)
-        deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000)
+        deployment = SimpleNamespace(seats=SHAPE["nodes"], folder=self.folder, retention=6000, tokens={}, business=Business(SHAPE["groups"]),
+                                     partition_of=dict.fromkeys(SHAPE["nodes"], 0))
         self.assertEqual(set(check(deployment, self.record(), self.owed)[0].by_check), set(names))
 
 
@@ -105,6 +111,77 @@ class ChecksTest(Spoiling):
     def test_a_subscription_that_outlives_its_token(self):
         self.streams["revocations"] = [{"status": 200, "cut": False, "then": 401}]
         self.assert_caught("only-those-who-belong")
+
+    def test_a_subscription_that_outlives_its_token_by_over_a_second(self):
+        self.streams["revocations"] = [{"status": 200, "cut": True, "then": 401, "lasted": 1.1}]
+        self.assert_caught("revoked-in-a-second")
+
+    def judge_after_change(self, **fields):
+        """Version 2 has rules of its own from epoch 20, and version 3 changes them at epoch 40."""
+        self.streams["changes"] = [{"version": 2, "status": 200, "reply": '{"version": 2, "start": 20}'},
+                                   {"version": 3, "status": 200, "reply": '{"version": 3, "start": 40}', **fields}]
+        return Oracle(Business(SHAPE["groups"]), self.record()).judge()
+
+    def test_a_change_excuses_no_undecided_unless_it_asks_to_abandon(self):
+        self.assertFalse([instance for instance, o in self.judge_after_change().items() if len(o.allowed) > 1])
+        owed = self.judge_after_change(abandon=["changing_deadline"], asked_at=35)
+        self.assertEqual({instance for instance, o in owed.items() if len(o.allowed) > 1},
+                         {instance for instance in owed if instance.rule == "changing_deadline" and instance.epoch < 40})
+
+    def test_an_instance_that_is_given_up_before_the_operator_asks(self):
+        self.streams["changes"] = [{"version": 2, "status": 200, "reply": '{"version": 2, "start": 999}',
+                                    "abandon": [self.met["rule"]], "asked_at": 99}]
+        instance = Instance(*(self.met[field] for field in Instance._fields))
+        self.owed[instance] = self.owed[instance]._replace(allowed=("met", "undecided"))
+        self.met["verdict"] = "undecided"
+        self.assert_caught()
+        self.streams["changes"][0]["asked_at"] = 101
+        self.assert_caught("verdicts-are-right")
+
+    def test_a_rule_of_on_start_is_owed_a_verdict_though_its_version_begins_after_the_close(self):
+        self.streams["changes"] = [{"version": 2, "status": 200, "reply": '{"version": 2, "start": 999}'}]
+        business = Business(SHAPE["groups"], orders=10)
+        self.assertEqual(Oracle(business, self.record()).judge()[Instance("crew_starts_calm", None, 999, None)].allowed, ("undecided",))
+
+    def test_a_lost_event_of_an_epoch_that_the_log_knows(self):
+        instance = Instance(*(self.met[field] for field in Instance._fields))
+        self.owed[instance] = self.owed[instance]._replace(allowed=("met", "undecided", None))
+        self.lines.remove(self.met)
+        self.assert_caught("no-verdict-missing")
+
+    def test_only_a_follower_may_be_told_that_a_partition_is_away(self):
+        for request, caught in [({"follow": "true"}, ()), ({}, ["cursors-work-anywhere"])]:
+            self.streams["subscriber-told"] = [{"query": {}, "partial": True}, {"request": request, "status": 200},
+                                               {"at": 100, "process": "p", "lines": ['{"status": 503, "partition": 1}']}]
+            self.assert_caught(*caught)
+
+    def test_evidence_of_another_event(self):
+        broken = next(line for line in self.lines if line["verdict"] == "broken" and line["node"])
+        self.streams["subscriber-filtered"] = [{"query": {}, "partial": True},
+                                               {"at": 100, "process": "p", "lines": [json.dumps({**broken, "trigger": {"type": "hold"}})]}]
+        self.assert_caught("evidence-is-true")
+
+    def test_a_race_for_a_version_has_one_winner_who_is_told_so_again(self):
+        won, lost = [200, '{"version": 2}'], [409, "{}"]
+        for answers, caught in [([[won, won], [lost, lost]], ()), ([[won, won], [won, won]], ["rules-change-once"]),
+                                ([[won, lost], [lost, lost]], ["rules-change-once"]), ([[lost, lost], [won, won]], ["rules-change-once"])]:
+            self.streams["races"] = [{"shown": [200, ["0"]], "answers": dict(enumerate(answers))}]
+            self.assert_caught(*caught)
+
+    def log(self, line):
+        (self.folder / "logs").mkdir(exist_ok=True)
+        (self.folder / "logs" / "r0.log").write_text(f"12:00:00 INFO started\n{line}\n")
+
+    def test_a_monitor_that_throws(self):
+        self.log("12:00:01 ERROR the monitor of r0 failed")
+        self.assert_caught("no-monitor-fails")
+
+    def test_a_restore_excuses_an_error_but_no_defect(self):
+        self.streams["faults"] = [{"fault": "the log is restored", "takeover": False}]
+        self.log("12:00:01 ERROR r0 is ahead of the log")
+        self.assert_caught()
+        self.log("java.lang.NullPointerException")
+        self.assert_caught("no-monitor-fails")
 
     def test_a_position_that_goes_back(self):
         self.streams["exchanges-r0"].append(self.exchange("position", 70, (3, 0)))

@@ -32,13 +32,6 @@ class HostileDriver(Driver):
         """After a restore, a batch that contradicts an undone one would rightly be saved."""
         return [] if self.deployment.business.attack == "restore" else super()._probers()
 
-    def stop_subscribers(self):
-        """At the end of the run they go on from their cursors."""
-        for subscriber in self._subscribers:
-            subscriber.stop()
-        for subscriber in self._subscribers:
-            subscriber.join()
-
     def add_subscribers(self, suffix):
         for subscriber in self._audience(suffix):
             self._subscribers.append(subscriber)
@@ -56,8 +49,7 @@ class Assault(Nemesis):
         self._watch(getattr(self, scenario.replace("-", "_")) if scenario != "restore" else partial(time.sleep, CALM_S))
         self._note_modes()
         self.kill_many(None)
-        self._driver.await_health()
-        time.sleep(CALM_S)
+        self._recover()
 
     def _watch(self, attack):
         """Records the attack, and the status every second of it."""
@@ -99,11 +91,12 @@ class Assault(Nemesis):
     def _play(self):
         time.sleep(self._attack.epochs * EPOCH_S)
 
-    def _apply(self, addition="", abandon=()):
-        """Sends the next version of the rules until it is answered."""
+    def _apply(self, addition="", **fields):
+        """Sends the next version of the rules, with these further fields, until it is answered."""
         business, caller, replies = self._deployment.business, Caller(self._deployment), []
         files = [{"name": "rules.obl", "text": business.text(self._version + 1) + addition}]
-        body = json.dumps({"topology": business.topology(1), "files": files, "base": self._version, "abandon": abandon}).encode()
+        body = json.dumps({"topology": business.topology(1), "files": files, "base": self._version, **fields}).encode()
+        asked_at = self._recorder.now()
 
         def answered():
             replies.append(caller.call(self._random.choice(self._everyone), "/v1/rules", self._deployment.tokens["operator"], body, 30))
@@ -114,12 +107,12 @@ class Assault(Nemesis):
         if reply.status == 200 or not addition:
             self._version += 1
             self._recorder.write("changes", version=self._version, status=reply.status, reply=reply.text[:100_000],
-                                 canary_epoch=self._ledgers["r1"].position()[0])
+                                 canary_epoch=self._ledgers["r1"].position()[0], asked_at=asked_at, **fields)
         return reply
 
-    def _change_rules(self, abandon=()):
+    def _change_rules(self, **fields):
         """Returns once the new version has had some epochs, or should have had."""
-        reply = self._apply(abandon=abandon)
+        reply = self._apply(**fields)
         start = reply.json().get("start", 0)
         time.sleep(min(20, max(0, start - self._ledgers["r1"].position()[0]) * EPOCH_S) + CALM_S)
 
@@ -167,6 +160,13 @@ class Assault(Nemesis):
         time.sleep(CALM_S)
 
     dense_windows = hot_key
+
+    def change_after_burst(self):
+        """The rule is changed as a matter of routine: once soon after a burst, and once before the deadline of another."""
+        for epoch in self._attack.CHANGES:
+            self._driver.wait_for("the attack has come so far", lambda: self._workload.attack_epochs() >= epoch)
+            self._apply()
+        self._driver.wait_for("the attack is over", lambda: self._workload.attack_epochs() >= self._attack.epochs)
 
     def odd_keys(self):
         self._play()

@@ -154,7 +154,7 @@ class Costly(Attack):
     epochs = 100
 
     def changing_rules(self, version):
-        return [Rule("costly", ASKED, self.formula(), costly=True)] if version == 1 else super().changing_rules(version)
+        return [Rule("costly", ASKED, self.formula())] if version == 1 else super().changing_rules(version)
 
 
 class HotKey(Costly):
@@ -177,6 +177,29 @@ class DenseWindows(Costly):
 
     def events(self, node, n):
         return keyed("ask" if node == "r0" else "answer", [1] * 300) if node in ("r0", "s0") else []
+
+
+class ChangeAfterBurst(Attack):
+    """A rule is late for a moment, twice, while it has other instances open. Nobody asks to abandon those, so each is owed its verdict."""
+    epochs, canaries = 400, ("canary",)
+    HOT, HOT_AT, UNANSWERED, UNANSWERED_AT, CHANGES = 8000, 10, 60_000, 170, (120, 220)
+    QUIET, DEADLINE = 10, 150
+
+    def changing_rules(self, version):
+        return [Rule("patient", ASKED, Eventually((0, self.DEADLINE + version), Above("answer", "s0")))]
+
+    def events(self, node, n):
+        """Keys below zero are asked all the time, and half are answered late. Every ask of key 0 must be compared with every answer."""
+        if node == "r0":
+            burst = [0] * self.HOT if n == self.HOT_AT else range(1, self.UNANSWERED) if n == self.UNANSWERED_AT else ()
+            return keyed("ask", [*burst, *self._quiet_keys(n)])
+        if node != "s0":
+            return []
+        fitting = [*self._quiet_keys(n - self.DEADLINE + 10)[::2], *([0] if n == self.HOT_AT + 9 else ())]
+        return [*keyed("answer", [0] * self.HOT * (n == self.HOT_AT + 9)), *({"type": "answer", "key": key, "n": 1} for key in fitting)]
+
+    def _quiet_keys(self, n):
+        return range(-(n + 1) * self.QUIET, -n * self.QUIET) if n >= 0 else ()
 
 
 class DeepNesting(Attack):
@@ -242,8 +265,8 @@ class FirstEpoch(Attack):
 
 
 ATTACKS = {"huge-epochs": HugeEpochs, "huge-texts": HugeTexts, "leap": Leap, "silent-ledger": SilentLedger, "long-deadlines": LongDeadlines,
-           "hot-key": HotKey, "dense-windows": DenseWindows, "deep-nesting": DeepNesting, "odd-keys": OddKeys, "strangers": Attack,
-           "first-epoch": FirstEpoch, "restore": Attack}
+           "hot-key": HotKey, "dense-windows": DenseWindows, "change-after-burst": ChangeAfterBurst, "deep-nesting": DeepNesting,
+           "odd-keys": OddKeys, "strangers": Attack, "first-epoch": FirstEpoch, "restore": Attack}
 
 
 class HostileWorkload(Workload):
@@ -254,6 +277,9 @@ class HostileWorkload(Workload):
     def begin(self):
         with self._lock:
             self._began = self._epoch
+
+    def attack_epochs(self):
+        return self._epoch - self._began
 
     def cut_next(self, node, cut):
         """The node's next epoch becomes the batches of `cut(node, epoch, its ordinary events)`."""

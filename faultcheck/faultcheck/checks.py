@@ -1,17 +1,24 @@
-"""The record against the promises. Only those of attack_checks depend on how long anything took; these, on what came before what."""
+"""The record against the promises. These checks depend on what came before what; those of delay_checks and attack_checks, on time too."""
 import json
+import re
 from bisect import bisect_left
-from collections import defaultdict, namedtuple
+from collections import defaultdict
 
 from .attack_checks import check_attacks
+from .delay_checks import check_delays
 from .ledger import TRY_AGAIN
-from .oracle import version_starts
-from .trace import Instance, position_after
+from .oracle import abandonments, version_starts
+from .record import received_by
+from .trace import Instance, Trace, position_after
 
-Received = namedtuple("Received", "instance verdict version at process")
 ANSWERS = {"send": (200,), "position": (200,), "repeat": (200,), "contradict": (409,), "skip": (409,), "malformed": (400,),
            "oversized": (413,), "excess": (413,), "forbidden": (401, 403)}
 LONGEST_VERDICT = 8192  # five texts of 250 characters, each perhaps escaped in six
+LONGEST_WHOLE_TEXT = 50  # evidence may cut a longer one short
+REVOKED_S = 1
+FAILURE_IN_LOG = re.compile(r"\b(ERROR|SEVERE)\b|^Exception in thread|^java\.(lang|util)\.\w+(Exception|Error)")
+DEFECT_IN_LOG = re.compile(r"(NullPointer|IndexOutOfBounds|ClassCast|Arithmetic|NoSuchElement|ConcurrentModification)Exception"
+                           r"|(Assertion|StackOverflow|OutOfMemory)Error")
 
 
 class Violations:
@@ -72,27 +79,24 @@ def _check_status(node, exchange, may_conflict, violations):
         violations.add("answers-as-documented", f"{node}: not problem+json: {exchange}")
 
 
-def received_by(entries):
-    for entry in entries:
-        for line in map(json.loads, entry.get("lines", ())):
-            if "verdict" not in line:  # a refusal, which check_subscriber reports
-                continue
-            yield Received(Instance(line["rule"], line.get("node"), line["epoch"], line.get("index")), line["verdict"],
-                           line["version"], entry["at"], entry["process"])
+def _says_partition_is_away(line):
+    """A read that follows goes on without it, and misses nothing. One that does not follow must fail instead."""
+    return line.get("status") == 503 and "partition" in line
 
 
 def check_subscriber(name, entries, owed, starts, complete, first_heard, violations):
     """`first_heard` gathers, over all subscribers, the earliest delivery of each instance's verdict."""
     only = entries[0]["query"].get("only", "met,broken,undecided").split(",")
     rules = entries[0]["query"]["rule"].split(",") if "rule" in entries[0]["query"] else None
-    seen = set()
+    seen, following = set(), False
     for entry in entries:
+        following = "follow" in entry["request"] if "request" in entry else following
         if entry.get("status", 200) not in (200, 429, 503):
             violations.add("cursors-work-anywhere", f"{name}: {entry}")
         for line in entry.get("lines", ()):
             if len(line) > LONGEST_VERDICT:
                 violations.add("evidence-is-bounded", f"{name}: {len(line)} characters: {line[:200]}")
-            if '"verdict"' not in line:
+            if '"verdict"' not in line and not (following and _says_partition_is_away(json.loads(line))):
                 violations.add("cursors-work-anywhere", f"{name}: {line}")
     for received in received_by(entries):
         instance, verdict, version, at, _ = received
@@ -129,6 +133,61 @@ def check_stories(record, owed, violations):
                 violations.add("stories-are-right", f"should be {right.allowed} from {right.provable_at}: {story}")
 
 
+def check_abandoned(record, owed, first_heard, violations):
+    """The oracle allows `undecided` for a rule that was abandoned, but none may come before the operator asked."""
+    for abandoned in abandonments(record):
+        for instance, heard in first_heard.items():
+            if instance.rule == abandoned.rule and heard.at < abandoned.asked_at and instance in owed \
+                    and heard.verdict == "undecided" != owed[instance].allowed[0]:
+                violations.add("verdicts-are-right", f"{heard}, before the request to abandon it at {abandoned.asked_at}")
+
+
+def check_lost_epochs(owed, first_heard, violations):
+    """Instances of lost events may go without a verdict. But an epoch's are declared together, so a log that knows one knows all."""
+    known = {(instance.node, instance.epoch) for instance in first_heard if instance.node}
+    for instance, o in owed.items():
+        if None in o.allowed and instance not in first_heard and (instance.node, instance.epoch) in known:
+            violations.add("no-verdict-missing", f"{instance}, though others of its epoch have verdicts")
+
+
+def declared_fields(event):
+    return {name: value.lower() if name == "id" else value for name, value in event.items() if name != "memo"}
+
+
+def check_evidence(record, trace, violations):
+    """A verdict that is not `met` shows its trigger, unless that may have been lost with a disk."""
+    events = {(node, batch["epoch"], index): event for node, batches in trace.batches.items() for batch in batches
+              for index, event in enumerate(batch["events"], batch["offset"])}
+    may_lack_trigger = bool(record.read("gaps"))
+    for stream in [*record.streams("subscriber-filtered"), "subscriber-loyal"]:
+        for line in (json.loads(line) for entry in record.read(stream) for line in entry.get("lines", ())):
+            sent = events.get((line.get("node"), line.get("epoch"), line.get("index")))
+            if not sent or line["verdict"] == "met" or any(isinstance(value, str) and len(value) > LONGEST_WHOLE_TEXT for value in sent.values()):
+                continue
+            if line.get("trigger") != declared_fields(sent) and ("trigger" in line or not may_lack_trigger):
+                violations.add("evidence-is-true", f"{line}, but the event was {sent}")
+
+
+def check_races(record, violations):
+    """Each racer has two answers to the same request, as (status, text). `shown` is the status of the version's text, and whose it is."""
+    def steady(first, again):
+        return first[0] == again[0] and (first[0] == 409 or (first[0] == 200 and json.loads(first[1]) == json.loads(again[1])))
+
+    for race in record.read("races"):
+        winners = [racer for racer, (first, _) in race["answers"].items() if first[0] == 200]
+        if len(winners) != 1 or race["shown"] != [200, winners] or not all(steady(*answers) for answers in race["answers"].values()):
+            violations.add("rules-change-once", str(race))
+
+
+def check_logs(deployment, record, violations):
+    """A bad disk or a restore is rightly logged as an error. A defect of the program, such as a null pointer, never is."""
+    harmed = record.read("damage") or any("disk" in fault["fault"] or "restored" in fault["fault"] for fault in record.read("faults"))
+    for log in sorted(deployment.folder.glob("logs/*.log")):
+        for line in log.read_text(errors="replace").splitlines():
+            if DEFECT_IN_LOG.search(line) or (not harmed and FAILURE_IN_LOG.search(line)):
+                violations.add("no-monitor-fails", f"{log.name}: {line}")
+
+
 def check_secrets(deployment, violations):
     for log in deployment.folder.glob("**/logs/*"):
         text = log.read_text(errors="replace")
@@ -144,7 +203,13 @@ def check(deployment, record, owed):
     complete = any(entry["phase"] == "settled" for entry in record.read("phases"))
     for stream in record.streams("subscriber-"):
         check_subscriber(stream, record.read(stream), owed, version_starts(record), complete, first_heard, violations)
+    batches = {node: [entry["batch"] for entry in record.batches(node)] for node in deployment.seats}
+    trace = Trace(deployment.business.groups, batches, deployment.business.first_epoch)
+    check_abandoned(record, owed, first_heard, violations)
+    check_lost_epochs(owed, first_heard, violations)
+    check_evidence(record, trace, violations)
     check_stories(record, owed, violations)
+    check_races(record, violations)
     for change in record.read("changes"):
         if change["status"] not in (200, *TRY_AGAIN) or (change["status"] == 200 and json.loads(change["reply"])["version"] != change["version"]):
             violations.add("rules-change-once", str(change))
@@ -154,12 +219,16 @@ def check(deployment, record, owed):
     for entry in record.read("revocations"):
         if entry["status"] != 200 or not entry["cut"] or entry["then"] not in (401, 403, *TRY_AGAIN):
             violations.add("only-those-who-belong", f"a new token, revoked while it followed the log: {entry}")
+        elif entry["lasted"] > REVOKED_S:
+            violations.add("revoked-in-a-second", str(entry))
     for entry in record.read("stuck"):
         violations.add("recovers", entry["why"])
     if not complete and not record.read("stuck"):
         violations.add("recovers", "the run did not reach its end")
     for death in record.read("deaths"):
         violations.add("no-process-dies", str(death))
+    check_logs(deployment, record, violations)
     check_secrets(deployment, violations)
+    check_delays(deployment, record, trace, owed, first_heard, violations)
     check_attacks(record, owed, first_heard, violations)
     return violations, first_heard

@@ -1,10 +1,13 @@
 """Real processes, each on a host of its own, and the things that can be done to them and to their disks."""
+import json
 import os
 import shutil
 import signal
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
+from .deployment import Deployment
 from .network import sh
 
 
@@ -21,12 +24,36 @@ class Cluster:
 
     def start(self, *names):
         for name in names:
-            (command, target), environment = self._launch(self._deployment.processes[name])
-            with open(self._logs / f"{name}.log", "a") as log:
-                print(f"--- started at {self._recorder.now():.1f}", file=log, flush=True)
-                self._running[name] = subprocess.Popen(
-                    [*self._network.enter(*self._hosts([name])), self._obligo, command, self._deployment.file, target],
-                    stdout=log, stderr=log, start_new_session=True, env={**environment, **os.environ})
+            self._running[name] = self._spawn(self._deployment, name, f"{name}.log")
+
+    def _spawn(self, deployment, name, log_name):
+        (command, target), environment = self._launch(deployment.processes[name])
+        with open(self._logs / log_name, "a") as log:
+            print(f"--- started at {self._recorder.now():.1f}", file=log, flush=True)
+            return subprocess.Popen([*self._network.enter(deployment.processes[name]["host"]), self._obligo, command, deployment.file, target],
+                                    stdout=log, stderr=log, start_new_session=True, env={**environment, **os.environ})
+
+    @contextmanager
+    def on_own_machine(self, name):
+        """Restarts a process with a deployment file, secrets and a disk of its own, which nothing that is done to the cluster's reaches.
+
+        Gives that deployment and the process. If it is refused one day, it may log errors and exit, so its log is not checked for those.
+        """
+        self.kill(name)
+        folder, plan = self._deployment.file.parent, json.loads(self._deployment.file.read_text())
+        own = f"own-{self._deployment.processes[name]['machine']}"
+        shutil.copytree(folder / plan["secrets"], folder / own / "secrets")
+        sh(f"cp -a '{self._deployment.data(name)}' '{folder / own / 'data'}'")
+        plan["secrets"] = f"{own}/secrets"
+        next(process for process in plan["processes"] if process["name"] == name)["data"] = f"{own}/data"
+        (folder / f"{own}.json").write_text(json.dumps(plan))
+        deployment = Deployment(self._deployment.folder, f"{own}.json")
+        process = self._spawn(deployment, name, f"{name}.replaced")
+        try:
+            yield deployment, process
+        finally:
+            process.kill()
+            process.wait()
 
     def _launch(self, process):
         """`obligo machine` chooses the JVM's options itself, for a machine of this many cores, and has its process rehearse."""
@@ -86,20 +113,21 @@ class Cluster:
     def heal(self):
         self._network.heal()
 
-    def wipe(self, name):
-        sh(f"find '{self._deployment.data(name)}' -mindepth 1 -delete")
+    def wipe(self, name, folder=""):
+        """`folder` narrows this, a copy or a restore to one folder within the process's data."""
+        sh(f"find '{self._deployment.data(name) / folder}' -mindepth 1 -delete")
 
     def back_up(self, name):
         self.pause(name)
         self.copy(name)
         self.resume(name)
 
-    def copy(self, name):
-        sh(f"cp -a '{self._deployment.data(name)}' '{self._backup(name)}'")
+    def copy(self, name, folder=""):
+        sh(f"cp -a '{self._deployment.data(name) / folder}' '{self._backup(name)}'")
 
-    def restore(self, name):
-        self.wipe(name)
-        sh(f"cp -a '{self._backup(name)}/.' '{self._deployment.data(name)}'")
+    def restore(self, name, folder=""):
+        self.wipe(name, folder)
+        sh(f"cp -a '{self._backup(name)}/.' '{self._deployment.data(name) / folder}'")
         shutil.rmtree(self._backup(name))
 
     def _backup(self, name):
@@ -139,7 +167,7 @@ class Cluster:
     def replace(self, name):
         """The process, which must be dead, moves to a new and empty host."""
         self.wipe(name)
-        address = self._network.add_host()
+        address = self._network.add_host(self._deployment.processes[name]["site"])
         done = self.command("replace", self._deployment.file, self._deployment.processes[name]["machine"],
                             f"m{address.rpartition('.')[2]}-new", "--host", address)
         done.check_returncode()

@@ -8,7 +8,7 @@ from .attacks import Target
 from .rules import Business
 
 
-def prepare(obligo, folder, business, journal, machines, retention, rendezvous, router_threads):
+def prepare(obligo, folder, business, journal, machines, retention, rendezvous, router_threads, tuning):
     workload, cluster = folder / "workload", folder / "cluster"
     workload.mkdir(parents=True)
     (workload / "topology.json").write_text(json.dumps(business.topology(1)))
@@ -31,6 +31,7 @@ def prepare(obligo, folder, business, journal, machines, retention, rendezvous, 
     if retention:
         plan["settings"]["journal_retention_epochs"] = retention
         plan["settings"]["tuning"]["checkpoint_epochs"] = max(1, retention // 2)
+    plan["settings"]["tuning"].update(tuning)
     (cluster / "deployment.json").write_text(json.dumps(plan, indent=1))
     roles = ["reader", "operator", *(f"ledger:{node}" for node in business.nodes)]
     tokens = {role: run("token", cluster / "deployment.json", role) for role in roles}
@@ -38,8 +39,8 @@ def prepare(obligo, folder, business, journal, machines, retention, rendezvous, 
 
 
 class Deployment:
-    def __init__(self, folder):
-        self.folder, self.file = folder, folder / "cluster" / "deployment.json"
+    def __init__(self, folder, file="deployment.json"):
+        self.folder, self.file = folder, folder / "cluster" / file
         fields = json.loads((folder / "business.json").read_text())
         self.business = (Target if "attack" in fields else Business)(**fields)
         self.groups = self.business.groups

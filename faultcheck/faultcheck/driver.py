@@ -2,17 +2,20 @@
 import random
 import re
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
-from .amender import Amender
+from .amender import Amender, RacingAmender
 from .inquirer import Inquirer
 from .ledger import Ledger
 from .prober import Prober
 from .subscriber import CommandSubscriber, Subscriber
 from .web import NO_ANSWER, Caller
+from .workload import EPOCH_S
 
-# Outside the attacks, the only limit in time that can fail a run. It is there to tell 'never' from 'late', so it is far above every target.
+# It is there to tell 'never' from 'late', so it is far above every target.
 PATIENCE_S = 120
 
 
@@ -23,12 +26,14 @@ class Stuck(Exception):
 class Driver:
     ledger_type = Ledger
 
-    def __init__(self, deployment, recorder, seed, rate, change_rules, explain):
-        self.deployment, self.recorder, self._seed = deployment, recorder, seed
+    def __init__(self, deployment, recorder, seed, rate, change_rules, explain, rivals=False, lean=False):
+        """A `lean` driver has fewer subscribers and no probers, which leaves more of the processor to the cluster."""
+        self.deployment, self.recorder, self._seed, self._lean = deployment, recorder, seed, lean
         self.workload = deployment.business.workload(seed, rate)
         self._caller, self._random = Caller(deployment), random.Random(seed)
         self.ledgers, self._subscribers, self._inquirers, self._explain = {}, [], [], explain
-        self.amenders = [Amender(deployment, self.workload, recorder, seed)] if change_rules else []
+        self._command = None
+        self.amenders = [(RacingAmender if rivals else Amender)(deployment, self.workload, recorder, seed)] if change_rules else []
 
     def say(self, text):
         print(f"{self.recorder.now():7.1f}  {text}", file=sys.stderr, flush=True)
@@ -42,6 +47,11 @@ class Driver:
                 self.recorder.write("stuck", why=why, status=self.status())
                 raise Stuck(why)
             time.sleep(0.25)
+
+    def await_task(self, what, task):
+        thread = threading.Thread(target=task, daemon=True)
+        thread.start()
+        self.wait_for(what, lambda: not thread.is_alive())
 
     def status(self, among=None):
         process = self._random.choice(among or list(self.deployment.processes))
@@ -61,6 +71,11 @@ class Driver:
         self.wait_for("every replica leads or follows", self._whole)
         self.wait_for("every ledger has caught up", self.caught_up)
 
+    def await_standstill(self):
+        """For when the ledgers are silent, and so cannot catch up."""
+        self.wait_for("every replica leads or follows", self._whole)
+        self.wait_for("all that was sent is saved", lambda: all(ledger.acknowledged == len(ledger.sent) for ledger in self.ledgers.values()))
+
     def caught_up(self):
         return all(ledger.closed or ledger.lag_s() < 2 for ledger in self.ledgers.values())
 
@@ -71,29 +86,54 @@ class Driver:
             name: round(sum(float(count) for page in pages for count in re.findall(rf"^obligo_{name}_total\S* (\S+)$", page, re.M)))
             for name in ("sent_datagrams", "link_fallbacks")})
 
-    def start(self, obligo):
-        """With `obligo`, the program's own subscriber reads too."""
+    def start(self, obligo, out_of_phase=False):
+        """With `obligo`, the program's own subscriber reads too. Ledgers that are `out_of_phase` end their epochs up to one apart."""
         self.await_health()
+        if obligo:
+            self._command = CommandSubscriber(obligo, self.deployment, self.recorder, self._seed)
+            self.wait_for("`obligo verdicts` has connected", self._command.source_host)  # or its start would count as silence
         self.recorder.write("clock", unix=time.time())
         origin = self.recorder.now()
-        self.ledgers = {node: self.ledger_type(node, self.deployment, self.workload, self.recorder, origin)
-                        for node in self.deployment.seats}
-        self._subscribers = self._audience()
-        if obligo:
-            self._subscribers.append(CommandSubscriber(obligo, self.deployment, self.recorder, self._seed))
+        phases = random.Random(f"phases{self._seed}")
+        origins = {node: origin + out_of_phase * phases.uniform(0, EPOCH_S) for node in self.deployment.seats}
+        self.ledgers = {node: self.ledger_type(node, self.deployment, self.workload, self.recorder, origins[node]) for node in origins}
+        self._subscribers = [*self._audience(), *([self._command] if obligo else ())]
         if self._explain:
             self._inquirers = [Inquirer(list(self.ledgers.values()), self.deployment, self.recorder, self._seed)]
         for client in [*self.ledgers.values(), *self._probers(), *self._subscribers, *self.amenders, *self._inquirers]:
             client.start()
 
+    def command_source(self):
+        """The process that the program's own subscriber reads from, or any of the log if it is between two."""
+        hosts = {process["host"]: name for name, process in self.deployment.processes.items()}
+        return hosts.get(self._command.source_host(), self.deployment.log_processes[0])
+
     def _audience(self):
-        return [*(self._subscriber(f"steady-{n}") for n in range(3)),
-                self._subscriber("restless", stay_s=0.4),
-                self._subscriber("stalling", stay_s=5, stall_s=20),
-                self._subscriber("filtered", stay_s=1, query={"only": "broken,undecided"})]
+        """The loyal one trusts its process, so it shows whether a process can leave a follower with neither verdicts nor an error."""
+        audience = [*(self._subscriber(f"steady-{n}") for n in range(2)), self._subscriber("loyal", silence_s=PATIENCE_S)]
+        return audience if self._lean else [*audience, self._subscriber("steady-2"),
+                                            self._subscriber("restless", stay_s=0.4),
+                                            self._subscriber("stalling", stay_s=5, stall_s=20),
+                                            self._subscriber("filtered", stay_s=1, query={"only": "broken,undecided"})]
+
+    @contextmanager
+    def subscribers_away(self):
+        """They read nothing meanwhile, and then go on from their cursors."""
+        self.stop_subscribers()
+        yield
+        self._subscribers = [subscriber.successor() for subscriber in self._subscribers]
+        for subscriber in self._subscribers:
+            subscriber.start()
+
+    def stop_subscribers(self):
+        """At the end of the run they go on from their cursors."""
+        for subscriber in self._subscribers:
+            subscriber.stop()
+        for subscriber in self._subscribers:
+            subscriber.join()
 
     def _probers(self):
-        return [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
+        return [] if self._lean else [Prober(ledger, self.deployment, self.recorder, self._seed) for ledger in self.ledgers.values()]
 
     def _subscriber(self, name, **habits):
         return Subscriber(name, self.deployment, self.recorder, self._seed, **habits)
@@ -118,9 +158,9 @@ class Driver:
             subscriber.read_to_end(self._random.choice(list(self.deployment.processes)), PATIENCE_S)
 
     def read_log(self, label, processes):
-        """Reads the whole log afresh at each of these processes."""
+        """Reads the whole log afresh at each of these processes, or only at the first if the driver is lean."""
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda p: self._subscriber(f"{label}-{p}").read_to_end(p, PATIENCE_S), processes))
+            list(pool.map(lambda p: self._subscriber(f"{label}-{p}").read_to_end(p, PATIENCE_S), processes[:1] if self._lean else processes))
 
     def halt(self):
         for client in [*self._subscribers, *self._inquirers]:

@@ -1,7 +1,9 @@
 """The faults, and the scenarios that string them together. Each stays within what the contract says is survived."""
 import json
+import os
 import random
 import shutil
+import signal
 import socket
 import threading
 import time
@@ -9,35 +11,75 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 
+from . import accounts
 from .driver import PATIENCE_S
 from .ledger import encode
 from .web import FAILURES, Caller, bearer, connect
 from .workload import EPOCH_S
 
 OUTAGE_S = 7  # longer than the 5 s within which another machine should have taken over
+LONG_OUTAGE_S = 55
+CUT_S = 15  # long enough for a follower or a route that is stuck to show
 CALM_S = 4
+SPELL_S = 12  # after each fault, so that a verdict which it left stuck is not freed by the next
 KINDS = ("region", "settlement", "log")
 BLOWS = ("killed", "paused", "cut off")
 UDP = "meta l4proto udp"
 
 
+def core_ticks():
+    """The idle time, and all the time, of the cores that this run may use."""
+    ours = {f"cpu{number}" for number in os.sched_getaffinity(0)}
+    with open("/proc/stat") as lines:
+        rows = [[int(ticks) for ticks in row[1:9]] for row in map(str.split, lines) if row[0] in ours]
+    return sum(row[3] + row[4] for row in rows), sum(map(sum, rows))
+
+
 class Nemesis:
-    def __init__(self, cluster, driver, seed, seconds):
-        self._seconds = seconds
+    def __init__(self, cluster, driver, seed, seconds, spell_s=SPELL_S, halts=False):
+        self._seconds, self._spell_s, self._halts = seconds, spell_s, halts
         self._cluster, self._driver, self._deployment = cluster, driver, driver.deployment
         self._random, self._everyone = random.Random(seed), list(driver.deployment.processes)
 
     def run(self, scenario):
         """Injects each of the scenario's faults once, and goes round again until the time is up."""
         end = time.monotonic() + self._seconds
-        time.sleep(2 * CALM_S)
+        self._leave_alone(2 * CALM_S)
         while True:
-            for fault in SCENARIOS[scenario]:
+            for fault in self.faults_of(scenario):
                 fault(self)
-                self._driver.await_health()
-                time.sleep(CALM_S)
+                self._recover()
             if time.monotonic() > end:
                 return
+
+    def faults_of(self, scenario):
+        return SCENARIOS[scenario]
+
+    def _recover(self):
+        if self._halts:
+            self._recover_without_load()
+        else:
+            self._driver.await_health()
+            self._leave_alone(self._spell_s)
+
+    def _recover_without_load(self):
+        """The ledgers save what they have begun to send and then stop, so that no later epoch can free a verdict."""
+        time.sleep(self._random.choice((0, self._random.uniform(0, 3))))
+        for ledger in self._driver.ledgers.values():
+            ledger.silent = True
+        self._driver.await_standstill()
+        self._leave_alone(self._spell_s)
+        for ledger in self._driver.ledgers.values():
+            ledger.silent = False
+        self._driver.await_health()
+        time.sleep(self._random.uniform(0, 2))
+
+    def _leave_alone(self, seconds):
+        """Records a spell in which all is healthy, and so every verdict is owed in time."""
+        began, (idle_before, ticks_before) = self._driver.recorder.now(), core_ticks()
+        time.sleep(seconds)
+        idle, ticks = core_ticks()
+        self._driver.recorder.write("spells", began=began, busy=1 - (idle - idle_before) / (ticks - ticks_before), status=self._driver.status())
 
     def _status(self):
         answers = []
@@ -134,6 +176,43 @@ class Nemesis:
             self._cluster.start(*victims)
             self._driver.wait_for("every ledger has caught up", self._driver.caught_up, PATIENCE_S + self._seconds)
 
+    def restart_busy_node(self, times):
+        """Whoever serves the node with the long journal is killed, and its successors too while they read that journal again."""
+        seats = self._deployment.seats[accounts.BUSY]
+        with self._fault(f"the busy node's leader is killed {times} times", seats):
+            for _ in range(times):
+                victim = self._leader_among(seats)
+                self._cluster.kill(victim)
+                self._cluster.start(victim)
+                self._driver.await_listening(victim)
+                time.sleep(self._random.uniform(1, 3))
+
+    def log_outage(self, how):
+        """Two of three are enough to stop every partition. The nodes go on, and then all ask at once what has piled up."""
+        victims = sorted({seat for seats in self._deployment.partitions for seat in seats[:2]}) if how == "paused" else self._deployment.log_processes
+        with self._fault(f"the log is {how} for {LONG_OUTAGE_S} s", victims):
+            self._strike(victims, how, LONG_OUTAGE_S)
+
+    def jab(self, lull=False):
+        """One short fault of any kind. In a `lull`, a ledger is silent before, during and after it."""
+        r = self._random
+        victim = self._group(r.choice((*KINDS, "log")))[0]
+        how = r.choice((*BLOWS, "mute", "deaf", "lossy", "partly cut off"))
+        seconds = r.choice((r.uniform(0.3, 2), r.uniform(2, 9)))
+        ledger = self._driver.ledgers[r.choice(sorted(self._driver.ledgers))] if lull else None
+        meanwhile = f", while the ledger of {ledger.node} is silent" if lull else ""
+        with self._fault(f"{victim} is {how} for {seconds:.1f} s{meanwhile}", self._everyone):
+            if lull:
+                ledger.silent = True
+                time.sleep(r.uniform(0, 10))
+            if how in BLOWS:
+                self._strike([victim], how, seconds)
+            else:
+                self._disturb(victim, how, seconds)
+            if lull:
+                time.sleep(r.uniform(0, 3))
+                ledger.silent = False
+
     def storm(self):
         """Kills, pauses and cuts that overlap, and that strike processes in the middle of recovering."""
         cluster = self._cluster
@@ -161,6 +240,35 @@ class Nemesis:
                 self._driver.await_health()
 
     # --- The network
+
+    def _disturb(self, victim, how, seconds):
+        others, percent = self._others(victim), 40 if how == "lossy" else 100
+        if how == "partly cut off":
+            others = self._random.sample(others, self._random.randint(1, 3))
+        if how != "mute":
+            self._cluster.drop(others, [victim], percent)
+        if how != "deaf":
+            self._cluster.drop([victim], others, percent)
+        time.sleep(seconds)
+        self._cluster.heal()
+
+    def lose_link(self, kind, other_kind, way):
+        """Both keep their followers, and so their lead."""
+        one = self._group(kind)[0]
+        other = self._group(other_kind)[0]
+        other = other if other != one else self._random.choice(self._others(one))
+        with self._fault(f"a {kind} leader loses its link to a {other_kind} leader, {way}: {one} and {other}", self._everyone):
+            self._cluster.drop([one], [other])
+            if way == "both ways":
+                self._cluster.drop([other], [one])
+            time.sleep(CUT_S)
+            self._cluster.heal()
+
+    def cut_off_source(self):
+        """The process that the program's own subscriber reads from still answers clients, but has nothing to tell them."""
+        victim = self._driver.command_source()
+        with self._fault("the process that `obligo verdicts` reads from is cut off", [victim], takeover=True):
+            self._strike([victim], "cut off", CUT_S + OUTAGE_S)
 
     def isolate(self, kind, way):
         victim = self._group(kind)[:1]
@@ -398,6 +506,33 @@ class Nemesis:
             time.sleep(OUTAGE_S)
             self._cluster.replace(victim)
 
+    def replaced_machine_returns(self, kind):
+        """A machine hangs and is replaced. It wakes beside the replica that has missed what the other two have saved since."""
+        cluster, (victim, keeper, laggard) = self._cluster, self._group(kind)
+        with self._fault(f"a {kind} leader's machine is replaced, and returns", self._everyone), cluster.on_own_machine(victim) as (own, old):
+            self._driver.await_health()
+            time.sleep(CALM_S)
+            os.killpg(old.pid, signal.SIGSTOP)
+            cluster.replace(victim)
+            self._driver.await_health()
+            cluster.pause(laggard)
+            time.sleep(OUTAGE_S)
+            cluster.pause(victim, keeper)
+            cluster.resume(laggard)
+            os.killpg(old.pid, signal.SIGCONT)
+            self._ask_positions(own, [victim, laggard], CUT_S)
+        cluster.resume(victim, keeper)
+
+    def _ask_positions(self, deployment, processes, seconds):
+        """As a ledger does that still has the addresses of this deployment."""
+        caller, recorder, end = Caller(deployment), self._driver.recorder, time.monotonic() + seconds
+        while time.monotonic() < end:
+            for node, process in [(node, seat) for node, seats in deployment.seats.items() for seat in seats if seat in processes]:
+                began = recorder.now()
+                reply = caller.call(process, f"/v1/nodes/{node}/position", deployment.tokens[f"ledger:{node}"], timeout=1)
+                recorder.write(f"exchanges-{node}", kind="position", began=began, process=process, status=reply.status, reply=reply.text)
+            time.sleep(0.3)
+
     def full_disks(self, kind, count):
         victims = self._group(kind)[:count]
         for victim in victims:
@@ -498,7 +633,14 @@ SCENARIOS = {
     "pause": [*each(N.pause), partial(N.silent_ledger, group="regions"), partial(N.silent_ledger, group="settlement")],
     "partition": [*each(N.isolate, way="cut off"), *each(N.isolate, KINDS[1:], way="deaf"), *each(N.isolate, KINDS[1:], way="mute"),
                   N.split, *each(N.cut_one_link, KINDS[1:]), N.lose_packets],
+    "links": [partial(N.lose_link, kind=kind, other_kind=other, way=way) for kind, other, way in (
+        ("log", "region", "both ways"), ("log", "settlement", "one way"), ("region", "log", "one way"), ("region", "settlement", "both ways"))],
+    "cut-source": [N.cut_off_source],
     "storm": [N.storm],
+    "jabs": [N.jab],
+    "lulls": [partial(N.jab, lull=True)],
+    "busy-restart": [partial(N.restart_busy_node, times=times) for times in (1, 3, 1)],
+    "log-outage": [partial(N.log_outage, how="paused"), partial(N.kill_many, count=None), partial(N.log_outage, how="killed")],
     "flap": each(N.flap),
     "depose": each(N.depose),
     "datagrams": [partial(N.echo_datagrams, percent=0), partial(N.echo_datagrams, percent=25), *each(N.mute_datagrams, KINDS[1:]),
@@ -514,6 +656,7 @@ SCENARIOS = {
     "amnesia": [fault for how in ("empty", "old", "torn") for fault in each(N.amnesia, KINDS[1:], how=how)],
     "relapse": [fault for how in ("empty", "old", "corrupted") for fault in each(N.relapse, KINDS[1:], how=how)],
     "replace": each(N.replace),
+    "return": each(N.replaced_machine_returns, KINDS[1:]),
     "full": [*each(N.full_disks, KINDS[1:], count=1), *each(N.full_disks, KINDS[1:], count=3)],
     "overload": [N.flood, partial(N.ledger_ahead, group="regions"), partial(N.ledger_ahead, group="settlement")],
     "revoke": [N.revoke_token, *each(N.pause, ["log"]), N.revoke_token],
@@ -521,5 +664,5 @@ SCENARIOS = {
     "loss-gap": [*each(N.lose_only_disk, KINDS[:2], how="old", repair="gap"), *each(N.lose_only_disk, KINDS[:2], how="empty", repair="gap")],
     "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],
 }
-ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "depose", "takeover"], "replicated"),
+ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "return", "depose", "takeover"], "replicated"),
              **dict.fromkeys(["loss", "loss-gap", "loss-blackout"], "local")}

@@ -2,8 +2,8 @@
 from collections import Counter
 
 from .attack_checks import canary_delays
+from .delay_checks import PROMISE_S, describe
 
-PROMISE_S = 0.5
 WARM_UP_S = 6
 AFTERMATH_S = 5
 LARGE = 4000  # events of one node in one epoch
@@ -59,6 +59,15 @@ def delay_figures(deployment, record, owed, first_heard):
             yield f"    not needing it: {spread([delay for _, delay in spared])}"
         if needy:
             yield f"    needing it: {spread([d for _, d in needy])}" + (f"; back in {back_after(fault, needy)}" if fault["takeover"] else "")
+
+
+def spell_figures(record, owed, first_heard):
+    """Where the cores were over 90% busy, lateness says little about the system."""
+    slow = [(o.provable_at, first_heard[instance].at) for instance, o in owed.items()
+            if instance in first_heard and first_heard[instance].at > o.provable_at + PROMISE_S / 5 and o.provable_at > 0]
+    for spell in record.read("spells"):
+        longest = max([0, *(min(heard_at, spell["at"]) - max(sent_at, spell["began"]) for sent_at, heard_at in slow)])
+        yield f"{describe(spell)}: the longest wait after a proof was sent was {longest:.2f} s"
 
 
 def status_figures(record):
@@ -118,6 +127,7 @@ def attack_figures(record, owed, first_heard):
 
 
 def figures(deployment, record, owed, first_heard):
-    return [*delay_figures(deployment, record, owed, first_heard), *status_figures(record), *story_figures(record),
+    return [*delay_figures(deployment, record, owed, first_heard), *spell_figures(record, owed, first_heard),
+            *status_figures(record), *story_figures(record),
             *change_figures(record), *datagram_figures(record), *revocation_figures(record),
             *ingest_figures(deployment, record), *attack_figures(record, owed, first_heard)]

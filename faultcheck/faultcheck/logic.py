@@ -4,6 +4,7 @@ A value is a pair (true_at, false_at): the moment from which the trace proves th
 NEVER stands for no such moment, so (NEVER, NEVER) is unknown. Kleene's connectives are then just min and max.
 
 `formula.bind(view, trigger)` gives a function from an epoch to such a pair.
+`formula.reach()` is how many epochs past its own a formula can read, or NEVER if there is no end to that.
 """
 import json
 import operator
@@ -13,7 +14,10 @@ from functools import cache
 from math import inf as NEVER
 
 TRUE, FALSE, UNKNOWN = (-NEVER, NEVER), (NEVER, -NEVER), (NEVER, NEVER)
-COMPARE = {"==": operator.eq, "!=": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
+COMPARE = {"==": operator.eq, "!=": operator.ne, "<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge,
+           "in": lambda value, values: value in values}
+
+OPPOSITE = {"<": ">=", ">": "<=", "!=": "=="}
 
 
 def some(values):
@@ -39,7 +43,9 @@ def nth(moments, n):
 
 
 def compared(at_least, sign, n):
-    """Builds `<= n`, `>= n` or `== n` out of 'at least'."""
+    """Builds a comparison with n out of 'at least'."""
+    if sign in OPPOSITE:
+        return negate(compared(at_least, OPPOSITE[sign], n))
     enough = at_least(n) if sign != "<=" else TRUE
     not_too_many = negate(at_least(n + 1)) if sign != ">=" else TRUE
     return every((enough, not_too_many))
@@ -74,6 +80,9 @@ class Atom:
         tests = ", ".join(f"{f} {sign} {v if isinstance(v, Field) else json.dumps(v)}" for f, sign, v in self.tests)
         return f"{self.name}({tests}) at {self.place}"
 
+    def reach(self):
+        return 0
+
     def nodes(self, trace, trigger):
         if self.place == "here":
             return [trigger.node]
@@ -83,10 +92,18 @@ class Atom:
             return self.place.members
         return list(trace.batches) if self.place == "all" else trace.groups.get(self.place, [self.place])
 
+    def tests_for(self, trigger):
+        return [(f, sign, trigger.fields[v.name] if isinstance(v, Field) else v) for f, sign, v in self.tests]
+
     def matches(self, trace, node, trigger):
-        tests = [(f, sign, trigger.fields[v.name] if isinstance(v, Field) else v) for f, sign, v in self.tests]
+        tests = self.tests_for(trigger)
         key = next(((f, v) for f, sign, v in tests if sign == "=="), None)
         return [e for e in trace.events(node, self.name, key) if all(COMPARE[s](e.fields[f], v) for f, s, v in tests)]
+
+    def bind_matches(self, trace, node, trigger):
+        """A function from a range of epochs to the matches in it."""
+        matches = self.matches(trace, node, trigger)
+        return lambda epochs: [event for event in matches if event.epoch in epochs]
 
     def bind_node(self, view, node, trigger):
         seen = {}
@@ -110,12 +127,13 @@ class State(Atom):
     def bind_node(self, view, node, trigger):
         field, _, key = self.tests[0]
         key = trigger.fields[key.name] if isinstance(key, Field) else key
-        history, sealed = view.trace.state(node, self.on, self.off, (field, key)), view.sealed[node]
+        is_on, sealed = view.trace.state(node, self.on, self.off, (field, key)), view.sealed[node]
 
         def value(t):
-            if t not in history:
+            now = is_on(t)
+            if now is None:
                 return UNKNOWN
-            return (sealed[t], NEVER) if history[t] else (NEVER, sealed[t])
+            return (sealed[t], NEVER) if now else (NEVER, sealed[t])
         return value
 
 
@@ -125,6 +143,9 @@ class Not:
 
     def __str__(self):
         return f"not ({self.body})"
+
+    def reach(self):
+        return self.body.reach()
 
     def bind(self, view, trigger):
         body = self.body.bind(view, trigger)
@@ -140,6 +161,9 @@ class Join:
     def __str__(self):
         return f"({self.left}) {self.word} ({self.right})"
 
+    def reach(self):
+        return max(self.left.reach(), self.right.reach())
+
     def bind(self, view, trigger):
         left, right = self.left.bind(view, trigger), self.right.bind(view, trigger)
         join = some if self.word == "or" else every
@@ -154,6 +178,11 @@ class Over:
 
     def __str__(self):
         return f"{self.word}{list(self.window) if self.window else ''} ({self.body})"
+
+    def reach(self):
+        if not self.window:
+            return NEVER
+        return self.body.reach() + (self.window[1] if self.word in ("eventually", "always") else 0)
 
     def epochs(self, t, trace):
         if not self.window:
@@ -206,6 +235,9 @@ class ByKey:
     def __str__(self):
         return str(self.body)
 
+    def reach(self):
+        return self.body.reach()
+
     def bind(self, view, trigger):
         key = view, trigger.fields["key"]
         if key not in self._bound:
@@ -221,6 +253,9 @@ class Span:
 
     def __str__(self):
         return f"({self.left}) {self.word}{list(self.window)} ({self.right})"
+
+    def reach(self):
+        return max(self.left.reach(), self.right.reach()) + (self.window[1] if self.word == "until" else 0)
 
     def bind(self, view, trigger):
         left, right = self.left.bind(view, trigger), self.right.bind(view, trigger)
@@ -245,6 +280,9 @@ class Nodes:
     def __str__(self):
         return f"nodes({self.atom}) {self.sign} {self.n}"
 
+    def reach(self):
+        return 0
+
     def bind(self, view, trigger):
         members = [self.atom.bind_node(view, node, trigger) for node in self.atom.nodes(view.trace, trigger)]
 
@@ -261,13 +299,16 @@ class Count:
     def __str__(self):
         return f"count{list(self.window)}({self.atom}) {self.sign} {self.n}"
 
+    def reach(self):
+        return max(0, self.window[1])
+
     def bind(self, view, trigger):
         nodes = self.atom.nodes(view.trace, trigger)
-        matches = [event for node in nodes for event in self.atom.matches(view.trace, node, trigger)]
+        matches_in = [self.atom.bind_matches(view.trace, node, trigger) for node in nodes]
 
         def value(t):
             epochs = range(max(view.trace.first_epoch, t + self.window[0]), t + self.window[1] + 1)
-            seen = [view.moment(event) for event in matches if event.epoch in epochs]
+            seen = [view.moment(event) for matches in matches_in for event in matches(epochs)]
             exact_at = max((view.sealed[node].get(e, NEVER) for node in nodes for e in epochs), default=-NEVER)
             return compared(lambda n: (nth(seen, n), exact_at if len(seen) < n else NEVER), self.sign, self.n)
         return value
@@ -275,15 +316,13 @@ class Count:
 
 @dataclass(frozen=True)
 class Rule:
-    """`trigger` is "start", "epoch", or an atom with literal tests. Removing a `costly` rule may leave its instances undecided."""
+    """`trigger` is "start", "epoch", or an atom with literal tests."""
     name: str
     trigger: object
     formula: object
-    costly: bool = False
 
     def has_deadline(self):
-        """The check's rules leave a window out only at the top."""
-        return not isinstance(self.formula, Over) or self.formula.window is not None
+        return self.formula.reach() < NEVER
 
     def __str__(self):
         trigger = self.trigger if isinstance(self.trigger, str) else f"t: {self.trigger}"

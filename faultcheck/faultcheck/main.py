@@ -4,6 +4,7 @@ import contextlib
 import gc
 import json
 import random
+import shlex
 import shutil
 import subprocess
 import sys
@@ -17,45 +18,64 @@ from .assault import Assault, HostileDriver
 from .attacks import ATTACKS, Target
 from .checks import check
 from .cluster import Cluster
+from .delay_checks import GRACE_S
 from .deployment import Deployment, prepare
 from .driver import Driver, Stuck
-from .faults import ONLY_WITH, SCENARIOS, Nemesis
+from .faults import ONLY_WITH, SCENARIOS, SPELL_S, Nemesis
 from .figures import figures
 from .oracle import Oracle
 from .record import Record, Recorder
+from .restores import RESTORES, Restorer
 from .rules import Business
-from .suite import run_suite
+from .suite import SUITES, run_suite
 from .workload import topology
 
 LOG_PROCESSES_A_SITE = 3
 PLACEMENTS = 4
 
 
+def setting(text):
+    name, _, value = text.partition("=")
+    return name, value if value.isupper() else json.loads(value)
+
+
 def parse_options():
     parser = argparse.ArgumentParser(prog="faultcheck/run", description=__doc__)
     option = parser.add_argument
     option("step", nargs="?", choices=["prepare", "drive", "check"], help="one step alone, for a cluster on separate machines")
-    option("--scenario", choices=[*SCENARIOS, *ATTACKS, "all", "suite", "hostile"], default="quick")
-    option("--only", type=lambda names: names.split(","), metavar="A,B", help="for suite and hostile: run just these")
-    option("--jobs", type=int, default=4, help="for suite and hostile: how many runs at a time")
+    option("--scenario", choices=[*SCENARIOS, *RESTORES, *ATTACKS, "all", *SUITES], default="quick")
+    option("--only", type=lambda names: names.split(","), metavar="A,B", help="for a suite: just the runs of these names, in this order")
+    option("--jobs", type=int, default=4, help="for a suite: how many runs at a time. Each has its own share of the cores")
     option("--journal", choices=["replicated", "local"], help="default: replicated, unless the scenario needs local")
     option("--seed", type=int, default=random.randrange(10**6))
     option("--seconds", type=int, default=20, help="go on for at least this long")
+    option("--calm", type=float, default=SPELL_S, metavar="SECONDS", help="leave the cluster alone for this long after each fault")
+    option("--halts", action="store_true", help="and stop the ledgers meanwhile, so that no later epoch can free a verdict")
+    option("--timed", action="store_true", help="hold every verdict before the first fault to five epochs, which needs idle cores")
     option("--nodes", type=int, default=8)
     option("--rate", type=int, default=2000, help="events a second")
     option("--logins", type=int, default=0, metavar="RATE", help="add this many triggers a second that each ask a whole group")
     option("--orders", type=int, default=0, metavar="RATE", help="add this many orders a second: serial keys, any node, changing groups")
+    option("--counts", action="store_true", help="with --orders: add rules that ask every node")
+    option("--accounts", type=int, default=0, metavar="RATE", help="add this many accounts a second: states at a group, and ever new questions")
+    option("--visits", type=int, default=0, metavar="RATE", help="with --accounts: add this many visits a second, all to the journal of r1")
+    option("--random-rules", type=int, default=0, metavar="RATE", help="add 60 rules that the seed draws, and this many events a second")
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
     option("--first-epoch", type=int, default=0)
     option("--sites", type=int, default=1, help="each has a partition of the log")
+    option("--latency", type=float, default=0, metavar="MS", help="each way, between the first site and every other")
+    option("--out-of-phase", action="store_true", help="each ledger ends its epochs at a moment of its own, up to an epoch late")
     option("--retention", type=int, default=0, metavar="EPOCHS", help="shorten the journal's, so that a short run purges too")
     option("--change-rules", action="store_true", help="apply a new version of the rules every few seconds")
+    option("--rivals", action="store_true", help="and have three operators race for each version")
+    option("--lean", action="store_true", help="do with three subscribers and no probes, which allows a higher rate")
     option("--explain", action="store_true", help="keep asking for the stories of recent instances")
     option("--as-machines", action="store_true", help="start each process with `obligo machine`, not `obligo node`")
     option("--crowded", action="store_true", help="do without the optimising compiler, which takes most of a short run's processor time")
     option("--client", action="store_true", help="add `obligo verdicts --follow` to the subscribers")
     option("--rendezvous", help="the tuning of that name: whether a hub is asked in place of a group")
     option("--router-threads", type=int, default=0, help="the tuning of that name: how many routers each hub runs side by side")
+    option("--tuning", type=setting, action="append", default=[], metavar="NAME=VALUE", help="any other tuning")
     option("--folder", type=Path, help="for the data, logs and record; default: a temporary one, kept only after a violation")
     option("--machine", action="append", default=[], metavar="NAME,SITE,HOST", help="for prepare")
     option("--obligo", type=Path, default=Path(__file__).resolve().parents[2] / "obligo", help="the program to check")
@@ -64,13 +84,21 @@ def parse_options():
         parser.error(f"{options.step} needs --folder")
     if options.journal and ONLY_WITH.get(options.scenario, options.journal) != options.journal:
         parser.error(f"{options.scenario} needs --journal {ONLY_WITH[options.scenario]}")
-    options.change_rules |= options.scenario == "amend"
+    if options.calm <= GRACE_S:
+        parser.error(f"--calm must be over {GRACE_S} s, or no verdict could be late in it")
+    if (options.counts and not options.orders) or (options.visits and not options.accounts):
+        parser.error("--counts needs --orders, and --visits needs --accounts")
+    if options.scenario in RESTORES and (options.change_rules or options.rivals or options.orders or options.client or options.explain):
+        parser.error(f"{options.scenario} undoes verdicts and versions, so it goes with no changes of rules, --orders, --client or --explain")
+    options.change_rules |= options.scenario == "amend" or options.rivals
+    options.client |= options.scenario == "cut-source"
     if options.scenario in ATTACKS:
         options.nodes, options.rate = Target.NODES, Target.RATE
         options.first_epoch = options.first_epoch or ATTACKS[options.scenario].first_epoch
         options.business = Target(topology(options.nodes)["groups"], first_epoch=options.first_epoch, attack=options.scenario)
     else:
-        options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts, options.first_epoch)
+        options.business = Business(topology(options.nodes)["groups"], options.logins, options.orders, options.bursts, options.first_epoch,
+                                    options.counts, options.accounts, options.visits, options.random_rules, options.seed)
     return options
 
 
@@ -94,9 +122,10 @@ def report(folder):
 def drive(options):
     """Loads a cluster that runs elsewhere, and into which someone else injects the faults."""
     deployment = Deployment(options.folder)
-    driver = Driver(deployment, Recorder(options.folder / "record"), options.seed, options.rate, options.change_rules, options.explain)
+    driver = Driver(deployment, Recorder(options.folder / "record"), options.seed, options.rate, options.change_rules, options.explain,
+                    options.rivals, options.lean)
     try:
-        driver.start(options.obligo if options.client else None)
+        driver.start(options.obligo if options.client else None, options.out_of_phase)
         driver.say("the load has begun; to end it early, create the file 'stop' in the folder")
         end = time.monotonic() + options.seconds
         while time.monotonic() < end and not (options.folder / "stop").exists():
@@ -110,14 +139,14 @@ def drive(options):
     driver.halt()
 
 
-def place_apart(options, folder, journal, hosts):
+def place_apart(options, folder, journal, hosts, tuning=()):
     """Cuts are made between hosts, so no two processes may share one. Only `obligo place` knows how many there will be."""
-    sites = ["main", *(f"site{n}" for n in range(1, options.sites))]
+    sites = [network.FIRST_SITE, *(f"site{n}" for n in range(1, options.sites))]
     machines, wanted = [], [sites[n % len(sites)] for n in range(options.nodes + LOG_PROCESSES_A_SITE * len(sites))]
     for _ in range(PLACEMENTS):
-        machines += [f"m{n},{site},{hosts.add_host()}" for n, site in enumerate(wanted, len(machines))]
+        machines += [f"m{n},{site},{hosts.add_host(site)}" for n, site in enumerate(wanted, len(machines))]
         prepare(options.obligo, folder, options.business, journal, machines, options.retention, options.rendezvous,
-                options.router_threads)
+                options.router_threads, tuning)
         deployment = Deployment(folder)
         crowds = Counter((process["host"], process["site"]) for process in deployment.processes.values())
         wanted = [site for (_, site), count in crowds.items() for _ in range(count - 1)]
@@ -130,22 +159,19 @@ def place_apart(options, folder, journal, hosts):
 
 def run_here(options, folder):
     journal = options.journal or ONLY_WITH.get(options.scenario, "replicated")
-    print(f"faultcheck/run --scenario {options.scenario} --journal {journal} --seed {options.seed} --seconds {options.seconds}"
-          f" --nodes {options.nodes} --rate {options.rate} --logins {options.logins} --retention {options.retention}"
-          f" --orders {options.orders} --bursts {options.bursts} --sites {options.sites} --first-epoch {options.first_epoch}"
-          f"{' --change-rules' * options.change_rules}{' --explain' * options.explain}"
-          f"{' --as-machines' * options.as_machines}{' --client' * options.client}{' --crowded' * options.crowded}"
-          f"{f' --router-threads {options.router_threads}' if options.router_threads else ''}"
-          f"{f' --rendezvous {options.rendezvous}' if options.rendezvous else ''}", flush=True)
-    hosts = network.Network()
-    deployment, recorder = place_apart(options, folder, journal, hosts), Recorder(folder / "record")
+    print(shlex.join(["faultcheck/run", *sys.argv[1:], *([] if "--seed" in sys.argv else ["--seed", str(options.seed)])]), flush=True)
+    hosts = network.Network(options.latency)
+    deployment, recorder = place_apart(options, folder, journal, hosts, options.tuning), Recorder(folder / "record")
+    if options.timed:
+        recorder.write("timed")
     cluster = Cluster(options.obligo, deployment, hosts, recorder, options.as_machines, options.crowded)
-    driver_type, nemesis_type = (HostileDriver, Assault) if options.scenario in ATTACKS else (Driver, Nemesis)
-    driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain)
+    driver_type = HostileDriver if options.scenario in ATTACKS else Driver
+    nemesis_type = Assault if options.scenario in ATTACKS else Restorer if options.scenario in RESTORES else Nemesis
+    driver = driver_type(deployment, recorder, options.seed, options.rate, options.change_rules, options.explain, options.rivals, options.lean)
     try:
         cluster.start(*deployment.processes)
-        driver.start(options.obligo if options.client else None)
-        nemesis_type(cluster, driver, options.seed, options.seconds).run(options.scenario)
+        driver.start(options.obligo if options.client else None, options.out_of_phase)
+        nemesis_type(cluster, driver, options.seed, options.seconds, options.calm, options.halts).run(options.scenario)
         driver.finish()
         # The log must outlive a crash, and list every instance with no node's help.
         cluster.stop()
@@ -161,7 +187,7 @@ def run_here(options, folder):
 
 def run_all(options):
     failed = []
-    for scenario in [*SCENARIOS, *ATTACKS]:
+    for scenario in [*SCENARIOS, *RESTORES, *ATTACKS]:
         if options.journal in (None, ONLY_WITH.get(scenario, options.journal)):
             folder = ["--folder", options.folder / scenario] if options.folder else []
             if subprocess.run([sys.executable, *sys.argv, "--scenario", scenario, "--seed", str(options.seed), *folder]).returncode:
@@ -174,7 +200,7 @@ def main():
     options = parse_options()
     if options.step == "prepare":
         prepare(options.obligo, options.folder, options.business, options.journal or "replicated", options.machine, options.retention,
-                options.rendezvous, options.router_threads)
+                options.rendezvous, options.router_threads, options.tuning)
         return True
     if options.step == "drive":
         drive(options)
@@ -184,7 +210,7 @@ def main():
     if options.scenario == "all":
         return run_all(options)
     subprocess.run([options.obligo, "--help"], check=True, stdout=subprocess.DEVNULL)  # builds, while there is still a network
-    if options.scenario in ("suite", "hostile"):
+    if options.scenario in SUITES:
         return run_suite(options)
     network.isolate()
     folder = (options.folder or Path(tempfile.mkdtemp(prefix="faultcheck-"))).resolve()

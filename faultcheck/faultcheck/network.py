@@ -3,9 +3,10 @@ import os
 import subprocess
 import sys
 
-from . import echo
+from . import echo, wire
 
 SUBNET = "198.18.0"  # reserved for tests of networks
+FIRST_SITE = "main"
 INSIDE = "FAULTCHECK_ISOLATED"
 
 
@@ -25,17 +26,36 @@ def host(number):
 
 
 class Network:
-    def __init__(self):
-        self._hosts = []
+    def __init__(self, latency_ms=0):
+        """With a latency, every site but the first has a bridge of its own, that far from the first one's."""
+        self._hosts, self._latency_ms, self._wires = [], latency_ms, {}
         sh("mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns && ip link set lo up")
         sh(f"ip link add hub type bridge && ip addr add {SUBNET}.1/24 dev hub && ip link set hub address 02:00:00:00:00:01 up")
 
-    def add_host(self):
-        address, link = host(len(self._hosts)), f"link{len(self._hosts)}"
+    def _bridge_of(self, site):
+        """The bridge, and the address that clients have on it. They are at every site, so only the processes see the latency."""
+        if site == FIRST_SITE or not self._latency_ms:
+            return "hub", f"{SUBNET}.1"
+        if site not in self._wires:
+            self._add_site(site, 2 + len(self._wires))
+        return site, f"{SUBNET}.{2 + list(self._wires).index(site)}"
+
+    def _add_site(self, site, number):
+        self._wires[site] = joint = subprocess.Popen([sys.executable, wire.__file__, f"{site}-near", f"{site}-far", str(self._latency_ms)],
+                                                     stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        joint.stdout.readline()
+        sh("echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore")  # each bridge answers only for its own address
+        sh(f"ip link add {site} type bridge && ip addr add {SUBNET}.{number}/32 dev {site}"
+           f" && ip link set {site} address 02:00:00:00:00:{number:02} up"
+           f" && ip link set {site}-near master hub up && ip link set {site}-far master {site} up")
+        joint.stdin.close()
+
+    def add_host(self, site=FIRST_SITE):
+        address, link, (bridge, clients) = host(len(self._hosts)), f"link{len(self._hosts)}", self._bridge_of(site)
         self._hosts.append(address)
         sh(f"ip netns add {address} && ip link add {link} type veth peer name eth0 netns {address}"
-           f" && ip link set {link} master hub up && ip -n {address} addr add {address}/24 dev eth0"
-           f" && ip -n {address} link set eth0 up && ip -n {address} link set lo up")
+           f" && ip link set {link} master {bridge} up && ip -n {address} addr add {address}/24 dev eth0"
+           f" && ip -n {address} link set eth0 up && ip -n {address} link set lo up && ip route add {address} dev {bridge} src {clients}")
         return address
 
     def enter(self, address):

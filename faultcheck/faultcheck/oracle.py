@@ -6,9 +6,10 @@ from math import inf
 
 from .trace import EpochView, Trace, View, last_epoch_of
 
-# `allowed` has one verdict, unless a change of rules may have overtaken an instance with no deadline or of a costly rule, or a local
-# disk was lost and a gap declared. None among them stands for no verdict at all.
+# `allowed` has one verdict, unless a change of rules may have overtaken an instance with no deadline, an operator asked to abandon it,
+# or a local disk was lost and a gap declared. None among them stands for no verdict at all.
 Owed = namedtuple("Owed", "allowed provable_at due_at spared")
+Abandonment = namedtuple("Abandonment", "rule start asked_at")
 WORKERS = 4
 _oracle = None  # for forked workers
 
@@ -19,6 +20,12 @@ def _judge_rule(number):
 
 def version_starts(record):
     return {change["version"]: json.loads(change["reply"])["start"] for change in record.read("changes") if change["status"] == 200}
+
+
+def abandonments(record):
+    """Each change that was made and asked to abandon open instances, once for each rule that it names."""
+    return [Abandonment(rule, json.loads(change["reply"])["start"], change["asked_at"])
+            for change in record.read("changes") if change["status"] == 200 for rule in change.get("abandon", ())]
 
 
 def reigns(record, business):
@@ -44,7 +51,7 @@ class Oracle:
         self._as_due = View(self._trace, {node: [entry["due"] for entry in entries] for node, entries in sent.items()})
         self._by_epoch = EpochView(self._trace)
         self._faults = [(fault, self._lacking(sent, fault)) for fault in record.read("faults")]
-        self.reigns, self._after_losses = reigns(record, business), None
+        self.reigns, self._abandonments, self._after_losses = reigns(record, business), abandonments(record), None
         if gaps := record.read("gaps"):
             batches = dict(batches)
             for gap in (entry["gap"] for entry in gaps):
@@ -75,10 +82,8 @@ class Oracle:
         allowed = (verdict,)
         if end < inf and not rule.has_deadline() and not self._by_epoch.decided_before(end, rule, instance, trigger):
             allowed += ("undecided",)
-        if end < inf and rule.costly:
+        if any(abandoned.rule == rule.name and end <= abandoned.start for abandoned in self._abandonments):
             allowed += ("undecided",)
-        if rule.trigger == "start" and instance.epoch > self._trace.last_epoch:  # every node had closed before its version began
-            allowed += (None,)
         if surviving is not None and instance in surviving:
             allowed += self._after_losses.judge(rule, instance, surviving[instance])[:1]
         elif surviving is not None:

@@ -71,6 +71,15 @@ def order_rules():
     return [*triggered_rules(), *global_rules()]
 
 
+def count_rules():
+    """For `--counts`: many more questions to every node, whose verdicts rest on everybody's silence."""
+    yield Rule("all_shipped_once", orders(0, 50), Count((0, 10), keyed(SHIPPED, "all"), "<=", 1))
+    yield Rule("all_billed_exactly_once", orders(30, 70), Count((-3, 14), keyed(BILLED, "all"), "==", 1))
+    yield Rule("all_stamped_twice", orders(60, 100), Count((2, 25), keyed(STAMPED, "all"), ">=", 2))
+    yield Rule("all_stamped_in_one_place", orders(70, 80), Over("always", (0, 5), Nodes(keyed(STAMPED, "all"), "<=", 1)))
+    yield Rule("all_ordered_before", Atom("billed", "all"), Count((-12, 0), keyed(("order", "code"), "all"), "==", 1))
+
+
 def job_name(number):
     return f"job-{number}"
 
@@ -115,8 +124,8 @@ def changing_rules(nodes, version):
 class OrderWorkload(Workload):
     """Adds orders, jobs and alarms to the payments, and more gaps and restatements."""
 
-    def __init__(self, groups, seed, rate, logins, orders_a_second, bursts, first_epoch):
-        super().__init__(groups, seed, rate, logins, bursts, first_epoch)
+    def __init__(self, groups, seed, rate, logins, orders_a_second, bursts, first_epoch, additions):
+        super().__init__(groups, seed, rate, logins, bursts, first_epoch, additions)
         self._orders, self._nodes = round(orders_a_second * EPOCH_S), list(self._batches)
         self._serials, self._runs_at, self._declared = Counter(), {}, []
 

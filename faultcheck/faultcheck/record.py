@@ -2,6 +2,21 @@
 import json
 import threading
 import time
+from collections import namedtuple
+
+from .trace import Instance
+
+Received = namedtuple("Received", "instance verdict version at process")
+
+
+def received_by(entries):
+    """The verdicts in a subscriber's stream."""
+    for entry in entries:
+        for line in map(json.loads, entry.get("lines", ())):
+            if "verdict" not in line:  # a notice or a refusal, which check_subscriber looks at
+                continue
+            yield Received(Instance(line["rule"], line.get("node"), line["epoch"], line.get("index")), line["verdict"],
+                           line["version"], entry["at"], entry["process"])
 
 
 class Recorder:

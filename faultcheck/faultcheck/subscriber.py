@@ -1,9 +1,13 @@
 """Subscribers: read the verdict log, move from process to process by cursor, and record every line."""
+import copy
 import json
 import random
+import re
+import socket
 import subprocess
 import threading
 import time
+from contextlib import suppress
 from math import inf
 from urllib.parse import urlencode
 
@@ -11,16 +15,17 @@ from .web import FAILURES, bearer, connect
 
 
 class Subscriber(threading.Thread):
-    """Leaves a process after `stay_s`, or when it fails or is silent. With `stall_s`, it first stops reading for that long.
+    """Leaves a process after `stay_s`, or when it fails or is silent for `silence_s`. With `stall_s`, it first stops reading for that long.
 
     One that is `partial` does not read to the end, and so is not owed every verdict.
     """
 
-    def __init__(self, name, deployment, recorder, seed, stay_s=inf, stall_s=0, query=None, partial=False):
+    def __init__(self, name, deployment, recorder, seed, stay_s=inf, stall_s=0, query=None, partial=False, silence_s=1.5):
         super().__init__(daemon=True)
         self._stream, self._deployment, self._recorder = f"subscriber-{name}", deployment, recorder
         self._random, self._stay_s, self._stall_s, self._query = random.Random(f"{seed}{name}"), stay_s, stall_s, query or {}
-        self._cursor, self._stopping = None, threading.Event()
+        self._cursor, self._stopping, self._silence_s = None, threading.Event(), silence_s
+        self._socket = None
         recorder.write(self._stream, query=self._query, partial=partial)
 
     def run(self):
@@ -30,6 +35,16 @@ class Subscriber(threading.Thread):
 
     def stop(self):
         self._stopping.set()
+        if self._socket:
+            with suppress(OSError):  # it has just been closed
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)  # below TLS, which another thread is reading
+
+    def successor(self):
+        """Another like this one, which has stopped, that goes on from its cursor."""
+        successor = copy.copy(self)
+        threading.Thread.__init__(successor, daemon=True)
+        successor._stopping = threading.Event()
+        return successor
 
     def read_to_end(self, process, patience_s):
         """One read that ends cleanly must have given all that was left."""
@@ -39,9 +54,10 @@ class Subscriber(threading.Thread):
 
     def _read(self, process, follow):
         query = {**self._query, **({"after": self._cursor} if self._cursor else {}), **({"follow": "true"} if follow else {})}
-        connection = connect(self._deployment, process, 1.5 if follow else 20)
+        connection = connect(self._deployment, process, self._silence_s if follow else 20)
         try:
             connection.request("GET", f"/v1/verdicts?{urlencode(query)}", headers=bearer(self._deployment.tokens["reader"]))
+            self._socket = connection.sock if follow else None
             response = connection.getresponse()
             self._recorder.write(self._stream, process=process, request=query, status=response.status,
                                  reply="" if response.status == 200 else response.read().decode())
@@ -69,7 +85,7 @@ class Subscriber(threading.Thread):
                 if leaving:  # so that cursors from the middle of a burst are used too
                     lines = lines[:self._random.randint(1, len(lines))]
                 self._recorder.write(self._stream, process=process, lines=lines)
-                self._cursor = json.loads(lines[-1])["cursor"]
+                self._cursor = next((line["cursor"] for line in map(json.loads, reversed(lines)) if "cursor" in line), self._cursor)
                 if leaving:
                     break
         return False
@@ -92,3 +108,10 @@ class CommandSubscriber(Subscriber):
     def stop(self):
         super().stop()
         self._command.kill()
+
+    def source_host(self):
+        """The far end of the connection that has brought the command the most packets."""
+        lines = subprocess.check_output(["ss", "-tnpiHO"], text=True).splitlines()
+        counts = [(int(count[1]), line.split()[4]) for line in lines
+                  if f"pid={self._command.pid}," in line and (count := re.search(r"segs_in:(\d+)", line))]
+        return re.search(r"\d+(\.\d+){3}", max(counts)[1])[0] if counts else None

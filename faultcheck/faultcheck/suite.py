@@ -1,4 +1,6 @@
 """Every attack and every scenario of faults, several at a time, each under a load that suits it."""
+import os
+import queue
 import subprocess
 import sys
 import tempfile
@@ -36,25 +38,76 @@ FAULTS = {  # the longest first
     "quick": "--nodes 5 --bursts 8000 --change-rules",
 }
 
+LIGHT = "--nodes 5 --rate 300 --orders 300 --counts"
+ROUTERS = "--rendezvous ALWAYS --router-threads"
+RANDOM = "--random-rules 600 --nodes 5 --rate 40 --lean --calm 7"
+ACCOUNTS = "--accounts 200 --nodes 5 --rate 200 --lean"
+RESTORED = "--nodes 5 --rate 400 --logins 300"
+# The requests and faults that have shown a bug which the runs above missed.
+REGRESSIONS = {
+    "log-outage": "--scenario log-outage --accounts 1000 --logins 2000 --nodes 6 --rate 200 --lean --rendezvous ALWAYS",
+    "return": "--scenario return --nodes 5 --rate 400",
+    "restore-partition": f"--scenario restore-partition {RESTORED}",
+    "busy-restart": f"--scenario busy-restart {ACCOUNTS} --visits 6000 --rendezvous ALWAYS --tuning checkpoint_epochs=1000",
+    "far-sites": f"--scenario calm {ACCOUNTS} --nodes 6 --sites 2 --latency 25 --out-of-phase --rendezvous ALWAYS --seconds 90",
+    "change-after-burst": "--scenario change-after-burst",
+    "restore-log": f"--scenario restore-log {RESTORED} --tuning checkpoint_epochs=40",
+    "restore-log-rules": f"--scenario restore-log-rules {RESTORED} --tuning checkpoint_epochs=6000",
+    "restore-log-closed": f"--scenario restore-log-closed {RESTORED} --tuning checkpoint_epochs=6000",
+    "cut-source": "--scenario cut-source --nodes 5 --rate 300 --seconds 45",
+}
+# The same faults under other tunings and other rules, with many verdicts that rest on every node's silence.
+TUNINGS = {
+    "storm-routers": f"--scenario storm {LIGHT} {ROUTERS} 2 --change-rules --seconds 150",
+    "storm-halts": f"--scenario storm {LIGHT} {ROUTERS} 3 --lean --halts --sites 2 --nodes 6 --seconds 150",
+    "jabs-routers": f"--scenario jabs {LIGHT} {ROUTERS} 2 --lean --seconds 180",
+    "jabs-far-sites": f"--scenario jabs {ACCOUNTS} {ROUTERS} 2 --nodes 6 --sites 2 --latency 15 --out-of-phase --halts --seconds 150",
+    "partition-routers": f"--scenario partition {LIGHT} {ROUTERS} 2 --lean --calm 7",
+    "crash-routers": f"--scenario crash {LIGHT} {ROUTERS} 3 --change-rules --retention 100 --client",
+    "amend-rivals": f"--scenario amend {LIGHT} --rivals --sites 2 --nodes 6",
+    "pause-counts": f"--scenario pause {LIGHT} --change-rules",
+    "jabs-random": f"--scenario jabs {RANDOM} {ROUTERS} 2 --halts --seconds 150 --tuning lag_epochs=4 --tuning checkpoint_epochs=20"
+                   " --tuning subformulas=ALWAYS",
+    "lulls-random": f"--scenario lulls {RANDOM} {ROUTERS} 3 --seconds 150 --tuning history_events=50 --tuning fingerprint_bits=6",
+    "storm-random": f"--scenario storm {RANDOM} --halts --seconds 150",
+    "links": f"--scenario links {LIGHT} --lean",
+    "loss-gap-counts": f"--scenario loss-gap {LIGHT} --change-rules",
+    "closing-counts": f"--scenario closing {LIGHT} --change-rules",
+    "loss-random": f"--scenario loss {RANDOM} --retention 100",
+}
+SUITES = {"faults": {scenario: f"--scenario {scenario} {load}" for scenario, load in FAULTS.items()},
+          "hostile": {attack: f"--scenario {attack}" for attack in ATTACKS}, "regressions": REGRESSIONS, "tunings": TUNINGS}
+SUITES["suite"] = {name: options for runs in SUITES.values() for name, options in runs.items()}
+
+
+def shares_of_cores(jobs):
+    """Lateness fails a run, so no run may take another's cores. With more jobs than cores, they must share."""
+    cores, shares = sorted(os.sched_getaffinity(0)), queue.SimpleQueue()
+    for job in range(jobs):
+        shares.put(",".join(map(str, cores[job * len(cores) // jobs:(job + 1) * len(cores) // jobs] or cores)))
+    return shares
+
 
 def run_suite(options):
     folder = options.folder or Path(tempfile.mkdtemp(prefix="faultcheck-"))
     folder.mkdir(parents=True, exist_ok=True)
-    runs = {**(FAULTS if options.scenario == "suite" else {}), **dict.fromkeys(ATTACKS, "")}
-    runs = {scenario: runs[scenario] for scenario in options.only or runs}
+    runs, free_cores = {name: SUITES[options.scenario][name] for name in options.only or SUITES[options.scenario]}, shares_of_cores(options.jobs)
 
-    def run(scenario):
-        began, output = time.monotonic(), folder / f"{scenario}.txt"
+    def run(name):
+        began, output, cores = time.monotonic(), folder / f"{name}.txt", free_cores.get()
+        # Runs of other tunings have a seed each, so that they draw other rules and victims.
+        seed = options.seed + (list(TUNINGS).index(name) if name in TUNINGS else 0)
         with open(output, "w") as file:
-            held = not subprocess.run([sys.executable, sys.argv[0], "--scenario", scenario, *runs[scenario].split(), "--seed", str(options.seed),
-                                       "--crowded", "--obligo", options.obligo, "--folder", folder / scenario],
+            held = not subprocess.run(["taskset", "-c", cores, sys.executable, sys.argv[0], *runs[name].split(), "--seed", str(seed),
+                                       "--crowded", "--obligo", options.obligo, "--folder", folder / name],
                                       stdout=file, stderr=file).returncode
+        free_cores.put(cores)
         broken = [line for line in output.read_text().splitlines() if line.startswith(("VIOLATED", "Traceback"))]
-        print(f"{scenario}: {'held' if held else 'FAILED'} in {time.monotonic() - began:.0f} s", *broken, sep="\n    ", flush=True)
+        print(f"{name}: {'held' if held else 'FAILED'} in {time.monotonic() - began:.0f} s", *broken, sep="\n    ", flush=True)
         return held
 
     print(f"seed {options.seed}; the records are in {folder}", flush=True)
     with ThreadPoolExecutor(options.jobs) as pool:
-        failed = [scenario for scenario, held in zip(runs, pool.map(run, runs)) if not held]
+        failed = [name for name, held in zip(runs, pool.map(run, runs)) if not held]
     print(f"FAILED: {' '.join(failed)}" if failed else "every promise held in every scenario")
     return not failed

@@ -1,4 +1,5 @@
 """The batches that ledgers sent, indexed for evaluation."""
+from bisect import bisect_right
 from collections import defaultdict, namedtuple
 from math import inf as NEVER
 
@@ -8,6 +9,12 @@ Instance = namedtuple("Instance", "rule node epoch index")
 
 def last_epoch_of(batch):
     return batch.get("through", batch["epoch"])
+
+
+def latest(epochs, t):
+    """The last of these sorted epochs that is not after t."""
+    count = bisect_right(epochs, t)
+    return epochs[count - 1] if count else -NEVER
 
 
 def position_after(batch):
@@ -23,11 +30,14 @@ class Trace:
         self.seals = {node: {} for node in batches}  # epoch -> the number of the batch that sealed it
         self.ends = defaultdict(list)  # epoch -> each (node, number of the batch) that ended it
         self.restated = {node: set() for node in batches}
-        self._events, self._keyed, self._states = defaultdict(list), {}, {}
+        self._events, self._keyed, self._by_epoch = defaultdict(list), {}, {}
         for node, sent in batches.items():
             for number, batch in enumerate(sent):
                 self._add(node, number, batch)
         self.last_epoch = max((last_epoch_of(sent[-1]) for sent in batches.values() if sent), default=first_epoch)
+        self._gaps = {node: [epoch for epoch in range(first_epoch, max(seals, default=first_epoch)) if epoch not in seals]
+                      for node, seals in self.seals.items()}
+        self._restatements = {node: sorted(self.restated[node] & seals.keys()) for node, seals in self.seals.items()}
 
     def _add(self, node, number, batch):
         for index, fields in enumerate(batch["events"], batch["offset"]):
@@ -53,21 +63,28 @@ class Trace:
                 index[event.fields[field]].append(event)
         return self._keyed[node, kind, field].get(value, ())
 
+    def events_by_epoch(self, node, kind):
+        if (node, kind) not in self._by_epoch:
+            index = self._by_epoch[node, kind] = defaultdict(list)
+            for event in self._events[node, kind]:
+                index[event.epoch].append(event)
+        return self._by_epoch[node, kind]
+
     def state(self, node, on, off, key):
-        """Whether the state is on, for each epoch in which that is known."""
-        if (node, on, key) not in self._states:
-            switches = sorted([*self.events(node, on, key), *self.events(node, off, key)], key=lambda e: (e.epoch, e.index))
-            last_switch = {event.epoch: event.fields["type"] == on for event in switches}
-            history, now = {}, False
-            for epoch in range(self.first_epoch, self.last_epoch + 1):
-                if epoch not in self.seals[node]:
-                    now = None
-                    continue
-                now = last_switch.get(epoch, False if epoch in self.restated[node] else now)
-                if now is not None:
-                    history[epoch] = now
-            self._states[node, on, key] = history
-        return self._states[node, on, key]
+        """A function from an epoch to whether the state is on at its end, or to None if that is not known."""
+        seals, gaps, restatements = self.seals[node], self._gaps[node], self._restatements[node]
+        switches = sorted([*self.events(node, on, key), *self.events(node, off, key)], key=lambda e: (e.epoch, e.index))
+        last_switch = {event.epoch: event.fields["type"] == on for event in switches if event.epoch in seals}
+        switch_epochs = list(last_switch)
+
+        def is_on(t):
+            if t not in seals:
+                return None
+            switched, restated = latest(switch_epochs, t), latest(restatements, t)
+            if latest(gaps, t) > max(switched, restated):
+                return None
+            return switched >= restated and last_switch.get(switched, False)
+        return is_on
 
     def instances(self, rule, start):
         """Each instance of a rule whose first epoch is `start`, with the event that triggered it, if any."""

@@ -20,7 +20,9 @@ def topology(nodes):
 
 
 class Workload:
-    def __init__(self, groups, seed, rate, logins=0, bursts=0, first_epoch=0):
+    def __init__(self, groups, seed, rate, logins=0, bursts=0, first_epoch=0, additions=()):
+        """Each of the `additions` plans more events in every epoch, and draws them by itself."""
+        self._additions = additions
         self._random, self._logins, self._bursts = random.Random(seed), round(logins * EPOCH_S), bursts
         self._regions, self._settlement = groups["regions"], groups["settlement"]
         self._payments = max(1, round(rate * EPOCH_S / EVENTS_PER_PAYMENT))
@@ -44,7 +46,7 @@ class Workload:
     def _chance(self, p):
         return self._random.random() < p
 
-    def _plan(self, node, delay, kind, **fields):
+    def _plan(self, node, delay, kind, /, **fields):
         self._planned[node, self._epoch + delay].append({"type": kind, **fields})
 
     def _next_epoch(self):
@@ -54,6 +56,8 @@ class Workload:
             self._plan_burst()
         if self._logins:
             self._plan_logins()
+        for addition in self._additions:
+            addition.plan_epoch(self._plan)
         for shard in range(SHARDS):
             if shard not in self._primary or self._chance(0.03):
                 self._plan_handover(shard)
