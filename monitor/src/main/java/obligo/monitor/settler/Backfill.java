@@ -1,13 +1,15 @@
 package obligo.monitor.settler;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.plan.Digests;
@@ -76,26 +78,34 @@ final class Backfill {
   private final int mostKeptEntries;
   private final long mostBytes;
   private final long mostMatchBytes;
+  private final ToLongFunction<Watch> resume;
   private final IntArrayList found = new IntArrayList();
 
   /** The one that was used last comes last. While some watches are served, that is theirs. */
   private final List<Chunk> chunks = new ArrayList<>();
 
-  private final List<Watch> served = new ArrayList<>();
-  private long sweptTo;
+  private final SweepOrder waiting = new SweepOrder();
+  private final Queue<Watch> served = new ArrayDeque<>();
 
   /** How many indexes a chunk may have. It falls when one epoch proves too large for them. */
   private int mostIndexes = Integer.MAX_VALUE;
 
   private long last = -1;
 
-  /** {@code mostBytes} bounds the chunks, and {@code mostMatchBytes} one obligation's matches. */
+  /**
+   * {@code mostBytes} bounds the chunks, and {@code mostMatchBytes} one obligation's matches.
+   *
+   * @param resume takes each watch whose cursor has moved, and returns its work. It adds the watch
+   *     again if that needs more
+   */
   Backfill(
       SavedEpochs journal,
       Digests digests,
       int mostKeptEntries,
       long mostBytes,
-      long mostMatchBytes) {
+      long mostMatchBytes,
+      ToLongFunction<Watch> resume) {
+    this.resume = resume;
     this.mostMatchBytes = mostMatchBytes;
     this.mostBytes = mostBytes;
     this.journal = journal;
@@ -103,56 +113,74 @@ final class Backfill {
     this.mostKeptEntries = mostKeptEntries;
   }
 
-  boolean isReading() {
+  void add(Watch watch) {
+    waiting.add(watch);
+  }
+
+  /** Reads and searches some of the epochs up to {@code limit}. Returns its work, or 0. */
+  long read(long budget, long limit) {
+    long work = 0;
+    while (work < budget && (isReading() || !waiting.isEmpty())) {
+      if (!isReading()) {
+        work += begin(limit);
+      } else {
+        work +=
+            isWhole(chunks.getLast()) ? serveOne(chunks.getLast()) : readEpoch(chunks.getLast());
+      }
+    }
+    return work;
+  }
+
+  private boolean isReading() {
     return !served.isEmpty();
   }
 
-  /**
-   * Chooses the next chunk for some of these watches, which need the epochs up to {@code limit}.
-   */
-  void begin(List<Watch> waiting, long limit) {
-    waiting.sort(Comparator.comparingLong(watch -> watch.cursor));
-    long position = waiting.getLast().cursor >= sweptTo ? sweptTo : 0;
+  /** Chooses the next chunk, and the watches that it will serve. Returns its work. */
+  private long begin(long limit) {
+    Watch first = waiting.takeFirst();
+    if (first.asked.isOver()) {
+      return 1;
+    }
     Set<Index> indexes = new LinkedHashSet<>();
-    for (Watch watch : waiting) {
-      if (watch.cursor >= position
-          && (served.isEmpty()
-              || (watch.cursor <= last + BRIDGED_EPOCHS && hasRoomFor(watch, indexes)))) {
-        last =
-            Math.max(served.isEmpty() ? watch.cursor : last, Math.min(limit, watch.asked.last()));
+    List<Watch> passedOver = new ArrayList<>();
+    last = first.cursor;
+    for (Watch watch = first; watch != null; watch = waiting.takeUpTo(last + BRIDGED_EPOCHS)) {
+      if (served.isEmpty() || (!watch.asked.isOver() && hasRoomFor(watch, indexes))) {
+        last = Math.max(last, Math.min(limit, watch.asked.last()));
         served.add(watch);
         addIndexes(watch, indexes);
+      } else if (!watch.asked.isOver()) {
+        passedOver.add(watch);
       }
     }
-    chunks.add(takeChunk(served.getFirst().cursor, indexes));
+    passedOver.forEach(waiting::add);
+    chunks.add(takeChunk(first.cursor, indexes));
     chunks.getLast().usedAt = limit;
+    return 1L + (served.size() + passedOver.size()) / 8;
   }
 
-  /** Reads on in the chunk, and searches it once it is whole. Returns its work. */
-  long read(long budget) {
-    Chunk chunk = chunks.getLast();
-    long work = 1;
-    // If the journal has dropped these epochs meanwhile, the settler will say so as a gap.
-    while (chunk.next >= journal.first() && chunk.next <= last && !chunk.isFull()) {
-      if (work > budget) {
-        return work;
-      }
-      Batch epoch = journal.read(chunk.next);
-      var events = new EventsByType(epoch, digests);
-      work += 1 + epoch.events().size();
-      if (chunk.bytesFor(events) > mostBytes && narrow(chunk)) {
-        return work;
-      }
+  /** If the journal has dropped its epochs meanwhile, the settler will say so as a gap. */
+  private boolean isWhole(Chunk chunk) {
+    return chunk.next < journal.first() || chunk.next > last || chunk.isFull();
+  }
+
+  private long readEpoch(Chunk chunk) {
+    Batch epoch = journal.read(chunk.next);
+    var events = new EventsByType(epoch, digests);
+    if (chunk.bytesFor(events) <= mostBytes || !narrow(chunk)) {
       chunk.append(events);
     }
-    for (Watch watch : served) {
-      work += watch.cursor < chunk.next ? search(chunk, watch) : 0;
-    }
-    served.clear();
-    sweptTo = chunk.next;
-    while (chunks.size() > MOST_CHUNKS
-        || chunks.stream().mapToLong(Chunk::bytes).sum() > mostBytes
-        || chunks.stream().mapToLong(each -> each.entries).sum() > mostKeptEntries) {
+    return 1L + epoch.events().size();
+  }
+
+  private long serveOne(Chunk chunk) {
+    Watch watch = served.remove();
+    long work = watch.cursor < chunk.next ? search(chunk, watch) : 0;
+    work += resume.applyAsLong(watch);
+    while (served.isEmpty()
+        && (chunks.size() > MOST_CHUNKS
+            || chunks.stream().mapToLong(Chunk::bytes).sum() > mostBytes
+            || chunks.stream().mapToLong(each -> each.entries).sum() > mostKeptEntries)) {
       chunks.removeFirst();
     }
     return work;
@@ -169,12 +197,13 @@ final class Backfill {
   /** Gives up a chunk, so that the next has fewer indexes. False if it cannot have fewer. */
   private boolean narrow(Chunk chunk) {
     Set<Index> needed = new LinkedHashSet<>();
-    addIndexes(served.getFirst(), needed);
+    addIndexes(served.element(), needed);
     if (chunk.histories.size() <= needed.size()) {
       return false;
     }
     mostIndexes = chunk.histories.size() / 2;
     chunks.clear();
+    served.forEach(waiting::add);
     served.clear();
     return true;
   }

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Fetch;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class EventFeed implements Feed {
   private final Terms terms;
   private final Supplier<History> histories;
-  private final LongSupplier settlersNext;
+  private final Predicate<History> isLoading;
 
   /** The entries that have been fed, after the first {@link #forgotten}. */
   private final IntArrayList fed = new IntArrayList();
@@ -31,10 +31,10 @@ final class EventFeed implements Feed {
   /** The first epoch of its last message. The router may still fetch from those. */
   private long lastFrom;
 
-  EventFeed(Terms terms, LongFunction<History> historyFrom, LongSupplier settlersNext) {
+  EventFeed(Terms terms, LongFunction<History> historyFrom, Predicate<History> isLoading) {
     this.terms = terms;
     this.histories = () -> historyFrom.apply(next);
-    this.settlersNext = settlersNext;
+    this.isLoading = isLoading;
     this.next = terms.from();
     lastFrom = next;
   }
@@ -50,7 +50,8 @@ final class EventFeed implements Feed {
 
   @Override
   public boolean isReady() {
-    return histories.get().next() == settlersNext.getAsLong();
+    History history = histories.get();
+    return history.first() <= next || !isLoading.test(history);
   }
 
   @Override

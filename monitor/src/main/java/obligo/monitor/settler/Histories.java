@@ -4,9 +4,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
@@ -30,6 +31,7 @@ final class Histories {
   private final Retention retention;
   private final int mostEntries;
   private final Budget heap;
+  private final HistoryLoader loader;
   private final List<History> active = new ArrayList<>();
   private @Nullable History[] byIndex = new History[0];
 
@@ -37,14 +39,21 @@ final class Histories {
    * Makes none yet.
    *
    * @param mostEntries for each index; what does not fit is read from the journal when asked for
+   * @param resume takes each watch that it has {@linkplain #hold held}
    */
   Histories(
-      SavedEpochs journal, Digests digests, Retention retention, int mostEntries, Budget heap) {
+      SavedEpochs journal,
+      Digests digests,
+      Retention retention,
+      int mostEntries,
+      Budget heap,
+      Consumer<Watch> resume) {
     this.heap = heap;
     this.journal = journal;
     this.digests = digests;
     this.retention = retention;
     this.mostEntries = mostEntries;
+    loader = new HistoryLoader(journal, digests, mostEntries, resume);
   }
 
   List<History> active() {
@@ -68,7 +77,10 @@ final class Histories {
           Math.max(
               readFrom - retention.usualEpochs(),
               Math.min(from, readFrom - Retention.USUAL_LAG_EPOCHS));
-      history = new History(index, digests, Math.min(next, Math.max(first, journal.first())));
+      history = new History(index, digests, next);
+      if (Math.max(first, journal.first()) < next) {
+        loader.begin(history, Math.max(first, journal.first()));
+      }
       byIndex[index.id()] = history;
       active.add(history);
     }
@@ -88,33 +100,19 @@ final class Histories {
     return read;
   }
 
-  /** Reads some epochs into the histories that are behind {@code next}. Returns its work, or 0. */
-  long load(long next, long budget) {
-    long work = 0;
-    while (work < budget) {
-      long epoch = next;
-      for (History each : active) {
-        if (each.next() < Math.min(next, journal.first())) {
-          each.skipTo(Math.min(next, journal.first()));
-        }
-        // The one that is nearest to being of use goes first.
-        epoch = each.next() < next && (epoch == next || each.next() > epoch) ? each.next() : epoch;
-      }
-      if (epoch == next) {
-        break;
-      }
-      var events = new EventsByType(journal.read(epoch), digests);
-      work += 1 + events.batch().events().size();
-      for (History each : active) {
-        if (each.next() == epoch) {
-          long bytesBefore = each.bytes();
-          each.append(events);
-          each.forgetBefore(each.firstWithin(mostEntries));
-          makeRoomIfGrown(each, bytesBefore);
-        }
-      }
-    }
-    return work;
+  /** Whether its first epoch may yet become an earlier one. */
+  boolean isLoading(History history) {
+    return loader.isLoading(history);
+  }
+
+  /** Holds a watch for as long as this history is loading, which it must be. */
+  void hold(Watch watch, History history) {
+    loader.hold(watch, history);
+  }
+
+  /** Reads some of the past of new histories. Returns its work, or 0. */
+  long load(long budget) {
+    return loader.read(budget, this::makeRoomIfGrown);
   }
 
   /**
@@ -130,7 +128,7 @@ final class Histories {
   private void makeRoom() {
     long excess = bytes() - heap.bytesFor(HeapShare.HISTORIES);
     while (excess > 0) {
-      History largest = Collections.max(active, Comparator.comparingLong(History::bytes));
+      History largest = all().max(Comparator.comparingLong(History::bytes)).orElseThrow();
       long before = largest.bytes();
       largest.halve();
       excess = largest.bytes() < before ? excess - (before - largest.bytes()) : 0;
@@ -139,7 +137,11 @@ final class Histories {
   }
 
   private long bytes() {
-    return active.stream().mapToLong(History::bytes).sum();
+    return all().mapToLong(History::bytes).sum();
+  }
+
+  private Stream<History> all() {
+    return Stream.concat(active.stream(), loader.pasts());
   }
 
   /**
@@ -164,7 +166,7 @@ final class Histories {
     makeRoom(); // Another monitor may have come to this process.
   }
 
-  private static boolean isIdle(History history, long next) {
-    return history.wantedThrough < next - IDLE_EPOCHS;
+  private boolean isIdle(History history, long next) {
+    return history.wantedThrough < next - IDLE_EPOCHS && !isLoading(history);
   }
 }

@@ -101,6 +101,16 @@ final class History {
     next = epoch.batch().through() + 1;
   }
 
+  /** Takes the epochs just before its first. Its own entries keep their numbers. */
+  void prepend(History past) {
+    moveTo(Math.max(buckets.length, HashCommon.nextPowerOfTwo(size() + past.size())));
+    for (int entry = past.end; entry != past.oldest; ) {
+      System.arraycopy(past.words, past.at(--entry), words, at(--oldest), stride);
+    }
+    first = Math.min(first, past.first);
+    linkAll();
+  }
+
   /** Goes on from a later epoch, since the journal no longer has the next. */
   void skipTo(long epoch) {
     forgetBefore(epoch);
@@ -219,14 +229,24 @@ final class History {
   }
 
   private void resize(int capacity) {
+    moveTo(capacity);
+    linkAll();
+  }
+
+  private void moveTo(int capacity) {
     long[] old = words;
     int oldMask = buckets.length - 1;
     words = new long[Math.multiplyExact(capacity, stride)];
     buckets = new int[capacity];
     bucketBits = Integer.numberOfTrailingZeros(capacity);
-    Arrays.fill(buckets, oldest - 1);
     for (int entry = oldest; entry != end; entry++) {
       System.arraycopy(old, (entry & oldMask) * stride, words, at(entry), stride);
+    }
+  }
+
+  private void linkAll() {
+    Arrays.fill(buckets, oldest - 1);
+    for (int entry = oldest; entry != end; entry++) {
       link(entry);
     }
   }

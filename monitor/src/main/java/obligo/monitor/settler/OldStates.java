@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.obligation.IncomingObligation;
@@ -50,6 +52,8 @@ final class OldStates {
   private record Replay(Snapshot position, List<Watch> watches, long first, long last) {}
 
   private final SavedEpochs journal;
+  private final Consumer<Watch> resume;
+  private final Waiters waiting = new Waiters();
   private @Nullable Snapshot snapshot;
   private @Nullable Replay replay;
   private long lowWatermark;
@@ -60,7 +64,9 @@ final class OldStates {
   private long checkpointsTaken;
   private long takenNeedsFrom;
 
-  OldStates(SavedEpochs journal) {
+  /** {@code resume} takes each watch that it has {@linkplain #hold held}. */
+  OldStates(SavedEpochs journal, Consumer<Watch> resume) {
+    this.resume = resume;
     this.journal = journal;
   }
 
@@ -116,8 +122,16 @@ final class OldStates {
     return snapshot == null ? 0 : snapshot.states.gaps().firstReadable();
   }
 
-  /** Whether a watch must wait for a replay. */
-  boolean isAwaitedBy(Watch watch, States present) {
+  /** Holds a watch until its states have been replayed. False if it needs no replay. */
+  boolean hold(Watch watch, States present) {
+    boolean mustWait = isAwaitedBy(watch, present);
+    if (mustWait) {
+      waiting.add(watch);
+    }
+    return mustWait;
+  }
+
+  private boolean isAwaitedBy(Watch watch, States present) {
     IncomingObligation asked = watch.asked;
     for (int slot = 0; snapshot != null && slot < asked.template().selectors(); slot++) {
       Selector selector = asked.template().selector(slot);
@@ -131,30 +145,34 @@ final class OldStates {
   }
 
   /**
-   * Replays some of the journal for the watches that wait for it, or else moves the snapshot on.
+   * Moves the snapshot on, and then replays some of the journal for the watches that wait for it.
+   * In that order neither holds the other up, since a replay would have to read the same epochs.
    * Returns its work, or 0.
    *
    * @param next the epoch after the last one that the present states have taken
    */
-  long read(List<Watch> deferred, States present, long next, long budget) {
-    if (snapshot != null && replay == null) {
-      replay = begin(snapshot, deferred, present);
-    }
+  long read(States present, long next, long budget) {
     long work = 0;
+    while (work < budget
+        && replay == null
+        && snapshot != null
+        && snapshot.next <= Math.min(lowWatermark, present.firstHeld())) {
+      work += snapshot.follow(journal, lowWatermark);
+    }
+    if (work < budget && replay == null && !waiting.isEmpty()) {
+      replay = begin(waiting.takeAll(), present);
+      work++;
+    }
     if (replay instanceof Replay(Snapshot position, List<Watch> watches, long first, long last)) {
       while (work < budget && position.next <= Math.min(last, next - 1)) {
         work += position.follow(journal, first);
       }
       if (position.next > Math.min(last, next - 1)) {
         watches.forEach(each -> each.setReplayed(position.states, Math.min(position.next, next)));
+        watches.forEach(resume);
         replay = null;
         work += watches.size();
       }
-    }
-    while (work < budget
-        && snapshot != null
-        && snapshot.next <= Math.min(lowWatermark, present.firstHeld())) {
-      work += snapshot.follow(journal, lowWatermark);
     }
     return work;
   }
@@ -164,12 +182,17 @@ final class OldStates {
     return snapshot == null ? FOREVER : snapshot.next;
   }
 
-  private @Nullable Replay begin(Snapshot from, List<Watch> deferred, States present) {
-    List<Watch> watches =
-        deferred.stream()
-            .filter(each -> !each.asked.isOver() && isAwaitedBy(each, present))
-            .toList();
-    if (watches.isEmpty()) {
+  private @Nullable Replay begin(List<Watch> held, States present) {
+    List<Watch> watches = new ArrayList<>();
+    for (Watch each : held) {
+      if (!each.asked.isOver() && isAwaitedBy(each, present)) {
+        watches.add(each);
+      } else {
+        resume.accept(each);
+      }
+    }
+    Snapshot from = snapshot;
+    if (from == null || watches.isEmpty()) {
       return null;
     }
     Int2ObjectMap<LongSet> byLength = new Int2ObjectArrayMap<>();

@@ -4,10 +4,11 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 public final class Settler implements ObligationHandler {
   private static final long LEAST_BACKFILL_BYTES = 1 << 20;
 
+  /** How many old events it may read for each new one that it takes. */
+  private static final int PAST_FOR_PRESENT = 2;
+
   private final int node;
   private final SavedEpochs journal;
   private final Consumer<IncomingObligation> subformulas;
@@ -53,7 +57,10 @@ public final class Settler implements ObligationHandler {
   private final OldStates oldStates;
   private final WatchTable watches = new WatchTable();
   private final UpcomingWindows upcoming = new UpcomingWindows();
-  private final List<Watch> deferred = new ArrayList<>();
+
+  /** Deferred watches that have had what they waited for. */
+  private final Queue<Watch> resumable = new ArrayDeque<>();
+
   private final Set<EventFeed> eventFeeds = new LinkedHashSet<>();
   private final Set<StateFeed> stateFeeds = new LinkedHashSet<>();
   private final IntArrayList found = new IntArrayList();
@@ -69,6 +76,9 @@ public final class Settler implements ObligationHandler {
   private boolean closed;
   private long work;
   private long matches;
+
+  /** The work of the epochs that it has taken since it last read the past. */
+  private long taken;
 
   /**
    * Starts before the first epoch.
@@ -86,15 +96,18 @@ public final class Settler implements ObligationHandler {
     this.journal = journal;
     this.subformulas = subformulas;
     retention = new Retention(tuning);
-    histories = new Histories(journal, plans.digests(), retention, tuning.historyEvents(), budget);
+    histories =
+        new Histories(
+            journal, plans.digests(), retention, tuning.historyEvents(), budget, resumable::add);
     backfill =
         new Backfill(
             journal,
             plans.digests(),
             tuning.historyEvents() / 4,
             Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.BACKFILL)),
-            Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.PAST_MATCHES)));
-    oldStates = new OldStates(journal);
+            Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.PAST_MATCHES)),
+            this::resume);
+    oldStates = new OldStates(journal, resumable::add);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
   }
@@ -145,17 +158,16 @@ public final class Settler implements ObligationHandler {
   /** Takes the next epoch of the journal, which the caller has read. */
   public void take(Batch epoch) {
     work += 1 + epoch.events().size();
+    taken += 1 + epoch.events().size();
     var events = new EventsByType(epoch, states.digests());
     Gaps before = states.gaps();
     announce(states.apply(events), epoch.epoch(), before);
     for (History history : histories.active()) {
-      if (history.next() == next) {
-        int firstNew = history.end();
-        long bytesBefore = history.bytes();
-        history.append(events);
-        matches += history.watchedThrough < epoch.epoch() ? 0 : watches.offer(history, firstNew);
-        histories.makeRoomIfGrown(history, bytesBefore);
-      }
+      int firstNew = history.end();
+      long bytesBefore = history.bytes();
+      history.append(events);
+      matches += history.watchedThrough < epoch.epoch() ? 0 : watches.offer(history, firstNew);
+      histories.makeRoomIfGrown(history, bytesBefore);
     }
     next = epoch.through() + 1;
     ended = epoch.end() == Batch.End.MORE ? ended : epoch.through();
@@ -196,31 +208,32 @@ public final class Settler implements ObligationHandler {
     } else if (!asked.isOver() && asked.template().selectors() > 0) {
       retention.asked(asked);
       var watch = new Watch(asked, node);
-      if (readiness(watch) == Readiness.READY) {
-        activate(watch);
-      } else {
+      if (holdForThePast(watch)) {
         watch.held = new Matches(asked.template());
         asked.setStatus(Status.DEFERRED);
-        deferred.add(watch);
+      } else {
+        activate(watch);
       }
     }
   }
 
-  /** Reads some of the past that deferred obligations and new feeds wait for. False if none do. */
+  /**
+   * Reads some of the past that deferred obligations and new feeds wait for. False if none do.
+   *
+   * <p>Each kind of reading has a share of its own, so none starves another. A search that must
+   * reach the present gets there only if it outruns it, so the shares grow with what was taken.
+   */
   public boolean readPast(long budget) {
-    long half = Math.ceilDiv(budget, 2);
-    long done = histories.load(next, half);
-    done += oldStates.read(deferred, states, next, half);
-    if (!backfill.isReading() && !deferred.isEmpty()) {
-      done += deferred.size() / 8;
-      List<Watch> needJournal = resumeDeferred();
-      if (!needJournal.isEmpty()) {
-        backfill.begin(needJournal, next - 1);
-      }
+    long share = Math.ceilDiv(budget, 2) + PAST_FOR_PRESENT * taken;
+    taken = 0;
+    long done = histories.load(share) + oldStates.read(states, next, share);
+    long resumed = 0;
+    while (resumed < share && !resumable.isEmpty()) {
+      resumed += resume(resumable.remove());
     }
-    done += backfill.isReading() ? backfill.read(half) : 0;
-    work += done;
-    return done > 0 || !deferred.isEmpty();
+    done += backfill.read(share, next - 1);
+    work += done + resumed / 8;
+    return done + resumed > 0;
   }
 
   @Override
@@ -242,7 +255,8 @@ public final class Settler implements ObligationHandler {
   public Feed open(Feed.Terms terms) {
     Index index = terms.index();
     if (!index.ofState()) {
-      var feed = new EventFeed(terms, from -> histories.of(index, from, next, next), this::next);
+      var feed =
+          new EventFeed(terms, from -> histories.of(index, from, next, next), histories::isLoading);
       eventFeeds.add(feed);
       return feed;
     }
@@ -311,15 +325,8 @@ public final class Settler implements ObligationHandler {
     }
   }
 
-  private enum Readiness {
-    READY,
-    /** A history or an old state that it needs is still being read in. */
-    LOADING,
-    /** It needs epochs that only the journal has. */
-    NEEDS_JOURNAL
-  }
-
-  private Readiness readiness(Watch watch) {
+  /** Leaves a watch with whatever must first read its past. False if all of that is in memory. */
+  private boolean holdForThePast(Watch watch) {
     IncomingObligation asked = watch.asked;
     long firstReadable = firstReadable();
     if (watch.cursor < firstReadable) {
@@ -328,28 +335,29 @@ public final class Settler implements ObligationHandler {
         tellGaps();
       }
     }
-    Readiness worst = Readiness.READY;
+    History loading = null;
+    boolean needsJournal = false;
     Template template = asked.template();
     for (int slot = 0; slot < template.selectors(); slot++) {
       Selector selector = template.selector(slot);
       if (!selector.index().ofState()) {
         long from = Math.max(watch.cursor, asked.first(selector));
         History history = histories.of(selector.index(), from, asked.last(selector), next);
-        if (history.next() < next) {
-          worst = Readiness.LOADING;
-        } else if (from < history.first()
-            && from <= asked.last(selector)
-            && worst == Readiness.READY) {
-          worst = Readiness.NEEDS_JOURNAL;
+        if (from < history.first() && from <= asked.last(selector)) {
+          needsJournal = true;
+          loading = histories.isLoading(history) ? history : loading;
         }
       } else if (longestStateIndex == null
           || selector.index().lookBack() > longestStateIndex.lookBack()) {
         longestStateIndex = selector.index();
       }
     }
-    return worst == Readiness.READY && oldStates.isAwaitedBy(watch, states)
-        ? Readiness.LOADING
-        : worst;
+    if (loading != null) {
+      histories.hold(watch, loading);
+    } else if (needsJournal) {
+      backfill.add(watch);
+    }
+    return needsJournal || oldStates.hold(watch, states);
   }
 
   private long firstReadable() {
@@ -357,25 +365,13 @@ public final class Settler implements ObligationHandler {
         journal.first(), Math.max(states.gaps().firstReadable(), oldStates.firstReadable()));
   }
 
-  /** Activates those that can be, and returns those that need the journal. */
-  private List<Watch> resumeDeferred() {
-    List<Watch> waiting = List.copyOf(deferred);
-    List<Watch> needJournal = new ArrayList<>();
-    deferred.clear();
-    for (Watch watch : waiting) {
-      if (!watch.asked.isOver() && !watch.isTooLarge) {
-        Readiness readiness = readiness(watch);
-        if (readiness == Readiness.READY) {
-          activate(watch);
-        } else {
-          deferred.add(watch);
-        }
-        if (readiness == Readiness.NEEDS_JOURNAL) {
-          needJournal.add(watch);
-        }
-      }
+  /** Activates a deferred watch, unless it must wait for something more. Returns its work. */
+  private long resume(Watch watch) {
+    long matchesBefore = matches;
+    if (!watch.asked.isOver() && !watch.isTooLarge && !holdForThePast(watch)) {
+      activate(watch);
     }
-    return needJournal;
+    return 1 + (matches - matchesBefore) / 4;
   }
 
   /** Gives a watch the rest of its past from memory, and keeps it for what is to come. */

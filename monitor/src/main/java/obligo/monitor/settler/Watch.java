@@ -41,6 +41,9 @@ final class Watch implements Runnable {
 
   long cursor;
 
+  /** The number of the last sweep that it has been in: see {@link SweepOrder}. */
+  int sweep;
+
   /** Its matches do not fit in memory, so it stays deferred for as long as it is asked. */
   boolean isTooLarge;
 

@@ -9,10 +9,8 @@ import static obligo.monitor.plan.SamplePlans.keyLow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import obligo.model.Batch;
-import obligo.model.SavedEpochs;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.IncomingObligation;
@@ -24,43 +22,8 @@ import org.junit.jupiter.api.Test;
 class BackfillTest {
   private static final int EPOCHS = 2_000;
 
-  static final class Journal implements SavedEpochs {
-    int reads;
-
-    @Override
-    public long first() {
-      return 0;
-    }
-
-    @Override
-    public long next() {
-      return EPOCHS;
-    }
-
-    @Override
-    public boolean closed() {
-      return false;
-    }
-
-    @Override
-    public Batch read(long epoch) {
-      reads++;
-      return Batch.sealed(epoch, List.of(capture(epoch, 1)));
-    }
-
-    @Override
-    public Optional<byte[]> checkpoint() {
-      return Optional.empty();
-    }
-
-    @Override
-    public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {}
-
-    @Override
-    public void releaseBefore(long epoch) {}
-  }
-
-  private final Journal journal = new Journal();
+  private final CountingJournal journal =
+      new CountingJournal(epoch -> Batch.sealed(epoch, List.of(capture(epoch, 1))));
   private final Settler settler =
       new Settler(0, journal, PLANS, Tuning.DEFAULT, Budget.DEFAULT, _ -> {});
 

@@ -42,7 +42,13 @@ class UpcomingWindowsTest {
   private static final Index FROZEN = PLANS.version(1).indexes().getFirst();
 
   private final Settler settler =
-      new Settler(0, new BackfillTest.Journal(), PLANS, Tuning.DEFAULT, Budget.DEFAULT, _ -> {});
+      new Settler(
+          0,
+          new CountingJournal(epoch -> Batch.sealed(epoch, List.of())),
+          PLANS,
+          Tuning.DEFAULT,
+          Budget.DEFAULT,
+          _ -> {});
 
   @Test
   void saysNothingOfAKeyThatIsOffAgainWhenTheWindowBegins() {
