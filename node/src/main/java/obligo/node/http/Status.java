@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Depth;
@@ -16,16 +14,20 @@ import obligo.node.report.ClusterStatus;
 import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
+import obligo.node.report.Turns;
 
 /** What an operator asks about this process and its cluster. */
 final class Status {
   private static final int PEERS_AT_ONCE = 64;
   private static final int TURN_MS = 200;
 
+  /** Stands for the thread that asks one process, and so bounds their number. */
+  private static final long BYTES_TO_ASK = 32 << 10;
+
   private final Host host;
   private final Directory directory;
   private final Peers peers;
-  private final Semaphore asking = new Semaphore(PEERS_AT_ONCE, true);
+  private final Turns turns = new Turns(PEERS_AT_ONCE, TURN_MS);
   private final Semaphore censuses = new Semaphore(8);
 
   Status(Host host, Directory directory, Peers peers) {
@@ -55,9 +57,12 @@ final class Status {
     if (names.size() > Muster.SQUAD) {
       throw Problem.badRequest("name at most " + Muster.SQUAD + " processes");
     }
-    names.forEach(directory::url);
+    List<String> members = names.stream().distinct().toList();
+    members.forEach(directory::url);
+    request.memory().reserve(members.size() * BYTES_TO_ASK);
     Depth depth = "true".equals(asked.get("glance")) ? Depth.GLANCE : Depth.PROOF;
-    request.json(ReportJson.write(muster(depth, request.token()).asDeputy(names)));
+    Muster deputy = muster(depth, request.token(), Muster.DEPUTY_MS);
+    request.json(ReportJson.write(deputy.asDeputy(members)));
   }
 
   void cluster(Request request) throws IOException {
@@ -83,15 +88,18 @@ final class Status {
   }
 
   List<ProcessReport> reports(Deployment deployment, Depth depth, String token) {
-    return muster(depth, token).of(deployment.processes());
+    return muster(depth, token, Long.MAX_VALUE).of(deployment.processes());
   }
 
-  private Muster muster(Depth depth, String token) {
+  /** A process whose turn has not come within {@code patienceMs} is not asked. */
+  private Muster muster(Depth depth, String token, long patienceMs) {
     return new Muster(
         new Muster.Caller() {
           @Override
           public Optional<ProcessReport> report(String process) {
-            return Status.this.report(process, depth, token);
+            return process.equals(host.name())
+                ? Optional.of(host.report(depth))
+                : turns.take(patienceMs, () -> peers.report(process, depth, token));
           }
 
           @Override
@@ -99,21 +107,5 @@ final class Status {
             return peers.squad(deputy, members, depth, token);
           }
         });
-  }
-
-  private Optional<ProcessReport> report(String process, Depth depth, String token) {
-    if (process.equals(host.name())) {
-      return Optional.of(host.report(depth));
-    }
-    asking.acquireUninterruptibly();
-    // Silent processes soon give up their turn, or the others would be asked seconds apart, and
-    // the first to answer would seem to be behind.
-    var turn = new CompletableFuture<Boolean>();
-    var _ = turn.completeOnTimeout(false, TURN_MS, TimeUnit.MILLISECONDS).thenRun(asking::release);
-    try {
-      return peers.report(process, depth, token);
-    } finally {
-      turn.complete(true);
-    }
   }
 }
