@@ -43,8 +43,7 @@ final class RequestBody {
       return;
     }
     if (size + length > bytes.length) {
-      // The read in progress may bring more than is wanted.
-      resize(Math.max(size + length, size < wanted ? wanted : size + READ_AHEAD_BYTES));
+      resize(Math.max(size + length, nextCapacity()));
     }
     content.readBytes(bytes, size, length);
     size += length;
@@ -108,6 +107,14 @@ final class RequestBody {
       bytes = Arrays.copyOf(bytes, size);
     }
     return bytes;
+  }
+
+  /**
+   * Only a thread that has asked for the body has reserved memory for it. Until then the body may
+   * be a stranger's, and takes room only in proportion to what has come.
+   */
+  private int nextCapacity() {
+    return size < awaited ? awaited : size + Math.min(size, READ_AHEAD_BYTES);
   }
 
   private void resize(int capacity) {
