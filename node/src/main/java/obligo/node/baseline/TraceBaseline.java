@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,15 +31,23 @@ public final class TraceBaseline {
   private static final Pattern SIXTEEN_BYTES =
       Pattern.compile("\\p{XDigit}{32}|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
+  /** A running process weighs this much of a request's payload, and takes it for typical. */
+  private static final long SAMPLE_CHARS = 1 << 20;
+
+  /** What a value counts for besides its text. */
+  private static final int CHARS_OF_A_VALUE = 16;
+
   private final RuleSet rules;
   private final Collector collector;
 
   /** For each event type or nested object, its members' numbers. */
   private final Map<String, Map<String, Integer>> numbers = new HashMap<>();
 
-  private final List<Protobuf> nested = new ArrayList<>();
+  /** How much more payload is weighed. The events after that are left out. */
+  private long charsLeft;
 
-  private TraceBaseline(RuleSet rules) {
+  private TraceBaseline(RuleSet rules, long payloadChars) {
+    charsLeft = payloadChars;
     this.rules = rules;
     collector = new Collector(rules);
   }
@@ -64,12 +71,14 @@ public final class TraceBaseline {
   /** Empty if the node has no file. */
   public static Map<Long, Baseline> byEpoch(WorkloadFolder folder, String node) {
     Path file = folder.traceOf(node);
-    return Files.exists(file) ? new TraceBaseline(folder.ruleSet()).weigh(file) : Map.of();
+    return Files.exists(file)
+        ? new TraceBaseline(folder.ruleSet(), Long.MAX_VALUE).weigh(file)
+        : Map.of();
   }
 
   /** The first batch with events in a request that was accepted, as a message of its own. */
   static Baseline ofFirstEvents(RuleSet rules, byte[] request) {
-    var scales = new TraceBaseline(rules);
+    var scales = new TraceBaseline(rules, SAMPLE_CHARS);
     try (var batches = scales.format().open(new ByteArrayInputStream(request));
         var raw = JSON.createParser(ObjectReadContext.empty(), request)) {
       for (var next = batches.next(); next.isPresent(); next = batches.next()) {
@@ -121,7 +130,7 @@ public final class TraceBaseline {
       if (raw.nextToken() == JsonToken.START_ARRAY) {
         for (int place = 0; raw.nextToken() != JsonToken.END_ARRAY; place++) {
           Event event = batch.events().get(place);
-          if (batch.offset() + place < firstNewIndex) {
+          if (batch.offset() + place < firstNewIndex || charsLeft <= 0) {
             raw.skipChildren();
           } else {
             collector.add(event, (message, first) -> writePayload(event, raw, message, first));
@@ -134,7 +143,7 @@ public final class TraceBaseline {
   private void writePayload(Event event, JsonParser raw, Protobuf message, int firstField) {
     for (String name = raw.nextName(); name != null; name = raw.nextName()) {
       raw.nextToken();
-      if (!isDeclared(event, name)) {
+      if (!isDeclared(event, name) && admits(raw)) {
         writeValue(raw, message, firstField + number("#" + event.type(), name), 0);
       }
     }
@@ -145,16 +154,34 @@ public final class TraceBaseline {
         && (name.equals("type") || rules.schema().type(event.type()).field(name).isPresent());
   }
 
+  /** Whether the value that has just begun is weighed. If not, the parser passes over it. */
+  private boolean admits(JsonParser raw) {
+    charsLeft -= CHARS_OF_A_VALUE;
+    if (charsLeft <= 0) {
+      raw.skipChildren();
+    }
+    return charsLeft > 0;
+  }
+
+  private String readText(JsonParser raw) {
+    String whole = raw.getString();
+    String text = whole.substring(0, (int) Math.min(whole.length(), charsLeft));
+    charsLeft -= text.length();
+    return text;
+  }
+
   private void writeValue(JsonParser raw, Protobuf message, int field, int depth) {
     switch (raw.currentToken()) {
-      case VALUE_STRING -> writeText(raw.getString(), message, field);
+      case VALUE_STRING -> writeText(readText(raw), message, field);
       case VALUE_TRUE -> message.integer(field, 1);
       case VALUE_NUMBER_INT -> message.integer(field, raw.getNumberValue().longValue());
       case VALUE_NUMBER_FLOAT -> message.fraction(field, raw.getDoubleValue());
       case START_OBJECT -> message.message(field, readObject(raw, field, depth));
       case START_ARRAY -> {
         while (raw.nextToken() != JsonToken.END_ARRAY) {
-          writeValue(raw, message, field, depth);
+          if (admits(raw)) {
+            writeValue(raw, message, field, depth);
+          }
         }
       }
       default -> {} // False and null take no room.
@@ -162,14 +189,12 @@ public final class TraceBaseline {
   }
 
   private Protobuf readObject(JsonParser raw, int field, int depth) {
-    if (nested.size() == depth) {
-      nested.add(new Protobuf());
-    }
-    Protobuf object = nested.get(depth);
-    object.clear();
+    Protobuf object = new Protobuf();
     for (String name = raw.nextName(); name != null; name = raw.nextName()) {
       raw.nextToken();
-      writeValue(raw, object, 1 + number(depth + "/" + field, name), depth + 1);
+      if (admits(raw)) {
+        writeValue(raw, object, 1 + number(depth + "/" + field, name), depth + 1);
+      }
     }
     return object;
   }
