@@ -1,5 +1,6 @@
 package obligo.node.deployment;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,7 +47,7 @@ public final class Directory {
       return List.of();
     }
     Deployment old = deployment;
-    Deployment read = DeploymentFile.read(file.path());
+    Deployment read = readOrTryLater();
     Map<String, ProcessSpec> before = byName;
     Map<String, ProcessSpec> now = byName(read);
     if (!read.nodes().equals(old.nodes())
@@ -61,6 +62,18 @@ public final class Directory {
         .filter(process -> moved(Objects.requireNonNull(before.get(process.name())), process))
         .map(ProcessSpec::name)
         .toList();
+  }
+
+  private Deployment readOrTryLater() {
+    try {
+      return DeploymentFile.read(file.path());
+    } catch (BadInput unusable) {
+      // Mending a file's mode or owner does not change its stamp.
+      if (unusable.getCause() instanceof IOException) {
+        file.readAgain();
+      }
+      throw unusable;
+    }
   }
 
   private static boolean moved(ProcessSpec before, ProcessSpec now) {

@@ -6,11 +6,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A file that an operator may replace while a process runs. */
 public final class WatchedFile {
   private final Path path;
-  private List<Object> stamp;
+  private @Nullable List<Object> stamp;
 
   public WatchedFile(Path path) {
     this.path = path;
@@ -26,6 +27,11 @@ public final class WatchedFile {
     List<Object> before = stamp;
     stamp = stampOf(path);
     return !stamp.equals(before);
+  }
+
+  /** Makes the file count as changed, for a caller that could not use what it read. */
+  public synchronized void readAgain() {
+    stamp = null;
   }
 
   private static List<Object> stampOf(Path path) {

@@ -175,6 +175,10 @@ final class Request implements AutoCloseable {
   }
 
   private Problem unauthorized() {
+    if (bearer().isPresent() && tokens.isInDoubt()) {
+      // A ledger takes a 401 as final.
+      return Problem.unavailable("this process cannot read its file of tokens; its log says why");
+    }
     return Problem.unauthorized(
         bearer().isPresent()
             ? "this token is not known"

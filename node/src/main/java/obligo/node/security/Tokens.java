@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,7 +41,7 @@ public final class Tokens {
   private final Path file;
   private final WatchedFile watched;
   private volatile Map<String, Grant> byHash;
-  private boolean beingCopied;
+  private volatile boolean inDoubt;
 
   Tokens(Path file) {
     this.file = file;
@@ -56,21 +57,47 @@ public final class Tokens {
     return file;
   }
 
-  /** Reads the file again if it has changed. If it is malformed, the tokens stay as they were. */
+  /**
+   * Reads the file again if it has changed. If it cannot be used, only the tokens whose lines can
+   * still be seen in it stay, since the change may have revoked the others.
+   */
   public synchronized void refresh() {
-    if (!watched.changed() && !beingCopied) {
+    if (!watched.changed()) {
       return;
     }
-    beingCopied = false;
+    String text = "";
     try {
-      String text = text();
-      beingCopied = !text.endsWith("\n") && isFresh();
-      if (!beingCopied) {
+      text = text();
+      if (!text.endsWith("\n") && isFresh()) {
+        watched.readAgain();
+      } else {
         byHash = parse(text);
+        inDoubt = false;
       }
     } catch (IOException | BadInput e) {
-      LOG.warn("Keeping the tokens as they were. {}: {}", file, e.getMessage());
+      if (!inDoubt) {
+        LOG.error("Tokens may be refused until {} is mended: {}", file, e.toString());
+      }
+      inDoubt = true;
+      byHash = stillListedIn(text);
+      watched.readAgain();
     }
+  }
+
+  /** Whether the file could not be used, so that an unknown token may yet be a good one. */
+  public boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  private Map<String, Grant> stillListedIn(String text) {
+    Set<String> lines = text.lines().collect(Collectors.toSet());
+    return byHash.entrySet().stream()
+        .filter(token -> lines.contains(lineOf(token)))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private static String lineOf(Map.Entry<String, Grant> token) {
+    return token.getKey() + " " + token.getValue().text();
   }
 
   /** Makes a token. Only its hash is kept, so this is the one chance to see it. */
@@ -102,7 +129,7 @@ public final class Tokens {
       DurableFiles.replaceSecret(
           file,
           all.entrySet().stream()
-              .map(token -> token.getKey() + " " + token.getValue().text())
+              .map(Tokens::lineOf)
               .collect(
                   Collectors.joining("\n", FORMAT + Format.TOKEN_FILE.version() + "\n", "\n")));
       byHash = all;
@@ -111,7 +138,7 @@ public final class Tokens {
   }
 
   private String text() throws IOException {
-    return Files.exists(file) ? Files.readString(file) : "\n";
+    return Files.notExists(file) ? "\n" : Files.readString(file);
   }
 
   private boolean isFresh() throws IOException {

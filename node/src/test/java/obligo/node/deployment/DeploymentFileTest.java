@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import obligo.formats.Format;
 import obligo.golden.Golden;
 import obligo.model.BadInput;
+import obligo.node.Unreadable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,5 +107,16 @@ class DeploymentFileTest {
     Files.writeString(file, TEXT.replace("\"x\", \"y\", \"a\"", "\"y\", \"x\", \"a\""));
     assertThatThrownBy(directory::refresh).isInstanceOf(BadInput.class);
     assertThat(directory.url("y")).hasToString("http://h3:4");
+  }
+
+  @Test
+  void aFileThatCouldNotBeReadIsTriedAgain() throws IOException {
+    Directory directory = new Directory(file);
+    DeploymentFile.write(DeploymentFile.readAsWritten(file).replacing("m2", "m3", "h3"), file);
+
+    Unreadable.during(
+        file, () -> assertThatThrownBy(directory::refresh).isInstanceOf(BadInput.class));
+
+    assertThat(directory.refresh()).containsExactly("y");
   }
 }

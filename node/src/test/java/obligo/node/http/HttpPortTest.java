@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import obligo.node.Await;
 import obligo.node.RawHttp;
+import obligo.node.Unreadable;
 import obligo.node.security.Grant;
 import obligo.node.security.Secrets;
 import obligo.node.security.Tokens;
@@ -296,6 +297,18 @@ class HttpPortTest {
     served(otherToken);
     slow.close();
     Await.until("the room is back", () -> status(next, post(token, "")) == 200);
+  }
+
+  @Test
+  void whileTheTokensCannotBeReadAClientIsToldToTryAgain() throws IOException {
+    listen(LONG, LONG);
+    RawHttp client = connect();
+
+    Unreadable.during(
+        tokens.file(), () -> assertThat(status(client, post(token, ""))).isEqualTo(503));
+
+    assertThat(status(client, post(token, ""))).isEqualTo(200);
+    assertThat(status(client, post("guess", ""))).isEqualTo(401);
   }
 
   private void listen(Duration anonymous, Duration known) {

@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import obligo.model.BadInput;
+import obligo.node.Unreadable;
 import obligo.node.deployment.Placement;
 import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
@@ -83,6 +84,39 @@ class SecretsTest {
     running.refresh();
 
     assertThat(running.check(token)).isEmpty();
+  }
+
+  @Test
+  void aFileThatCannotBeReadLetsNoRevokedTokenInAndIsTriedAgain() throws IOException {
+    String kept = secrets.tokens().issue(new Grant.Reader());
+    String revoked = secrets.tokens().issue(new Grant.Operator());
+    Tokens running = secrets.tokens();
+    assertThat(secrets.tokens().revoke(new Grant.Operator())).isEqualTo(1);
+
+    Unreadable.during(
+        running.file(),
+        () -> {
+          running.refresh();
+          assertThat(running.check(revoked)).isEmpty();
+        });
+    running.refresh();
+
+    assertThat(running.check(revoked)).isEmpty();
+    assertThat(running.check(kept)).isPresent();
+  }
+
+  @Test
+  void aTypoInTheFileKeepsTheTokensThatItStillListsAndNoOthers() throws IOException {
+    String kept = secrets.tokens().issue(new Grant.Reader());
+    String withoutTheOther = Files.readString(secrets.tokens().file());
+    String revoked = secrets.tokens().issue(new Grant.Operator());
+    Tokens running = secrets.tokens();
+
+    Files.writeString(running.file(), withoutTheOther + "abc oprator\n");
+    running.refresh();
+
+    assertThat(running.check(revoked)).isEmpty();
+    assertThat(running.check(kept)).isPresent();
   }
 
   @Test
