@@ -34,10 +34,14 @@ public final class EvidenceTexts {
       return event;
     }
     String[] texts =
-        Arrays.stream(event.texts())
-            .map(text -> text.length() <= most ? text : cut(text, most - NOTE_CHARS))
-            .toArray(String[]::new);
+        Arrays.stream(event.texts()).map(text -> cut(text, event)).toArray(String[]::new);
     return new Event(event.type(), event.words(), texts);
+  }
+
+  /** What a text would become in the evidence of an event of this type. */
+  public static String cut(String text, Event event) {
+    int most = maxChars(event);
+    return text.length() <= most ? text : cut(text, most - NOTE_CHARS);
   }
 
   /** Whether an event from the log may differ from the one that was saved. */

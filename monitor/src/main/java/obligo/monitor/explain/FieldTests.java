@@ -1,6 +1,7 @@
 package obligo.monitor.explain;
 
 import java.util.List;
+import obligo.formats.EvidenceTexts;
 import obligo.language.Comparison;
 import obligo.language.FieldTest;
 import obligo.language.Literal;
@@ -22,6 +23,27 @@ final class FieldTests {
 
   static boolean passes(List<FieldTest> tests, Event event, Event trigger) {
     return tests.stream().allMatch(test -> passes(test, valueOf(event, test.field()), trigger));
+  }
+
+  /** The tests that give the same result on an event whose long texts have been cut. */
+  static List<FieldTest> forCutTexts(List<FieldTest> tests, Event event) {
+    return tests.stream().map(test -> forCutTexts(test, event)).toList();
+  }
+
+  private static FieldTest forCutTexts(FieldTest test, Event event) {
+    return switch (test) {
+      case FieldTest.Bound _ -> test;
+      case FieldTest.Constant(var field, var comparison, var constant) ->
+          new FieldTest.Constant(field, comparison, cut(constant, event));
+      case FieldTest.OneOf(var field, var values) ->
+          new FieldTest.OneOf(field, values.stream().map(value -> cut(value, event)).toList());
+    };
+  }
+
+  private static Literal cut(Literal value, Event event) {
+    return value instanceof Literal.Text(String text)
+        ? new Literal.Text(EvidenceTexts.cut(text, event))
+        : value;
   }
 
   private static boolean passes(FieldTest test, Literal value, Event trigger) {

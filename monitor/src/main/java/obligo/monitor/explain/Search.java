@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import obligo.formats.BatchBytes;
 import obligo.formats.BytePatterns;
 import obligo.formats.EventJson;
+import obligo.formats.EvidenceTexts;
 import obligo.formats.Vocabulary;
+import obligo.language.FieldTest;
 import obligo.language.Literal;
 import obligo.language.Rule;
 import obligo.language.Trigger;
@@ -18,8 +21,21 @@ import obligo.model.SavedEpochs;
 
 /** Looks through a journal for the events that have some value in any of their fields. */
 public final class Search {
+  /** A search stops once its hits take this much, however few they are. */
+  private static final long MAX_BYTES = 1 << 20;
+
+  private static final int BYTES_OF_A_MEMBER = 64;
+
   /** An event, and where it is in its node's journal. */
-  public record Hit(long epoch, int index, Map<String, Object> event) {}
+  public record Hit(long epoch, int index, Map<String, Object> event) {
+    /** About how much memory it takes. */
+    public long bytes() {
+      return event.entrySet().stream()
+          .mapToLong(member -> member.getKey().length() + member.getValue().toString().length())
+          .map(chars -> BYTES_OF_A_MEMBER + Character.BYTES * chars)
+          .sum();
+    }
+  }
 
   /**
    * What was found.
@@ -58,9 +74,19 @@ public final class Search {
 
   /** Whether an event at this node starts an instance of the rule. */
   public static boolean triggers(Event event, int node, Rule rule) {
+    return triggers(event, node, rule, UnaryOperator.identity());
+  }
+
+  /** The same for an event that a search has found, whose long texts are cut. */
+  public static boolean hitTriggers(Event found, int node, Rule rule) {
+    return triggers(found, node, rule, tests -> FieldTests.forCutTexts(tests, found));
+  }
+
+  private static boolean triggers(
+      Event event, int node, Rule rule, UnaryOperator<List<FieldTest>> adapt) {
     return rule.trigger() instanceof Trigger.OnEvent on
         && on.type().id() == event.type()
-        && FieldTests.passes(on.tests(), event, event)
+        && FieldTests.passes(adapt.apply(on.tests()), event, event)
         && on.place().members().contains(node);
   }
 
@@ -78,10 +104,14 @@ public final class Search {
             : List.of());
   }
 
-  /** Searches these epochs from the newest back, and asks {@code mayGoOn} before each. */
+  /**
+   * Searches these epochs from the newest back, and asks {@code mayGoOn} before each. Long texts
+   * are cut as in evidence.
+   */
   public Result in(
       SavedEpochs journal, JournalAnswer.Span epochs, int limit, BooleanSupplier mayGoOn) {
     List<Hit> hits = new ArrayList<>();
+    long bytes = 0;
     long epoch = Math.min(epochs.to(), journal.next() - 1);
     for (; epoch >= Math.max(epochs.from(), journal.first()); epoch--) {
       if (!mayGoOn.getAsBoolean()) {
@@ -91,10 +121,11 @@ public final class Search {
           journal.mayHold(epoch, stored::occurIn) ? journal.read(epoch).events() : List.of();
       for (int index = events.size() - 1; index >= 0; index--) {
         if (matches(events.get(index))) {
-          if (hits.size() == limit) {
+          if (hits.size() == limit || bytes >= MAX_BYTES) {
             return new Result(journal.first(), epoch, hits);
           }
-          hits.add(new Hit(epoch, index, json.members(events.get(index))));
+          hits.add(new Hit(epoch, index, json.members(EvidenceTexts.cut(events.get(index)))));
+          bytes += hits.getLast().bytes();
         }
       }
     }

@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,11 +26,17 @@ import obligo.node.report.ReportJson;
 final class Finder {
   private static final int AT_ONCE = 4;
   private static final long USUAL_LIMIT = 20;
+  private static final long MAX_BYTES = 2 << 20;
 
   /** How far from a first hit the other events of the same matter are looked for. */
   private static final long NEAR_EPOCHS = 100;
 
   private record Found(int node, Search.Hit hit) {}
+
+  private static final Comparator<Found> OLDEST_FIRST =
+      Comparator.<Found>comparingLong(each -> each.hit.epoch())
+          .thenComparingInt(Found::node)
+          .thenComparingInt(each -> each.hit.index());
 
   private final Cluster cluster;
   private final Leaders leaders;
@@ -61,6 +69,9 @@ final class Finder {
     private final long to;
     private final int limit;
     private final List<String> notes = new ArrayList<>();
+    private final SortedSet<Found> newest = new TreeSet<>(OLDEST_FIRST);
+    private long bytes;
+    private boolean hasMore;
 
     Errand(Query query, String token) {
       this.token = token;
@@ -81,33 +92,25 @@ final class Finder {
 
     Findings run() {
       Map<Integer, Search.Result> results = search(nodes, _ -> to, from);
-      List<Found> found = hitsOf(results);
-      found.addAll(hitsNear(found, results));
+      searchNearTheNewest(results);
       noteWhatIsLeft(results);
-      if (found.size() > limit) {
-        notes.add("There are more events; these are the newest " + limit + ".");
+      if (hasMore) {
+        notes.add("There are more events; these are the newest " + newest.size() + ".");
       }
-      Comparator<Found> order =
-          Comparator.<Found>comparingLong(each -> each.hit.epoch())
-              .thenComparingInt(Found::node)
-              .thenComparingInt(each -> each.hit.index());
-      List<Found> newest =
-          found.stream().distinct().sorted(order.reversed()).limit(limit).toList().reversed();
-      return new Findings(key, withInstances(newest), notes);
+      return new Findings(key, withInstances(List.copyOf(newest)), notes);
     }
 
     /** A busy node gets less far back than a quiet one, whose hit then says where to look. */
-    private List<Found> hitsNear(List<Found> found, Map<Integer, Search.Result> results) {
-      if (found.isEmpty() || found.size() >= limit) {
-        return List.of();
+    private void searchNearTheNewest(Map<Integer, Search.Result> results) {
+      if (newest.isEmpty() || newest.size() >= limit) {
+        return;
       }
-      long epoch = found.stream().mapToLong(each -> each.hit.epoch()).max().orElseThrow();
+      long epoch = newest.getLast().hit.epoch();
       long first = Math.max(from, epoch - NEAR_EPOCHS);
-      return hitsOf(
-          search(
-              where(results, result -> result.leftThrough() >= first),
-              node -> Math.min(leftThrough(results, node), epoch + NEAR_EPOCHS),
-              first));
+      search(
+          where(results, result -> result.leftThrough() >= first),
+          node -> Math.min(leftThrough(results, node), epoch + NEAR_EPOCHS),
+          first);
     }
 
     private Map<Integer, Search.Result> search(
@@ -118,8 +121,22 @@ final class Finder {
               node -> {
                 var inquiry =
                     new Inquiry.Key(cluster.nameOf(node), key, first, last.apply(node), limit);
-                return leaders.ask(node, Inquiry.Key.PATH, inquiry, token, Search.Result.class);
+                return leaders
+                    .ask(node, Inquiry.Key.PATH, inquiry, token, Search.Result.class)
+                    .map(result -> keepNewest(node, result));
               }));
+    }
+
+    /** Takes the hits out of a result as it comes, so that those of all nodes are never held. */
+    private synchronized Search.Result keepNewest(int node, Search.Result result) {
+      for (Search.Hit hit : result.hits()) {
+        bytes += newest.add(new Found(node, hit)) ? hit.bytes() : 0;
+      }
+      while (newest.size() > limit || (bytes > MAX_BYTES && newest.size() > 1)) {
+        bytes -= newest.removeFirst().hit.bytes();
+        hasMore = true;
+      }
+      return new Search.Result(result.firstKept(), result.leftThrough(), List.of());
     }
 
     private List<Findings.Event> withInstances(List<Found> found) {
@@ -185,12 +202,5 @@ final class Finder {
         .filter(entry -> so.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  private static List<Found> hitsOf(Map<Integer, Search.Result> results) {
-    List<Found> found = new ArrayList<>();
-    results.forEach(
-        (node, result) -> result.hits().forEach(hit -> found.add(new Found(node, hit))));
-    return found;
   }
 }

@@ -142,7 +142,7 @@ final class Records {
             .rules();
     List<Integer> triggered =
         IntStream.range(0, rules.size())
-            .filter(rule -> Search.triggers(event, node, rules.get(rule)))
+            .filter(rule -> Search.hitTriggers(event, node, rules.get(rule)))
             .boxed()
             .toList();
     Map<Integer, LogSearch.Entry> logged =
