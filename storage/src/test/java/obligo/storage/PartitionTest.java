@@ -23,6 +23,8 @@ import obligo.formats.CursorRefused;
 import obligo.formats.LogPosition;
 import obligo.verdicts.Partition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class PartitionTest {
@@ -124,6 +126,21 @@ class PartitionTest {
       Cluster.flipByte(cluster.files(1, 3 * CHUNK + ".chunk").getFirst(), 50);
       assertThatThrownBy(() -> cluster.at(1).read(0, 1)).isInstanceOf(IOException.class);
       assertHolds(cluster.at(1), 0, end);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aChunkThatCannotBeReadIsFetchedAgain() throws IOException {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      fill(cluster, 0, 2);
+      cluster.seats().forEach(seat -> assertHolds(cluster.at(seat), 0, 2 * CHUNK));
+      Path chunk = cluster.files(1, "0.chunk").getFirst();
+      Files.delete(chunk);
+      // This opens, and then fails to be read, as a bad sector does.
+      Files.createSymbolicLink(chunk, Path.of("/proc/self/mem"));
+
+      assertHolds(cluster.at(1), 0, 2 * CHUNK);
     }
   }
 
