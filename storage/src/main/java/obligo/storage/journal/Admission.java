@@ -7,6 +7,7 @@ import obligo.model.Batch;
 import obligo.model.Batch.End;
 import obligo.model.Event;
 import obligo.model.Position;
+import org.jspecify.annotations.Nullable;
 
 /** Judges the batches of one request against a journal, and keeps what is new in them. */
 public final class Admission {
@@ -28,6 +29,9 @@ public final class Admission {
   private final Saved saved;
   private final List<Batch> admitted = new ArrayList<>();
   private Frontier frontier;
+
+  /** The epoch that was last put together. A request may repeat it in thousands of batches. */
+  private @Nullable Batch lastJoined;
 
   public Admission(Frontier frontier, Saved saved) {
     this.frontier = frontier;
@@ -151,10 +155,18 @@ public final class Admission {
       throw new Refusal("the node has closed");
     }
     admitted.add(batch);
+    lastJoined = null;
     frontier = Frontier.after(batch);
   }
 
   private Batch epoch(long epoch) throws IOException {
+    if (lastJoined == null || lastJoined.epoch() != epoch) {
+      lastJoined = join(epoch);
+    }
+    return lastJoined;
+  }
+
+  private Batch join(long epoch) throws IOException {
     List<Batch> batches = new ArrayList<>();
     if (admitted.isEmpty() || epoch <= admitted.getFirst().epoch()) {
       batches.addAll(saved.batchesOf(epoch));

@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import obligo.model.Batch;
 import obligo.model.Batch.End;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.storage.Journals;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AdmissionTest {
   /** The contract's rules, one event and one epoch at a time. */
@@ -112,6 +115,36 @@ class AdmissionTest {
     Admission admission = new Admission(Frontier.after(saved.getLast()), new InList(1, saved));
     assertThat(admits(admission, Journals.epoch(0))).isFalse();
     assertThat(admits(admission, Journals.epoch(1))).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "MORE"})
+  void anEpochThatIsSentAgainInManyBatchesIsReadOnce(End end) throws IOException {
+    List<Batch> saved =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new Batch(0, i, events(i, 1), i < 99 ? End.MORE : end, 0, false, false))
+            .toList();
+    List<Long> read = new ArrayList<>();
+    Admission.Saved journal =
+        new Admission.Saved() {
+          @Override
+          public long first() {
+            return 0;
+          }
+
+          @Override
+          public List<Batch> batchesOf(long epoch) {
+            read.add(epoch);
+            return saved;
+          }
+        };
+    Admission admission = new Admission(Frontier.after(saved.getLast()), journal);
+
+    for (Batch again : saved) {
+      assertThat(admits(admission, again)).isTrue();
+    }
+
+    assertThat(read).containsExactly(0L);
   }
 
   private static void assertSameEpochs(int seed, List<Batch> saved, NaiveJournal naive) {

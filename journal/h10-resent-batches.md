@@ -1,0 +1,11 @@
+# H10: sending many small batches again blocked a node's ingest
+
+**How it showed.** An epoch of 60,000 events, one to a line, was saved in a moment. The same request again got 503 after 20 s, each retry queued the same work, and the node took nothing else.
+
+**Cause.** `Admission` put the whole epoch together anew for each batch that it compared with it. The journal's writer also went on with requests that had been answered already.
+
+**Fix.** A request keeps the epoch that it last put together. The writer drops a request as soon as it has been answered with 503. So a request that is built to be slow, by going back and forth between epochs, holds up its own node for 20 s and no longer.
+
+**Test.** `AdmissionTest.anEpochThatIsSentAgainInManyBatchesIsReadOnce`.
+
+**Cost.** None.
