@@ -41,7 +41,7 @@ public enum Format {
   LINK(Scope.BETWEEN_PROCESSES, 'L', 3),
 
   /** What the replicas of a Raft group say to each other. */
-  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 1),
+  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 2),
 
   /** What monitors say to each other. */
   MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 11),

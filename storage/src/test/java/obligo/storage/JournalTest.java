@@ -210,9 +210,52 @@ class JournalTest {
     try (var cluster = Journals.cluster(root, 3)) {
       cluster.tuning =
           settings ->
-              settings.withReserveBytes(settings.process().equals("p2") ? 0 : Long.MAX_VALUE);
+              settings.withReserveBytes(settings.process().equals("p0") ? Long.MAX_VALUE : 0);
       feed(cluster.startAll(), 0, 5);
       assertHolds(cluster, 0, 0, 5);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aLeaderWhoseFollowersAreNearlyFullRefusesEventsButEndsEpochs(int roomy) {
+    try (var cluster = Journals.cluster(root, 3)) {
+      cluster.tuning =
+          settings ->
+              settings.withReserveBytes(
+                  settings.process().equals("p" + roomy) ? 0 : Long.MAX_VALUE);
+      cluster.startAll();
+      await("the replica with room leads", () -> cluster.termLed(roomy) > 0);
+      Batch gap = new Batch(0, 0, List.of(), Batch.End.GAP, 9, false, false);
+      assertThat(send(cluster, List.of(gap))).isEqualTo(savedUpTo(10));
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 10, 10));
+
+      await(
+          "events are refused",
+          () -> {
+            Outcome outcome = cluster.at(cluster.leader()).append(List.of(epoch(10))).join();
+            assertThat(outcome).isNotInstanceOf(Outcome.Saved.class);
+            return outcome instanceof Outcome.Unavailable(String reason)
+                && reason.contains("min_free_disk_mib");
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void answersThatSaveNothingWriteNothing(int seats) {
+    try (var cluster = Journals.cluster(root, seats).startAll()) {
+      feed(cluster, 0, 2);
+      long before = cluster.at(cluster.leader()).status().applied();
+
+      for (int i = 0; i < 100; i++) {
+        assertThat(position(cluster)).isEqualTo(savedUpTo(2));
+        assertThat(send(cluster, List.of(epoch(1)))).isEqualTo(savedUpTo(2));
+        assertThat(send(cluster, List.of(epoch(5)))).isInstanceOf(Outcome.Refused.class);
+      }
+
+      // Each election writes an entry.
+      assertThat(cluster.at(cluster.leader()).status().applied()).isLessThan(before + 100);
     }
   }
 

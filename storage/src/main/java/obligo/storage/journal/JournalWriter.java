@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import obligo.formats.BatchBytes;
 import obligo.model.Batch;
 import obligo.storage.Outcome;
@@ -15,14 +16,14 @@ import obligo.storage.raft.Tenure;
 
 /**
  * Writes a journal for one tenure, on the replica's writer thread. It judges a request against all
- * that it has submitted, saved yet or not: an answer leaves only once a command submitted after
- * those is applied, and then they are saved too.
+ * that it has submitted, saved yet or not: an answer leaves only once all that is saved.
  */
 final class JournalWriter implements Admission.Saved {
   private static final int MAX_COMMAND_BYTES = 128 << 20;
   private static final int SETTLE_S = 10;
   private static final String NEARLY_FULL =
-      "the disk is nearly full: less is free than the limit min_free_disk_mib. Make room; and if"
+      "the disk is nearly full, here or at the replicas that follow: less is free than the limit"
+          + " min_free_disk_mib. Make room; and if"
           + " journals have grown because a ledger is silent, end its epochs as a gap, or close its"
           + " node. Batches without events are still saved";
 
@@ -45,11 +46,15 @@ final class JournalWriter implements Admission.Saved {
     return tenure;
   }
 
-  CompletableFuture<Outcome> append(List<Batch> batches, long released, boolean roomy)
+  CompletableFuture<Outcome> append(
+      List<Batch> batches, long released, boolean roomy, BooleanSupplier isAbandoned)
       throws IOException {
     Admission admission = new Admission(submitted, this);
     try {
       for (Batch batch : batches) {
+        if (isAbandoned.getAsBoolean()) {
+          throw new IOException("the request has been answered already");
+        }
         admission.admit(batch);
       }
     } catch (Admission.Refusal e) {
@@ -81,7 +86,7 @@ final class JournalWriter implements Admission.Saved {
 
   /** A leader that has been deposed, and does not know it yet, must not give this answer. */
   private CompletableFuture<Outcome> confirmed(Outcome outcome) {
-    return tenure.barrier().thenApply(_ -> outcome);
+    return tenure.confirm().thenCombine(lastBatches, (_, _) -> outcome);
   }
 
   @Override

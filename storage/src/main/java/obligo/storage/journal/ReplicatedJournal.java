@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import obligo.formats.BatchBytes;
@@ -87,13 +88,15 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       return CompletableFuture.completedFuture(
           new Outcome.Busy("too many batches are waiting to be saved"));
     }
-    return CompletableFuture.completedFuture(tenure.get())
-        .thenComposeAsync(held -> write(held, batches), replica.writer())
-        .exceptionally(ReplicatedJournal::unavailable)
-        .whenComplete((_, _) -> waitingEvents.addAndGet(-weight))
-        .copy()
-        .completeOnTimeout(
-            new Outcome.Unavailable("the disk is slow"), ANSWER_WITHIN_S, TimeUnit.SECONDS);
+    var answer = new CompletableFuture<Outcome>();
+    var _ =
+        CompletableFuture.completedFuture(tenure.get())
+            .thenComposeAsync(held -> write(held, batches, answer::isDone), replica.writer())
+            .exceptionally(ReplicatedJournal::unavailable)
+            .whenComplete((_, _) -> waitingEvents.addAndGet(-weight))
+            .thenAccept(answer::complete);
+    return answer.completeOnTimeout(
+        new Outcome.Unavailable("the disk is slow"), ANSWER_WITHIN_S, TimeUnit.SECONDS);
   }
 
   @Override
@@ -106,13 +109,14 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     return machine.frontier();
   }
 
-  private CompletableFuture<Outcome> write(Tenure tenure, List<Batch> batches) {
+  private CompletableFuture<Outcome> write(
+      Tenure tenure, List<Batch> batches, BooleanSupplier isAbandoned) {
     if (writer == null || writer.tenure() != tenure) {
       // If the machine is no longer this tenure's, the tenure is over and confirms nothing.
       writer = new JournalWriter(tenure, machine, codec, quotas.get());
     }
     try {
-      return writer.append(batches, releasedIn(tenure), replica.keeper().isRoomy());
+      return writer.append(batches, releasedIn(tenure), replica.isMajorityRoomy(), isAbandoned);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -243,7 +247,7 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       boolean further = released() < epoch;
       release = new Release(tenure.orElseThrow().term(), Math.max(epoch, released()));
       // With a full disk no batch will come to carry the release, and only that can make room.
-      if (further && !replica.keeper().isRoomy() && lastRelease.isDone()) {
+      if (further && !replica.isMajorityRoomy() && lastRelease.isDone()) {
         lastRelease = submitAfter(lastRelease, () -> JournalCommand.release(released()));
       }
     }

@@ -22,7 +22,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  * <pre>
  * append = term previous.term (previous.index + 1) (commit + 1) purged count entry*      varints
  * entry  = (term - entry's term) length data         no data: the entry that begins a term
- * reply  = nothing, for success | result term next (commit + 1)
+ * reply  = nothing, for success with ample room | room | result term next (commit + 1)
  * </pre>
  *
  * @param previous the entry before these; its index is -1 at the start of the log
@@ -32,14 +32,38 @@ record Append(
     long term, TermIndex previous, long commit, boolean purged, List<LogEntryProto> entries) {
   private static final ByteString NO_CLIENT = ClientId.valueOf(new UUID(1, 1)).toByteString();
 
-  /** What a follower says when it does not take the entries. */
-  record Refusal(AppendResult result, long term, long next, long commit) {
+  /** What a follower says. */
+  sealed interface Reply {
+    static Reply read(ByteReader in) {
+      return switch (in.remaining()) {
+        case 0 -> new Success(Room.AMPLE);
+        case 1 -> new Success(Room.values()[in.readBelow(Room.values().length)]);
+        default -> Refusal.read(in);
+      };
+    }
+
+    void write(ByteWriter out);
+  }
+
+  /** It has the entries. */
+  record Success(Room room) implements Reply {
+    @Override
+    public void write(ByteWriter out) {
+      if (room != Room.AMPLE) {
+        out.writeVarint(room.ordinal());
+      }
+    }
+  }
+
+  /** It does not take the entries. */
+  record Refusal(AppendResult result, long term, long next, long commit) implements Reply {
     static Refusal read(ByteReader in) {
       AppendResult result = in.readBool() ? AppendResult.NOT_LEADER : AppendResult.INCONSISTENCY;
       return new Refusal(result, in.readVarint(), in.readVarint(), in.readVarint() - 1);
     }
 
-    void write(ByteWriter out) {
+    @Override
+    public void write(ByteWriter out) {
       out.writeBool(result == AppendResult.NOT_LEADER);
       out.writeVarint(term);
       out.writeVarint(next);

@@ -44,7 +44,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private final CountDownLatch closing = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile @Nullable Member member;
-  private volatile boolean roomy = true;
+  private volatile Room room = Room.AMPLE;
   private String lastComplaint = "";
 
   Keeper(Settings settings, Peers peers, Disk disk) {
@@ -70,8 +70,12 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   }
 
   /** Whether the disk has more free space than the reserve. */
-  public boolean isRoomy() {
-    return roomy;
+  boolean isRoomy() {
+    return room == Room.AMPLE;
+  }
+
+  Room room() {
+    return room;
   }
 
   @Override
@@ -112,6 +116,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
       Optional<Snapshot> fetched;
       try (Member started = members.create(disk.recover(), gate)) {
         started.server().start();
+        RatisCache.allowEviction(started.log());
         measureRoom();
         member = started;
         started.begin();
@@ -132,7 +137,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
       running.checkHealth();
       measureRoom();
       askAround(running);
-      succession.review(running, roomy);
+      succession.review(running, isRoomy());
       cut(running);
       Optional<Snapshot> fetched = fetchIfBehind(running);
       if (fetched.isPresent()) {
@@ -152,12 +157,12 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   }
 
   private void measureRoom() {
-    roomy = disk.freeBytes() >= settings.reserveBytes();
+    room = Room.of(disk.freeBytes(), settings.reserveBytes());
   }
 
   private void askAround(Member running) {
     Gate gate = running.gate();
-    if (gate.covers(running.standing(roomy).last())) {
+    if (gate.covers(running.standing(isRoomy()).last())) {
       givenUp.clear();
       return;
     }

@@ -1,8 +1,8 @@
 package obligo.storage.raft;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -29,9 +29,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.util.AwaitToRun;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a replica: a Ratis server and its machine, from their start until a failure. */
@@ -53,6 +51,7 @@ public final class Member implements AutoCloseable {
   private final Map<Integer, Sender> senders = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotSource = new AtomicInteger(NOBODY);
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final Lifetime lifetime = new Lifetime();
   private final Object receiving = new Object();
   private volatile boolean closed;
   private volatile long atGateNanos = System.nanoTime();
@@ -226,7 +225,9 @@ public final class Member implements AutoCloseable {
     }
     if (leads && begun && term > lastTermLed) {
       lastTermLed = term;
-      tenure = new Tenure(peers, division, term);
+      tenure =
+          new Tenure(
+              peers, division, term, () -> senders.values().forEach(Sender::notifyLogAppender));
       leadership.gained(term);
     }
   }
@@ -257,6 +258,14 @@ public final class Member implements AutoCloseable {
     return Optional.ofNullable(senders.get(seat));
   }
 
+  /**
+   * Whether the followers that answer are all short of room, so that one of them must use it up.
+   */
+  boolean followersLackRoom() {
+    List<Room> rooms = senders.values().stream().flatMap(each -> each.room().stream()).toList();
+    return !rooms.isEmpty() && !rooms.contains(Room.AMPLE);
+  }
+
   void needsSnapshotFrom(int seat) {
     snapshotSource.set(seat);
   }
@@ -285,6 +294,10 @@ public final class Member implements AutoCloseable {
 
   void fail(Throwable cause) {
     failure.compareAndSet(null, cause);
+  }
+
+  Lifetime lifetime() {
+    return lifetime;
   }
 
   boolean isHealthy() {
@@ -367,25 +380,12 @@ public final class Member implements AutoCloseable {
   @Override
   public void close() throws IOException {
     closed = true;
+    lifetime.end();
     reviewLeadership();
     try (machine;
         server) {
-      stopCacheEviction();
+      RatisCache.stopEviction(log());
       division.close();
-    }
-  }
-
-  /**
-   * Ratis 3.3.0 waits for this thread while it holds the log's write lock, which the thread may be
-   * waiting for. Stopping it first, with no lock held, is the only way round that we have found.
-   */
-  private void stopCacheEviction() {
-    try {
-      Field field = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
-      field.setAccessible(true);
-      ((AwaitToRun) field.get(division.getRaftLog())).close();
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Ratis evicts its cache in another way", e);
     }
   }
 }

@@ -2,7 +2,6 @@ package obligo.storage.raft;
 
 import java.io.IOException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -21,7 +20,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 record Receiver(Member member, Peers peers, Gate gate, int sender) {
   private static final int HUNG_DISK_S = 60;
 
-  void append(ByteReader in, ByteWriter out) throws IOException, InterruptedException {
+  Append.Reply append(ByteReader in, Room room) throws IOException, InterruptedException {
     Append append = Append.read(in, peers);
     require(gate.mayFollow(append.term()) && member.isTermSaved());
     AppendEntriesReplyProto reply;
@@ -29,9 +28,9 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
     try {
       reply =
           member
-              .server()
-              .appendEntriesAsync(append.toRatis(peers, sender))
-              .get(HUNG_DISK_S, TimeUnit.SECONDS);
+              .lifetime()
+              .await(
+                  member.server().appendEntriesAsync(append.toRatis(peers, sender)), HUNG_DISK_S);
     } catch (ExecutionException | TimeoutException e) {
       member.fail(e);
       throw new IOException("could not append", e);
@@ -41,14 +40,13 @@ record Receiver(Member member, Peers peers, Gate gate, int sender) {
     if (reply.getResult() == AppendResult.SUCCESS) {
       // Ratis also says yes to entries that it is still writing from its own time as leader.
       require(member.log().getFlushIndex() >= append.lastIndex());
-      return;
+      return new Append.Success(room);
     }
     if (append.purged() && reply.getResult() == AppendResult.INCONSISTENCY) {
       member.needsSnapshotFrom(sender);
     }
-    new Append.Refusal(
-            reply.getResult(), reply.getTerm(), reply.getNextIndex(), reply.getFollowerCommit())
-        .write(out);
+    return new Append.Refusal(
+        reply.getResult(), reply.getTerm(), reply.getNextIndex(), reply.getFollowerCommit());
   }
 
   void vote(ByteReader in, ByteWriter out) throws IOException {

@@ -71,6 +71,11 @@ public final class Replica implements AutoCloseable {
     return keeper.member().flatMap(Member::tenure);
   }
 
+  /** Whether a leader can commit more without using up its own reserve, or a follower's. */
+  public boolean isMajorityRoomy() {
+    return keeper.isRoomy() && keeper.member().filter(Member::followersLackRoom).isEmpty();
+  }
+
   public ReplicaStatus status() {
     return keeper.member().map(Member::status).orElse(DOWN);
   }
@@ -124,7 +129,7 @@ public final class Replica implements AutoCloseable {
     Receiver receiver = new Receiver(member, peers, member.gate(), sender);
     ByteWriter out = new ByteWriter(32);
     switch (call) {
-      case APPEND -> receiver.append(in, out);
+      case APPEND -> receiver.append(in, keeper.room()).write(out);
       case VOTE -> receiver.vote(in, out);
       case TAKE_OVER -> receiver.takeOver(in, out);
       case STANDING -> member.standing(keeper.isRoomy()).write(out);

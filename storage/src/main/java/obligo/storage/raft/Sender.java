@@ -17,6 +17,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries a leader's entries to one follower. It stands in for Ratis's own appender, which assumes
@@ -32,7 +33,12 @@ final class Sender extends LogAppenderBase {
   private final long term;
   // Unlike Ratis's own signal, this remembers a wake-up that comes just before the wait.
   private final Semaphore wakeUps = new Semaphore(0);
-  private boolean answering = true;
+  private volatile boolean answering = true;
+  private volatile @Nullable Room room;
+
+  /** How many confirmations had been asked for when the last append was sent. */
+  private long confirmationsSent;
+
   private volatile long troubleNanos = System.nanoTime();
 
   Sender(Member member, Peers peers, Division server, LeaderState leader, FollowerInfo follower) {
@@ -50,11 +56,20 @@ final class Sender extends LogAppenderBase {
         && System.nanoTime() - troubleNanos > nanos;
   }
 
+  /** The follower's room, unless it is away or has yet to say. */
+  Optional<Room> room() {
+    return answering ? Optional.ofNullable(room) : Optional.empty();
+  }
+
+  private long confirmationsAsked() {
+    return member.tenure(term).map(Tenure::confirmationsAsked).orElse(0L);
+  }
+
   @Override
   public void run() throws InterruptedException {
     while (isRunning()) {
       wakeUps.drainPermits();
-      if (!shouldSendAppendEntries()) {
+      if (!shouldSendAppendEntries() && confirmationsAsked() <= confirmationsSent) {
         boolean _ = wakeUps.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
       } else if (!trySending()) {
         Thread.sleep(getServer().properties().minRpcTimeoutMs() / PAUSES_IN_ELECTION_TIMEOUT);
@@ -92,7 +107,8 @@ final class Sender extends LogAppenderBase {
       return new Append(term, member.snapshotEntry(), commit, true, List.of());
     }
     List<LogEntryProto> entries = new ArrayList<>();
-    for (int bytes = 0; bytes < REQUEST_BYTES; bytes += entries.getLast().getSerializedSize()) {
+    int most = room == Room.NONE ? 0 : REQUEST_BYTES;
+    for (int bytes = 0; bytes < most; bytes += entries.getLast().getSerializedSize()) {
       LogEntryProto entry = log.get(next + entries.size());
       if (entry == null) {
         break;
@@ -109,20 +125,22 @@ final class Sender extends LogAppenderBase {
     }
     resetHeartbeatTrigger();
     getFollower().updateLastRpcSendTime(append.entries().isEmpty());
-    Optional<Append.Refusal> refusal =
-        peers.ask(
-            seat,
-            Peers.Call.APPEND,
-            append::write,
-            in -> in.hasMore() ? Optional.of(Append.Refusal.read(in)) : Optional.empty());
+    confirmationsSent = confirmationsAsked();
+    Append.Reply reply = peers.ask(seat, Peers.Call.APPEND, append::write, Append.Reply::read);
     getFollower().updateLastRpcResponseTime();
-    if (refusal.isPresent()) {
-      return refused(refusal.get()) && !append.purged();
-    }
+    return switch (reply) {
+      case Append.Refusal refusal -> refused(refusal) && !append.purged();
+      case Append.Success success -> accepted(append, success);
+    };
+  }
+
+  private boolean accepted(Append append, Append.Success success) {
+    room = success.room();
+    member.tenure(term).ifPresent(tenure -> tenure.confirmFirst(confirmationsSent));
     getFollower().updateMatchIndex(append.lastIndex());
     getFollower().setNextIndex(append.lastIndex() + 1);
     getLeaderState().onFollowerSuccessAppendEntries(getFollower());
-    return true;
+    return room != Room.NONE;
   }
 
   private boolean refused(Append.Refusal refusal) {

@@ -37,13 +37,16 @@ public final class Tenure {
   private final long term;
   private final ClientId client = ClientId.randomId();
   private final Queue<CompletableFuture<List<byte[]>>> pending = new ArrayDeque<>();
+  private final Confirmations confirmations = new Confirmations();
+  private final Runnable wakeSenders;
   private final long beganNanos = System.nanoTime();
   private long calls;
   private boolean over;
   private CompletableFuture<?> lastBarrier = CompletableFuture.completedFuture(null);
   private boolean barrierWaits;
 
-  Tenure(Peers peers, Division division, long term) {
+  Tenure(Peers peers, Division division, long term, Runnable wakeSenders) {
+    this.wakeSenders = wakeSenders;
     this.peers = peers;
     this.division = division;
     this.term = term;
@@ -79,6 +82,36 @@ public final class Tenure {
       }
     }
     return replies;
+  }
+
+  /**
+   * Completes once this replica is known to have led after the call. Unlike a barrier it writes no
+   * entry, and says nothing of the commands that are pending.
+   */
+  public CompletableFuture<?> confirm() {
+    CompletableFuture<?> confirmed;
+    synchronized (this) {
+      if (over) {
+        return CompletableFuture.failedFuture(ended());
+      }
+      confirmed = confirmations.add();
+    }
+    if (peers.alone()) {
+      confirmFirst(confirmationsAsked());
+    }
+    wakeSenders.run();
+    return confirmed;
+  }
+
+  long confirmationsAsked() {
+    return confirmations.asked();
+  }
+
+  /** A follower has accepted this term. With this replica, if it still does, that is a majority. */
+  void confirmFirst(long count) {
+    if (division.getInfo().getCurrentTerm() == term) {
+      confirmations.confirmFirst(count);
+    }
   }
 
   public CompletableFuture<?> barrier() {
@@ -120,6 +153,7 @@ public final class Tenure {
       pending.clear();
     }
     orphans.forEach(orphan -> orphan.completeExceptionally(ended()));
+    confirmations.failAll(ended());
   }
 
   private synchronized boolean enqueue(CompletableFuture<List<byte[]>> replies) {

@@ -47,6 +47,7 @@ class GoldenReplicationTest {
     assertThat(new Ballot(5, last, true).putTo(peers, 1)).isEqualTo(new Ballot.Vote(true, 9));
     new Ballot.Vote(true, 9).write(said);
     new Append.Refusal(AppendResult.NOT_LEADER, 6, 150, 140).write(said);
+    new Append.Success(Room.NONE).write(said);
     new Standing(5, last, ReplicaStatus.Phase.FOLLOWING, 190, true).write(said);
     // Both travel as their positions.
     said.writeText(

@@ -1,0 +1,11 @@
+# P11: a replica took a minute to rejoin after a file error
+
+**How it showed.** In 4 of 39 rounds of injected file errors, a replica came back only after about 60 s.
+
+**Cause.** This was found by reading. A replica handles its peers' requests on one thread, which outlives each Ratis server. That thread waited up to 60 s for an append, and Ratis never completes one that was queued when its log failed. Meanwhile the next server heard nothing.
+
+**Fix.** The wait ends when the server is closed (`Lifetime`).
+
+**Test.** `LifetimeTest` shows that the wait ends. It does not inject the file error.
+
+**Cost.** None.

@@ -1,0 +1,53 @@
+package obligo.storage;
+
+import static obligo.storage.Cluster.await;
+import static obligo.storage.Journals.assertHolds;
+import static obligo.storage.Journals.events;
+import static obligo.storage.Journals.send;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import obligo.golden.KnownBug;
+import obligo.model.Batch;
+import obligo.storage.raft.RatisMemory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A journal is on the disk, and takes little heap however long it is. */
+class JournalHeapTest {
+  @TempDir Path root;
+
+  @Test
+  void aRestartedFollowerDoesNotKeepItsJournalInMemory() {
+    int files = 50;
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      for (long epoch = 0; epoch < files; epoch++) {
+        send(cluster, List.of(Batch.sealed(epoch, events(0, 1000))));
+      }
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, files, files));
+      int follower = cluster.leader() == 2 ? 1 : 2;
+
+      cluster.kill(follower);
+      cluster.start(follower);
+
+      assertHolds(cluster, follower, files, files);
+      await(
+          "it has dropped what it read",
+          () -> RatisMemory.cachedFiles(cluster.at(follower)) < files / 2);
+    }
+  }
+
+  @Test
+  @KnownBug("X2")
+  void entriesThatCannotBeTrimmedYetLeaveTheHeap() {
+    int entries = 1000;
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      for (long epoch = 0; epoch < entries; epoch++) {
+        send(cluster, List.of(Batch.sealed(epoch, List.of())));
+      }
+
+      assertThat(RatisMemory.indexedEntries(cluster.at(0))).isLessThan(entries / 2);
+    }
+  }
+}
