@@ -30,6 +30,7 @@ public final class MemoryJournal {
   private final List<Batch> batches = new ArrayList<>();
   private Frontier frontier;
   private long first;
+  private long retention;
   private Optional<byte[]> checkpoint = Optional.empty();
   private long checkpointSerial;
 
@@ -41,6 +42,11 @@ public final class MemoryJournal {
   /** The oldest epoch that is not released. */
   public long first() {
     return first;
+  }
+
+  /** Keeps so many of its newest epochs in reach even if they are released, as a real one does. */
+  public void retain(long epochs) {
+    retention = epochs;
   }
 
   /** Keeps all but the newest batches as bytes, as a real journal keeps them out of the heap. */
@@ -96,6 +102,7 @@ public final class MemoryJournal {
     copy.batches.addAll(batches);
     copy.frontier = frontier;
     copy.first = first;
+    copy.retention = retention;
     copy.checkpoint = checkpoint;
     return copy;
   }
@@ -173,7 +180,7 @@ public final class MemoryJournal {
 
     @Override
     public void releaseBefore(long epoch) {
-      long before = Math.min(epoch, next());
+      long before = Math.min(epoch, next() - retention);
       if (before > first) {
         first = before;
         dropWhatIsNotRetained();

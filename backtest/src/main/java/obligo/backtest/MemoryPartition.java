@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
+import obligo.monitor.HubMonitor;
+import obligo.verdicts.ColdStart;
 import obligo.verdicts.VerdictStateMachine;
 
 /**
@@ -19,12 +21,15 @@ public final class MemoryPartition {
   private record Proposal(byte[] command, long commitAtMs, Consumer<byte[]> onReply) {}
 
   private static final long NANOS_A_MS = 1_000_000;
+  private static final long UNIX_SECONDS_AT_0 = 1_800_000_000;
 
   private final VirtualTime time;
   private final Supplier<VerdictStateMachine> emptyStateMachine;
   private final VerdictSink sink;
   private final Queue<Proposal> inFlight = new ArrayDeque<>();
   private VerdictStateMachine stateMachine;
+  private boolean wasRestored;
+  private boolean isChecked = true;
   private long busyNanos;
   private long storingUntilNanos;
 
@@ -69,11 +74,40 @@ public final class MemoryPartition {
 
   /** Goes on with a new state machine that knows only the old one's snapshot. */
   public void reload() {
+    load(copy());
+  }
+
+  /** What is committed, for {@link #restore}. */
+  public byte[] copy() {
     try {
       var snapshot = new ByteArrayOutputStream();
       stateMachine.save(snapshot);
+      return snapshot.toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Goes back to a copy. Its hub must have stopped, and the next one starts cold. */
+  public void restore(byte[] copy) {
+    inFlight.clear();
+    load(copy);
+    wasRestored = true;
+    isChecked = false;
+  }
+
+  /** Tells a new hub if it must check for a restore. */
+  void introduce(HubMonitor hub, long nonce) {
+    if (!isChecked) {
+      hub.start(
+          new ColdStart(nonce, UNIX_SECONDS_AT_0 + time.nowMs() / 1_000, () -> isChecked = true));
+    }
+  }
+
+  private void load(byte[] snapshot) {
+    try {
       stateMachine = emptyStateMachine.get();
-      stateMachine.load(new ByteArrayInputStream(snapshot.toByteArray()));
+      stateMachine.load(new ByteArrayInputStream(snapshot));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -90,7 +124,9 @@ public final class MemoryPartition {
         command,
         sink,
         what -> {
-          throw new IllegalStateException("the verdict log could not read " + what);
+          if (!(wasRestored && what.contains("restored"))) {
+            throw new IllegalStateException("the verdict log could not read " + what);
+          }
         });
   }
 

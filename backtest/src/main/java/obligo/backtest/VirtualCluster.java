@@ -25,6 +25,7 @@ import obligo.monitor.NodeMonitor;
 import obligo.monitor.Throttle;
 import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
+import obligo.monitor.owner.CannotResume;
 import obligo.monitor.plan.PlanCache;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
@@ -239,7 +240,9 @@ public final class VirtualCluster {
     if (thrown == null) {
       return;
     }
-    if (!(thrown instanceof Fenced)) {
+    // Journals do not wait for a monitor that has been deposed.
+    boolean isLeftBehind = thrown instanceof CannotResume && !replica.leading();
+    if (!(thrown instanceof Fenced || isLeftBehind)) {
       throw new IllegalStateException(
           "the monitor of %s%s failed at %d ms: %s"
               .formatted(
@@ -292,10 +295,13 @@ public final class VirtualCluster {
             Throttle.NONE,
             conditions.listenerOf(self));
     if (layout.isHub(participant)) {
-      return new HubMonitor(
-          context,
-          (command, onReply) -> replica.afterTurn(() -> propose(replica, command, onReply)),
-          wire);
+      var hub =
+          new HubMonitor(
+              context,
+              (command, onReply) -> replica.afterTurn(() -> propose(replica, command, onReply)),
+              wire);
+      partitionOf(participant).introduce(hub, context.nonce());
+      return hub;
     }
     return new NodeMonitor(
         context,

@@ -35,7 +35,7 @@ public enum Format {
   VERDICT_LOG(Scope.STORED, 'V', 1),
 
   /** What a monitor saves for its successor. */
-  CHECKPOINT(Scope.STORED, 'C', 8),
+  CHECKPOINT(Scope.STORED, 'C', 9),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 3),
@@ -44,7 +44,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 2),
 
   /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 11),
+  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 12),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),

@@ -1,10 +1,13 @@
 package obligo.language;
 
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import obligo.formats.Sha256;
 import obligo.model.BadInput;
 import obligo.model.Deferred;
 import obligo.model.Schema;
@@ -18,6 +21,8 @@ public record Rulebook(List<Version> versions) {
    * A rule set, which starts the instances of the epochs from {@code start} to the next version.
    *
    * @param number counts from 1
+   * @param id a digest of this version and all before it, or 0 for the first. A restore can undo a
+   *     version and free its number, so whatever may outlive the log must go by this
    * @param notice no owner gets to this epoch without knowing the version. It is before {@code
    *     start} if journals must begin to keep more
    * @param abandoned the names of the rules whose open instances the operator gave up with this
@@ -25,7 +30,12 @@ public record Rulebook(List<Version> versions) {
    *     by this version or before it
    */
   public record Version(
-      int number, long notice, long start, Deferred<RuleSet> compilation, List<String> abandoned) {
+      int number,
+      long id,
+      long notice,
+      long start,
+      Deferred<RuleSet> compilation,
+      List<String> abandoned) {
     /** This may take a while before the start, so only a spare thread should ask then. */
     public RuleSet ruleSet() {
       return compilation.get();
@@ -33,7 +43,7 @@ public record Rulebook(List<Version> versions) {
   }
 
   public static Rulebook of(RuleSet first) {
-    return new Rulebook(List.of(new Version(1, 0, 0, Deferred.of(first), List.of())));
+    return new Rulebook(List.of(new Version(1, 0, 0, 0, Deferred.of(first), List.of())));
   }
 
   /**
@@ -45,8 +55,27 @@ public record Rulebook(List<Version> versions) {
   public Rulebook extend(long notice, long start, byte[] change) {
     Revision revision = RevisionCodec.read(change);
     Deferred<RuleSet> next = Amendment.outcomeOf(revision, change, this::compileAll);
-    Version version = new Version(version() + 1, notice, start, next, revision.abandoned());
+    long id = idAfter(versions.getLast().id(), notice, start, change);
+    Version version = new Version(version() + 1, id, notice, start, next, revision.abandoned());
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
+  }
+
+  /** The id that {@link #extend} gives to the version after the one with this id. */
+  public static long idAfter(long id, long notice, long start, byte[] change) {
+    MessageDigest digest = Sha256.begin();
+    digest.update(
+        ByteBuffer.allocate(3 * Long.BYTES).putLong(id).putLong(notice).putLong(start).flip());
+    return ByteBuffer.wrap(digest.digest(change)).getLong();
+  }
+
+  /** The id of the newest version. */
+  public long id() {
+    return versions.getLast().id();
+  }
+
+  /** Whether its version of that number has that id. */
+  public boolean has(long number, long id) {
+    return number >= 1 && number <= version() && version((int) number).id() == id;
   }
 
   /** The number of the newest version, which may not be in force yet. */

@@ -10,6 +10,7 @@ import obligo.model.Layout;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.owner.CannotResume;
 import obligo.monitor.owner.GlobalOwner;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.owner.Routes;
@@ -22,6 +23,7 @@ import obligo.monitor.protocol.Shard;
 import obligo.monitor.router.Router;
 import obligo.monitor.time.FlushPolicy;
 import obligo.monitor.transport.Transport;
+import obligo.verdicts.ColdStart;
 import obligo.verdicts.Partition;
 import obligo.verdicts.Proposal;
 import obligo.verdicts.VerdictLogServer;
@@ -117,6 +119,11 @@ public final class HubMonitor implements Monitor {
     checkpoints = new Checkpoints(tuning, policy, producer);
   }
 
+  /** See {@link VerdictLogServer#start}. */
+  public void start(ColdStart start) {
+    logServer.start(start);
+  }
+
   /** See {@link VerdictLogServer#amend}. Call {@link #step} afterwards. */
   public void amend(Proposal proposal, Consumer<Proposal.Outcome> done) {
     fromLogServer.add(() -> logServer.amend(proposal, policy.nowMs(), done));
@@ -134,6 +141,9 @@ public final class HubMonitor implements Monitor {
       fromLogServer.remove().run();
     }
     Reports.requireStanding(producer);
+    if (logServer.conflict().isPresent()) {
+      throw new CannotResume(logServer.conflict().get());
+    }
     plans.follow(producer.rulebook());
     shards.follow();
     if (owner == null && producer.leased()) {
@@ -178,7 +188,8 @@ public final class HubMonitor implements Monitor {
       return Reports.recovering();
     }
     // A version that is on its way may bring instances of "on start", whatever the ledgers do.
-    return Reports.status(producer, evaluator, logServer.isSettledAt(producer.pending().started()));
+    boolean hasAllVersions = logServer.isSettledAt(producer.pending().started());
+    return Reports.status(producer, evaluator, hasAllVersions && logServer.hasCheckedEveryNode());
   }
 
   private GlobalOwner recover() {
@@ -340,8 +351,8 @@ public final class HubMonitor implements Monitor {
     }
 
     @Override
-    public void sendToHub(int hub, byte[] message) {
-      send(hub, Address.EVERY_REPLICA, message, true);
+    public void sendToEveryReplica(int to, byte[] message) {
+      send(to, Address.EVERY_REPLICA, message, true);
     }
 
     @Override

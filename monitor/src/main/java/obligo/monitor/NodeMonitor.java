@@ -13,7 +13,6 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.Rulebook;
-import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
@@ -22,6 +21,7 @@ import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.LocalSource;
 import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.owner.CannotResume;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.FailureWindow;
 import obligo.monitor.owner.InstanceEvaluator;
@@ -247,9 +247,7 @@ public final class NodeMonitor implements Monitor {
 
   private EventOwner recover() {
     if (producer.pending().next() < journal.first()) {
-      throw new BadInput(
-          "its journal no longer has the epochs that the verdict log lacks, so the log was restored"
-              + " from an older copy. Restore every process from the same copy");
+      throw CannotResume.withoutThePast();
     }
     plans.follow(producer.rulebook());
     transport.open(producer.fencingToken(), policy.nowMs());

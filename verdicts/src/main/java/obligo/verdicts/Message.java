@@ -2,7 +2,9 @@ package obligo.verdicts;
 
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.language.Rulebook;
 import obligo.model.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages between a {@link VerdictProducer}, a {@link VerdictLogServer} and a {@link
@@ -12,8 +14,25 @@ sealed interface Message {
   /** A message that a log server accepts from an owner. */
   sealed interface FromOwner extends Message {}
 
+  /** The newest version of the rules that a sender has, by its number and its id. */
+  record Known(int version, long id) {
+    static Known in(Rulebook rulebook) {
+      return new Known(rulebook.version(), rulebook.id());
+    }
+
+    private static Known read(ByteReader in) {
+      return new Known(in.readInt(), in.readLong());
+    }
+
+    private void write(ByteWriter out) {
+      out.writeVarint(version);
+      out.writeLong(id);
+    }
+  }
+
   /** Asks for the lease, and for the snapshot of the pending set from {@code offset} on. */
-  record Request(long term, long nonce, long rulesHash, int offset) implements FromOwner {}
+  record Request(long term, long nonce, long rulesHash, Known known, int offset)
+      implements FromOwner {}
 
   /**
    * A piece of a lease's stream, in which each record follows its length.
@@ -50,6 +69,38 @@ sealed interface Message {
   record ListLeases() implements Message {}
 
   record Holder(int fencingToken) implements Message {}
+
+  /** Asks a node for a {@link LeaseCheck}. */
+  record LeaseQuery() implements Message {}
+
+  /**
+   * What the holder of a lease has had from the log. One that lacks any of it has been restored.
+   */
+  record LeaseCheck(int fencingToken, long acknowledged, Known known) implements FromOwner {}
+
+  /** The state machine's answer to a {@link LeaseCheck}, unless that is {@link Fenced}. */
+  record LeaseStands() implements Message {}
+
+  /** No later lease gets a lower fencing token than this. */
+  record RaiseTokens(int least) implements Message {}
+
+  /** A hub that has just started asks another whether it has more versions than this. */
+  record Compare(long nonce, int version) implements Message {}
+
+  /**
+   * The answer to a {@link Compare}.
+   *
+   * @param common the last version that both have by number, with the id that it has here
+   * @param next the version after that, if there is one here and it may be sent now
+   */
+  record Comparison(Compare asked, ChangeStatus status, Known common, @Nullable Version next)
+      implements Message {}
+
+  /** Adds a version that another partition has, and that this one has lost in a restore. */
+  record Adopt(Version version) implements Message {}
+
+  /** The state machine cannot adopt a version, since it has logged epochs that belong to it. */
+  record CannotAdopt(int version) implements Message {}
 
   /** Asks an owner which versions it has. */
   record VersionQuery() implements Message {}
@@ -123,11 +174,12 @@ sealed interface Message {
 
   private void write(ByteWriter out) {
     switch (this) {
-      case Request(long term, long nonce, long rulesHash, int offset) -> {
+      case Request(long term, long nonce, long rulesHash, Known known, int offset) -> {
         out.writeByte(0);
         out.writeZigzag(term);
         out.writeLong(nonce);
         out.writeLong(rulesHash);
+        known.write(out);
         out.writeVarint(offset);
       }
       case Segment(int fencingToken, long offset, boolean followsAck, byte[] bytes) -> {
@@ -178,19 +230,47 @@ sealed interface Message {
       }
       case VersionQuery() -> out.writeByte(9);
       case VersionAck(int fencingToken, int version) -> write(out, 10, fencingToken, version);
-      case Version(int version, long notice, long start, byte[] text) -> {
-        write(out, 11, version, notice, start);
-        out.writeBytes(text);
+      case Version version -> {
+        out.writeByte(11);
+        writeVersion(out, version);
       }
       case Prepare(int attempt, int version, int margin) ->
           write(out, 12, attempt, version, margin);
       case Commit(int attempt, Version version) -> {
-        write(out, 13, attempt, version.number, version.notice, version.start);
-        out.writeBytes(version.text);
+        write(out, 13, attempt);
+        writeVersion(out, version);
       }
       case Finish(int attempt, int version) -> write(out, 14, attempt, version);
       case ChangeStatus(int attempt, int version, long limit) ->
           write(out, 15, attempt, version, limit);
+      case LeaseQuery() -> out.writeByte(20);
+      case LeaseCheck(int fencingToken, long acknowledged, Known known) -> {
+        write(out, 21, fencingToken, acknowledged);
+        known.write(out);
+      }
+      case LeaseStands() -> out.writeByte(22);
+      case RaiseTokens(int least) -> write(out, 23, least);
+      case Compare(long nonce, int version) -> {
+        write(out, 24, version);
+        out.writeLong(nonce);
+      }
+      case Comparison(Compare asked, ChangeStatus status, Known common, Version next) -> {
+        write(out, 25, asked.version);
+        out.writeLong(asked.nonce);
+        out.writeVarint(status.attempt);
+        out.writeVarint(status.version);
+        out.writeVarint(status.limit);
+        common.write(out);
+        out.writeBool(next != null);
+        if (next != null) {
+          writeVersion(out, next);
+        }
+      }
+      case Adopt(Version version) -> {
+        out.writeByte(26);
+        writeVersion(out, version);
+      }
+      case CannotAdopt(int version) -> write(out, 27, version);
     }
   }
 
@@ -199,6 +279,27 @@ sealed interface Message {
     for (long number : numbers) {
       out.writeVarint(number);
     }
+  }
+
+  private static void writeVersion(ByteWriter out, Version version) {
+    out.writeVarint(version.number);
+    out.writeVarint(version.notice);
+    out.writeVarint(version.start);
+    out.writeBytes(version.text);
+  }
+
+  private static Compare readCompare(ByteReader in) {
+    int version = in.readInt();
+    return new Compare(in.readLong(), version);
+  }
+
+  private static ChangeStatus readStatus(ByteReader in) {
+    return new ChangeStatus(in.readInt(), in.readInt(), readEpoch(in));
+  }
+
+  /** Leaves room for the leases that follow. */
+  private static int readToken(ByteReader in) {
+    return in.readBelow(Integer.MAX_VALUE / 2);
   }
 
   private static long readEpoch(ByteReader in) {
@@ -211,15 +312,13 @@ sealed interface Message {
 
   private static Segment readSegment(ByteReader in, boolean followsAck) {
     return new Segment(
-        in.readBelow(Integer.MAX_VALUE / 2),
-        in.readAtMost(Long.MAX_VALUE / 2),
-        followsAck,
-        in.readBytes());
+        readToken(in), in.readAtMost(Long.MAX_VALUE / 2), followsAck, in.readBytes());
   }
 
   private static Message read(ByteReader in) {
     return switch (in.readByte()) {
-      case 0 -> new Request(in.readZigzag(), in.readLong(), in.readLong(), in.readInt());
+      case 0 ->
+          new Request(in.readZigzag(), in.readLong(), in.readLong(), Known.read(in), in.readInt());
       case 1 -> readSegment(in, false);
       case 2 ->
           new Grant(
@@ -241,9 +340,22 @@ sealed interface Message {
       case 12 -> new Prepare(in.readInt(), in.readInt(), in.readInt());
       case 13 -> new Commit(in.readInt(), readVersion(in));
       case 14 -> new Finish(in.readInt(), in.readInt());
-      case 15 -> new ChangeStatus(in.readInt(), in.readInt(), readEpoch(in));
+      case 15 -> readStatus(in);
       case 16 -> readSegment(in, true);
       case 17 -> new AckRequest();
+      case 20 -> new LeaseQuery();
+      case 21 -> new LeaseCheck(readToken(in), in.readVarint(), Known.read(in));
+      case 22 -> new LeaseStands();
+      case 23 -> new RaiseTokens(readToken(in));
+      case 24 -> readCompare(in);
+      case 25 ->
+          new Comparison(
+              readCompare(in),
+              readStatus(in),
+              Known.read(in),
+              in.readBool() ? readVersion(in) : null);
+      case 26 -> new Adopt(readVersion(in));
+      case 27 -> new CannotAdopt(in.readInt());
       default -> throw in.bad("no message about verdicts is of this kind");
     };
   }

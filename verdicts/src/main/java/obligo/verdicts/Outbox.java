@@ -48,6 +48,10 @@ final class Outbox {
     return batches;
   }
 
+  long acknowledgedBytes() {
+    return acknowledged;
+  }
+
   long acknowledgedCuts() {
     return batches - waiting.size();
   }

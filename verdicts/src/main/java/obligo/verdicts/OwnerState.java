@@ -69,10 +69,10 @@ final class OwnerState {
     return new Envelope(owner, replica, new Message.Holder(fencingToken));
   }
 
-  void request(int fromReplica, Message.Request request, Consumer<Envelope> reply) {
+  void request(int fromReplica, Message.Request request, int leastToken, Consumer<Envelope> reply) {
     int known = request.term() == term ? nonces.indexOf(request.nonce()) : -1;
     boolean holds = known >= 0 && known == nonces.size() - 1 && revoked.isEmpty();
-    if (request.term() < term || (known >= 0 && !holds)) {
+    if (request.term() < term || (known >= 0 && !holds) || !versionLog.has(request.known())) {
       reply.accept(new Envelope(owner, fromReplica, new Message.Denied(request.nonce())));
       return;
     }
@@ -80,7 +80,7 @@ final class OwnerState {
       if (fencingToken > 0) {
         reply.accept(new Envelope(owner, replica, new Message.Fenced(fencingToken, SUCCEEDED)));
       }
-      lease(fromReplica, request);
+      lease(fromReplica, request, leastToken);
     }
     // Once the holder has sent anything, it has the pending set, and this is an old request.
     if (offset == 0) {
@@ -100,14 +100,10 @@ final class OwnerState {
 
   /** Applies the new part of a segment, unless earlier bytes of the stream are missing. */
   Message append(Message.Segment segment, VerdictSink sink, Consumer<String> onRejected) {
-    if (isAheadOfTheLog(segment)) {
-      onRejected.accept("a record of participant " + owner + ": " + RESTORED);
-      // Peers ignore a monitor whose token is not above the last that they saw.
-      fencingToken = segment.fencingToken();
-      restartStream(RESTORED);
-    }
+    endIfRestored(
+        segment.fencingToken(), segment.followsAck() && segment.offset() > offset, onRejected);
     if (segment.fencingToken() != fencingToken) {
-      return new Message.Fenced(Math.min(segment.fencingToken(), fencingToken - 1), SUCCEEDED);
+      return new Message.Fenced(segment.fencingToken(), SUCCEEDED);
     }
     long known = offset - segment.offset();
     if (revoked.isEmpty() && known >= 0 && known < segment.bytes().length) {
@@ -121,12 +117,26 @@ final class OwnerState {
     return receipt();
   }
 
-  private boolean isAheadOfTheLog(Message.Segment segment) {
-    return segment.fencingToken() > fencingToken
-        || (segment.fencingToken() == fencingToken
-            && revoked.isEmpty()
-            && segment.followsAck()
-            && segment.offset() > offset);
+  /** Tells a monitor whether the log still has all that it has had from there. */
+  Message check(Message.LeaseCheck check, Consumer<String> onRejected) {
+    endIfRestored(
+        check.fencingToken(),
+        check.acknowledged() > offset || !versionLog.has(check.known()),
+        onRejected);
+    if (check.fencingToken() != fencingToken) {
+      return new Message.Fenced(check.fencingToken(), SUCCEEDED);
+    }
+    return revoked.isEmpty() ? new Message.LeaseStands() : receipt();
+  }
+
+  /** Ends the lease of a monitor that the log does not know, or that is ahead of it. */
+  private void endIfRestored(int itsToken, boolean isAhead, Consumer<String> onRejected) {
+    if (itsToken > fencingToken || (itsToken == fencingToken && revoked.isEmpty() && isAhead)) {
+      onRejected.accept("a record of participant " + owner + ": " + RESTORED);
+      // Peers ignore a monitor whose token is not above the last that they saw.
+      fencingToken = itsToken;
+      restartStream(RESTORED);
+    }
   }
 
   /** Takes up a new version, if there is one, and tries again what was held back. */
@@ -184,7 +194,7 @@ final class OwnerState {
     }
   }
 
-  private void lease(int newReplica, Message.Request request) {
+  private void lease(int newReplica, Message.Request request, int leastToken) {
     if (request.term() > term) {
       nonces.clear();
     } else if (nonces.size() == MAX_NONCES) {
@@ -193,7 +203,7 @@ final class OwnerState {
     nonces.add(request.nonce());
     term = request.term();
     replica = newReplica;
-    fencingToken++;
+    fencingToken = Math.max(fencingToken + 1, leastToken);
     restartStream("");
   }
 

@@ -103,6 +103,11 @@ final class RuleChangeCoordinator {
       endIfDue(own, nowMs);
     }
     if (informed && nowMs >= dueMs) {
+      int newest = Arrays.stream(statuses).mapToInt(ChangeStatus::attempt).reduce(0, Math::max);
+      if (newest > own.attempt()) {
+        // Partition 0 was restored. The others would ignore attempts that they have had already.
+        toPartition.accept(0, new Message.Finish(newest, own.version()));
+      }
       List<Integer> behind = behind();
       behind.forEach(
           partition ->

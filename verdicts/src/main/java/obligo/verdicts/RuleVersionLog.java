@@ -40,6 +40,31 @@ final class RuleVersionLog {
     return limit;
   }
 
+  boolean has(Message.Known known) {
+    return rulebook.has(known.version(), known.id());
+  }
+
+  /**
+   * Adds a version that was committed before a restore, if it is the next. Whatever attempt is open
+   * was over by then.
+   *
+   * @return false if it cannot follow what this partition has logged
+   */
+  boolean adopt(Message.Version version, long furthest) {
+    if (version.number() != rulebook.version() + 1) {
+      return true;
+    } else if (furthest > version.notice()) {
+      return false;
+    }
+    try {
+      add(version);
+    } catch (BadInput _) {
+      return false; // The hub stops, and tells the operator.
+    }
+    limit = FOREVER;
+    return true;
+  }
+
   Message.ChangeStatus status() {
     return new Message.ChangeStatus(attempt, rulebook.version(), limit);
   }

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -25,8 +27,8 @@ public final class VerdictLogServer {
     /** A message that is not urgent may wait up to 300 ms to share a packet. */
     void send(int owner, int replica, byte[] message, boolean urgent);
 
-    /** Sends a message, at once, to the log server of another partition, wherever that runs. */
-    void sendToHub(int hub, byte[] message);
+    /** Sends a message, at once, to a node or to another hub, wherever that runs. */
+    void sendToEveryReplica(int to, byte[] message);
 
     /** Called on each grant, and at the start for every lease that exists. */
     void leased(int owner, int replica, int fencingToken);
@@ -58,7 +60,15 @@ public final class VerdictLogServer {
 
   private final VersionDistributor distributor;
   private final RuleChangeCoordinator coordinator;
+  private final VersionComparison comparison;
+  private final LeaseAudit audit;
   private Message.@Nullable ChangeStatus status;
+
+  /** While it is not known whether the partition has lost versions. It then takes no records. */
+  private @Nullable ColdStart cold;
+
+  /** By owner: the last request that came meanwhile. */
+  private final Map<Integer, Envelope> earlyRequests = new TreeMap<>();
 
   /** By owner: the request that is on its way through the log. */
   private final Map<Integer, Message.Request> asked = new HashMap<>();
@@ -88,7 +98,26 @@ public final class VerdictLogServer {
     this.listener = listener;
     distributor = new VersionDistributor(versions, listener);
     coordinator = new RuleChangeCoordinator(layout.partitions(), epochMs, versions, this::move);
+    comparison = new VersionComparison(partition, versions, this::move);
+    audit = new LeaseAudit(layout.nodesOf(layout.hub(partition)), listener);
     new Envelope(0, 0, new Message.ListLeases()).write(command);
+  }
+
+  /** Says, before the first {@link #step}, that the partition may have been restored. */
+  public void start(ColdStart start) {
+    cold = start;
+    comparison.begin(layout.partitions(), start.nonce());
+    new Envelope(0, 0, new Message.RaiseTokens(start.leastToken())).write(command);
+  }
+
+  /** Why this partition cannot go on beside the others, for an operator. */
+  public Optional<String> conflict() {
+    return comparison.conflict();
+  }
+
+  /** Whether each of its nodes has shown that the log has all that it takes to be logged. */
+  public boolean hasCheckedEveryNode() {
+    return audit.isDone();
   }
 
   /**
@@ -111,6 +140,24 @@ public final class VerdictLogServer {
       case Message.ChangeRequest change when fromOtherHub && sender == 0 -> move(partition, change);
       case Message.ChangeStatus theirs when fromOtherHub && partition == 0 ->
           coordinator.receive(sender, theirs, nowMs);
+      case Message.Compare compare when fromOtherHub -> {
+        if (hasRoom()) {
+          gather(new Envelope(owner, replica, compare));
+        }
+      }
+      case Message.Comparison answer when fromOtherHub -> {
+        comparison.receive(sender, answer);
+        if (partition == 0) {
+          coordinator.receive(sender, answer.status(), nowMs);
+        }
+      }
+      case Message.Request request when cold != null ->
+          earlyRequests.put(owner, new Envelope(owner, replica, request));
+      case Message.LeaseCheck check -> {
+        if (hasRoom()) {
+          gather(new Envelope(owner, replica, check));
+        }
+      }
       case Message.VersionAck knows -> distributor.receive(owner, replica, knows, nowMs);
       case Message.Request request -> {
         if (hasRoom() && needsTheLog(owner, replica, request)) {
@@ -120,7 +167,7 @@ public final class VerdictLogServer {
       case Message.AckRequest _ -> promptUntilMs.put(owner, nowMs + PROMPT_MS);
       case Message.Segment segment -> {
         lastRecordMs = nowMs;
-        if (hasRoom()) {
+        if (cold == null && hasRoom()) {
           gather(new Envelope(owner, replica, segment));
         }
       }
@@ -146,7 +193,7 @@ public final class VerdictLogServer {
    * vote.
    */
   public boolean isSettledAt(int version) {
-    return status != null && !status.isOpen() && status.version() == version;
+    return cold == null && status != null && !status.isOpen() && status.version() == version;
   }
 
   /**
@@ -166,8 +213,28 @@ public final class VerdictLogServer {
     if (nowMs >= dueMs) {
       propose();
     }
+    long restoreMs = status == null ? Long.MAX_VALUE : checkForRestore(status, nowMs);
     long nextMs = Math.min(distributor.step(nowMs), coordinator.step(nowMs));
-    return Math.min(nextMs, dueMs);
+    return Math.min(Math.min(nextMs, restoreMs), dueMs);
+  }
+
+  /** Returns when to call again. */
+  private long checkForRestore(Message.ChangeStatus own, long nowMs) {
+    if (cold != null && comparison.isDone()) {
+      cold.whenChecked().run();
+      cold = null;
+      stand(own);
+      earlyRequests.values().forEach(this::gather);
+      earlyRequests.clear();
+    }
+    return cold == null ? audit.step(nowMs) : comparison.step(nowMs);
+  }
+
+  /** Partition 0 speaks for all, so it waits until it has compared, and no change is half made. */
+  private void answer(int hub, Message.Compare compare) {
+    if (status != null && (partition != 0 || (cold == null && !status.isOpen()))) {
+      comparison.answer(layout.partitionOf(hub), compare, status, lastMs);
+    }
   }
 
   private boolean hasRoom() {
@@ -182,9 +249,9 @@ public final class VerdictLogServer {
     }
   }
 
-  private void move(int to, Message.ChangeRequest change) {
+  private void move(int to, Message change) {
     if (to != partition) {
-      listener.sendToHub(layout.hub(to), change.toBytes());
+      listener.sendToEveryReplica(layout.hub(to), change.toBytes());
     } else if (partition == 0 || hasRoom()) {
       boolean idle = lastMs - IDLE_MS >= lastRecordMs;
       Message own =
@@ -200,10 +267,11 @@ public final class VerdictLogServer {
       lastRecordMs = lastMs; // The owners may not have found this hub yet.
     }
     status = taken;
-    if (partition == 0) {
+    // A restored partition 0 must not abort an attempt that others have seen it commit.
+    if (partition == 0 && cold == null) {
       coordinator.receive(0, taken, lastMs);
-    } else if (taken.attempt() > 0) {
-      listener.sendToHub(layout.hub(0), taken.toBytes());
+    } else if (partition != 0 && taken.attempt() > 0) {
+      listener.sendToEveryReplica(layout.hub(0), taken.toBytes());
     }
   }
 
@@ -249,10 +317,15 @@ public final class VerdictLogServer {
         if (version.number() == versions.size() + 2) {
           versions.add(version);
           distributor.announce();
+          comparison.hurry();
         }
       }
+      case Message.Compare compare -> answer(owner, compare);
+      case Message.CannotAdopt(int version) -> comparison.cannotAdopt(version);
+      case Message.LeaseStands _ -> audit.passed(owner);
       case Message.Grant grant -> {
         leased(owner, replica, grant.fencingToken());
+        audit.passed(owner);
         transfers.put(owner, grant);
         Message.Request request = asked.remove(owner);
         int offset = request != null && request.nonce() == grant.nonce() ? request.offset() : 0;

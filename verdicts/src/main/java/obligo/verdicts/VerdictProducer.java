@@ -32,6 +32,7 @@ public final class VerdictProducer {
 
   private Rulebook rulebook;
   private boolean owesVersion;
+  private boolean owesCheck;
   private boolean wantsPromptAck;
   private long requestAtMs;
   private int fencingToken;
@@ -88,6 +89,7 @@ public final class VerdictProducer {
           refusal = reason;
         }
       }
+      case Message.LeaseQuery _ -> owesCheck = lease != null;
       case Message.VersionQuery _ -> owesVersion = true;
       case Message.Version version -> {
         if (version.number() == rulebook.version() + 1 && !stopped()) {
@@ -107,6 +109,11 @@ public final class VerdictProducer {
       owesVersion = false;
       toHub.accept(new Message.VersionAck(fencingToken, rulebook.version()).toBytes());
     }
+    if (owesCheck) {
+      owesCheck = false;
+      toHub.accept(
+          new Message.LeaseCheck(fencingToken, outbox.acknowledgedBytes(), known()).toBytes());
+    }
     if (lease != null) {
       if (hasNews()) {
         cut(lease);
@@ -118,7 +125,7 @@ public final class VerdictProducer {
       outbox.send(fencingToken, nowMs, toHub);
     } else if (nowMs >= requestAtMs) {
       requestAtMs = nowMs + Outbox.RESEND_MS;
-      toHub.accept(new Message.Request(term, nonce, rulesHash, image.size()).toBytes());
+      toHub.accept(new Message.Request(term, nonce, rulesHash, known(), image.size()).toBytes());
     }
   }
 
@@ -135,7 +142,7 @@ public final class VerdictProducer {
     if (stopped()) {
       return Long.MAX_VALUE;
     }
-    if (owesVersion) {
+    if (owesVersion || owesCheck) {
       return 0;
     }
     return lease == null ? requestAtMs : outbox.dueMs();
@@ -143,7 +150,7 @@ public final class VerdictProducer {
 
   /** Whether messages should go to every replica of the hub, because none is known to answer. */
   public boolean seeksHub(long nowMs) {
-    return lease == null || owesVersion || outbox.isOverdue(nowMs);
+    return lease == null || owesVersion || owesCheck || outbox.isOverdue(nowMs);
   }
 
   /** Asks, with the next record, that its acknowledgement should not wait for another packet. */
@@ -219,6 +226,10 @@ public final class VerdictProducer {
   /** The newest checkpoint that was committed when the lease was granted. */
   public Optional<byte[]> checkpoint() {
     return Optional.ofNullable(checkpoint);
+  }
+
+  private Message.Known known() {
+    return Message.Known.in(rulebook);
   }
 
   private boolean stopped() {

@@ -33,6 +33,7 @@ public final class VerdictStateMachine {
   private final Rulebook first;
   private final long rulesHash;
   private RuleVersionLog versionLog;
+  private int leastToken;
   private SortedMap<Integer, OwnerState> ownerStates = new TreeMap<>();
 
   public VerdictStateMachine(Layout layout, int partition, Rulebook first) {
@@ -75,6 +76,7 @@ public final class VerdictStateMachine {
     out.writeLong(rulesHash);
     var bytes = new ByteWriter();
     versionLog.save(bytes);
+    bytes.writeVarint(leastToken);
     out.writeInt(bytes.size());
     bytes.writeTo(out);
     out.writeInt(ownerStates.size());
@@ -99,7 +101,9 @@ public final class VerdictStateMachine {
     }
     SortedMap<Integer, OwnerState> loaded = new TreeMap<>();
     var amended = new RuleVersionLog(first);
-    amended.load(readPart(in));
+    ByteReader common = readPart(in);
+    amended.load(common);
+    int least = common.readInt();
     for (int left = in.readInt(); left > 0; left--) {
       ByteReader bytes = readPart(in);
       int owner = bytes.readBelow(layout.participants());
@@ -108,6 +112,7 @@ public final class VerdictStateMachine {
     }
 
     versionLog = amended;
+    leastToken = least;
     ownerStates = loaded;
   }
 
@@ -126,26 +131,35 @@ public final class VerdictStateMachine {
       }
       case Message.ChangeRequest change -> {
         int known = versionLog.versions().size();
-        versionLog.apply(
-            change,
-            ownerStates.values().stream().mapToLong(OwnerState::next).max().orElse(0),
-            onRejected);
-        sendStatus(known, reply);
-        ownerStates.values().forEach(each -> each.resume(sink, onRejected, reply));
+        versionLog.apply(change, furthest(), onRejected);
+        followVersions(known, sink, onRejected, reply);
+      }
+      case Message.Adopt(Message.Version version) -> {
+        int known = versionLog.versions().size();
+        if (!versionLog.adopt(version, furthest())) {
+          reply.accept(new Envelope(owner, replica, new Message.CannotAdopt(version.number())));
+        }
+        followVersions(known, sink, onRejected, reply);
+      }
+      // Its way through the log proves that the hub which answers it still leads.
+      case Message.Compare _ -> reply.accept(envelope);
+      // A log that has never given a lease is new, and small tokens make smaller packets.
+      case Message.RaiseTokens(int least) ->
+          leastToken = ownerStates.isEmpty() ? 0 : Math.max(leastToken, least);
+      case Message.LeaseCheck check -> {
+        if (serves(owner)) {
+          reply.accept(new Envelope(owner, replica, stateOf(owner).check(check, onRejected)));
+        }
       }
       case Message.Request request when request.rulesHash() != rulesHash || !serves(owner) -> {
         var refused = new Message.Refused(request.nonce(), mismatch("participant " + owner));
         reply.accept(new Envelope(owner, replica, refused));
       }
-      case Message.Request request ->
-          ownerStates
-              .computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog))
-              .request(replica, request, reply);
+      case Message.Request request -> stateOf(owner).request(replica, request, leastToken, reply);
       case Message.Segment segment -> {
         if (serves(owner)) {
-          OwnerState ownerState =
-              ownerStates.computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog));
-          reply.accept(new Envelope(owner, replica, ownerState.append(segment, sink, onRejected)));
+          reply.accept(
+              new Envelope(owner, replica, stateOf(owner).append(segment, sink, onRejected)));
         }
       }
       default ->
@@ -153,6 +167,21 @@ public final class VerdictStateMachine {
               "a message that is not for the log: "
                   + envelope.message().getClass().getSimpleName());
     }
+  }
+
+  private OwnerState stateOf(int owner) {
+    return ownerStates.computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog));
+  }
+
+  /** The first epoch that no owner has declared. */
+  private long furthest() {
+    return ownerStates.values().stream().mapToLong(OwnerState::next).max().orElse(0);
+  }
+
+  private void followVersions(
+      int known, VerdictSink sink, Consumer<String> onRejected, Consumer<Envelope> reply) {
+    sendStatus(known, reply);
+    ownerStates.values().forEach(each -> each.resume(sink, onRejected, reply));
   }
 
   private boolean serves(int owner) {

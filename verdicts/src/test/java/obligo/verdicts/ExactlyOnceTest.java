@@ -96,7 +96,7 @@ class ExactlyOnceTest {
     }
 
     @Override
-    public void sendToHub(int hub, byte[] message) {}
+    public void sendToEveryReplica(int to, byte[] message) {}
 
     @Override
     public void leased(int owner, int replica, int fencingToken) {}

@@ -83,9 +83,12 @@ class GoldenRecordsTest {
   @Test
   void everyKindOfMessageIsWrittenAndReadAsItWas() {
     var version = new Message.Version(2, 300, 400, new byte[] {5});
+    var known = new Message.Known(6, 7);
+    var compare = new Message.Compare(1, 2);
+    var status = new Message.ChangeStatus(1, 2, 3);
     List<Message> messages =
         List.of(
-            new Message.Request(1, 2, 3, 4),
+            new Message.Request(1, 2, 3, known, 4),
             new Message.Segment(1, 2, false, new byte[] {3}),
             new Message.Segment(1, 2, true, new byte[] {3}),
             new Message.Grant(1, 2, 3, 4, 5, new byte[] {6}),
@@ -102,7 +105,16 @@ class GoldenRecordsTest {
             new Message.Prepare(1, 2, 3),
             new Message.Commit(1, version),
             new Message.Finish(1, 2),
-            new Message.ChangeStatus(1, 2, 3));
+            status,
+            new Message.LeaseQuery(),
+            new Message.LeaseCheck(1, 2, known),
+            new Message.LeaseStands(),
+            new Message.RaiseTokens(1),
+            compare,
+            new Message.Comparison(compare, status, known, null),
+            new Message.Comparison(compare, status, known, version),
+            new Message.Adopt(version),
+            new Message.CannotAdopt(1));
     var out = new ByteWriter();
     messages.forEach(message -> out.writeBytes(Message.parse(message.toBytes()).toBytes()));
 

@@ -93,7 +93,7 @@ final class Log {
           }
 
           @Override
-          public void sendToHub(int hub, byte[] message) {}
+          public void sendToEveryReplica(int to, byte[] message) {}
 
           @Override
           public void leased(int holder, int replica, int fencingToken) {}

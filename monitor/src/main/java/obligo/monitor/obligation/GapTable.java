@@ -21,6 +21,7 @@ public final class GapTable {
   private Gaps[] indexed = {};
 
   private int[] nodes = {};
+  private long firstReadable;
   private IntConsumer onRestate = _ -> {};
 
   /** Says whom to tell when a node's states have become known again after a gap. */
@@ -35,6 +36,11 @@ public final class GapTable {
   /** The nodes that have any, in ascending order. The map is replaced whenever they change. */
   public Map<Integer, Gaps> all() {
     return byNode;
+  }
+
+  /** The first epoch that no node has said that it has dropped. */
+  public long firstReadable() {
+    return firstReadable;
   }
 
   /** The keys of {@link #all}. */
@@ -67,6 +73,7 @@ public final class GapTable {
       indexed = Arrays.copyOf(indexed, changed.lastKey() + 1);
       Arrays.fill(indexed, known, indexed.length, Gaps.NONE);
       indexed[node] = all;
+      firstReadable = Math.max(firstReadable, all.firstReadable());
       byGroup.clear();
       if (hasRestated) {
         onRestate.accept(node);

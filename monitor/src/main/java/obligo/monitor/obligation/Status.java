@@ -20,7 +20,9 @@ public enum Status {
   FALSE,
   UNKNOWN,
   /** Unknown, because an operator has abandoned its rules. */
-  ABANDONED;
+  ABANDONED,
+  /** Unknown, because it reads epochs that the journals have dropped. */
+  PAST_GONE;
 
   public boolean isFinal() {
     return this == FINISHED || this == REPEAT || isTruth();

@@ -23,6 +23,7 @@ import obligo.model.Evidence;
 import obligo.model.Prefetch;
 import obligo.model.SavedEpochs;
 import obligo.model.Verdict;
+import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
@@ -273,8 +274,10 @@ public final class EventOwner {
           TriggerInstances loaded = start(loadedEpochOf(epochInstances), entry, trigger);
           loaded.isCheckpointed = true;
           for (int slot = 0; slot < residuals.length; slot++) {
-            if (loaded.rules[slot] != null) {
-              loaded.setResidual(slot, requireNonNull(residuals[slot]));
+            // A restore of the log can open an instance again. That one starts from its rule.
+            CoreFormula residual = residuals[slot];
+            if (loaded.rules[slot] != null && residual != null) {
+              loaded.setResidual(slot, residual);
             }
           }
           evaluator.open(loaded);
@@ -350,10 +353,10 @@ public final class EventOwner {
                             && (known == null || known.entries[entry] == null))
                 .distinct()
                 .toArray();
-    boolean saved =
-        missing.length > 0
-            && epochInstances.epoch() >= journal.first()
-            && epochInstances.epoch() < journal.next();
+    if (missing.length > 0 && epochInstances.epoch() < journal.first()) {
+      throw CannotResume.withoutThePast();
+    }
+    boolean saved = missing.length > 0 && epochInstances.epoch() < journal.next();
     List<Event> epoch = saved ? journal.read(epochInstances.epoch()).events() : List.of();
     for (int entry : missing) {
       int index = epochInstances.index(entry);

@@ -12,6 +12,7 @@ import obligo.monitor.logic.Knowledge;
 import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.obligation.GapTable;
+import obligo.monitor.obligation.Status;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
@@ -26,6 +27,7 @@ final class GroupProgression {
   private final Obligations obligations;
   private final DependencyIndex byJoin = new DependencyIndex();
   private final Answers answers;
+  private final GapTable gaps;
   private final Progression progression;
 
   private long otherWork;
@@ -34,6 +36,7 @@ final class GroupProgression {
   GroupProgression(int nodes, Plans plans, Obligations obligations, GapTable gaps, long stride) {
     this.plans = plans;
     this.obligations = obligations;
+    this.gaps = gaps;
     answers = new Answers(nodes, gaps, byJoin);
     progression = new Progression(stride);
     progression.begin(answers, 0);
@@ -101,9 +104,22 @@ final class GroupProgression {
     return true;
   }
 
+  /** Whether some node has dropped epochs that the group reads. Only a restore leads to that. */
+  boolean lacksThePast(InstanceGroup group) {
+    return group.anchor - group.plan.lookBack() < gaps.firstReadable()
+        && gaps.firstReadable() > 0
+        && group.firstRead() < gaps.firstReadable();
+  }
+
   /** Rewrites an instance's residual by all that is known, and decides it if it can be. */
   void progressResidual(InstanceGroup group, int slot) {
     CoreFormula.Truth truth = verdictOf(group, slot);
+    if (truth == CoreFormula.Truth.UNKNOWN
+        && readsAny(
+            group, requireNonNull(group.rules[slot]), each -> each.truth == Status.PAST_GONE)) {
+      group.lackThePast(slot);
+      return;
+    }
     if (truth != null) {
       String reason =
           truth == CoreFormula.Truth.TRUE ? null : reasonFor(group, slot, group.anchor, truth);

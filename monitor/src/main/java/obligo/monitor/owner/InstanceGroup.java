@@ -128,6 +128,11 @@ abstract class InstanceGroup {
     progression.decide(this, slot, CoreFormula.Truth.UNKNOWN, reason);
   }
 
+  /** An instance reads epochs that the journals have dropped. */
+  void lackThePast(int slot) {
+    throw CannotResume.withoutThePast();
+  }
+
   /** Counts the instances that wait for a node whose watermark is this, and is late before that. */
   void countWaits(long watermark, long late, Map<String, Long> byRule) {
     for (int slot = 0; slot < rules.length; slot++) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * a slice at a time, and the monitor goes on in between.
  *
  * <pre>
- * instances = (true epoch index event count (false | true residual)...)... false
+ * instances = (true epoch version index event count (false | true residual)...)... false
+ * version   = false | true id        the id of its version of the rules, unless the last had it too
  * </pre>
  */
 final class SavedInstances {
@@ -40,6 +41,7 @@ final class SavedInstances {
   private final ByteWriter out = new ByteWriter();
   private long room;
   private long nextEpoch;
+  private long versionId;
   private long lowWatermark = FOREVER;
 
   /**
@@ -86,6 +88,11 @@ final class SavedInstances {
     lowWatermark = Math.min(lowWatermark, old.firstRead());
     out.writeBool(true);
     out.writeVarint(old.anchor);
+    out.writeBool(old.plan.version().id() != versionId);
+    if (old.plan.version().id() != versionId) {
+      versionId = old.plan.version().id();
+      out.writeLong(versionId);
+    }
     out.writeVarint(old.loadedEpoch.epochInstances.index(old.entry));
     events.writeEvent(old.trigger, out);
     out.writeVarint(old.rules.length);
@@ -107,8 +114,13 @@ final class SavedInstances {
   /** Reads the groups of a checkpoint, and gives those that the pending set still has open. */
   static void load(
       ByteReader in, PendingInstances pending, Plans plans, BatchBytes events, Loader loader) {
+    long versionId = 0;
     while (in.readBool()) {
       long epoch = in.readVarint();
+      versionId = in.readBool() ? in.readLong() : versionId;
+      if (versionId != plans.rulebook().inForceAt(epoch).id()) {
+        return; // A restore has changed the rules of this epoch, and so of all that follow.
+      }
       int index = in.readInt();
       Event trigger = events.readEvent(in);
       @Nullable CoreFormula[] residuals = new CoreFormula[in.readCount()];

@@ -49,6 +49,13 @@ final class SubformulaInstance extends InstanceGroup {
     forget(slot);
   }
 
+  /** Its owner may have no more need of it, so only the owner can tell whether that matters. */
+  @Override
+  void lackThePast(int slot) {
+    asked.setStatus(Status.PAST_GONE);
+    forget(slot);
+  }
+
   @Override
   List<Integer> ruleNumbers(int slot) {
     return formula.rules();

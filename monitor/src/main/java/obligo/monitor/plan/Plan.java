@@ -172,7 +172,7 @@ public final class Plan {
   }
 
   /** How many epochs before its own an instance can read. */
-  long lookBack() {
+  public long lookBack() {
     return rules.stream().mapToLong(RulePlan::lookBack).max().orElse(0);
   }
 

@@ -11,7 +11,7 @@ import obligo.verdicts.VerdictStateMachine;
  * change, so any thread may use them, and this too.
  */
 public final class PlanCache {
-  private final Map<Integer, Deferred<Plan>> byVersion = new HashMap<>();
+  private final Map<Long, Deferred<Plan>> byVersionId = new HashMap<>();
   private final Map<Index.Definition, Index> indexes = new HashMap<>();
   private final Digests digests;
   private NodeSet[] singletons = {};
@@ -38,7 +38,7 @@ public final class PlanCache {
   }
 
   synchronized Deferred<Plan> of(Rulebook.Version version) {
-    return byVersion.computeIfAbsent(version.number(), _ -> new Deferred<>(() -> plan(version)));
+    return byVersionId.computeIfAbsent(version.id(), _ -> new Deferred<>(() -> plan(version)));
   }
 
   private Plan plan(Rulebook.Version version) {

@@ -37,7 +37,7 @@ final class Multiplexer implements Transport.Listener {
   public boolean deliver(int peer, byte[] message) {
     List<Part> parts = split(peer, message);
     for (Part part : parts) {
-      if (Session.versionNeededBy(part.message) > main.latestVersion()) {
+      if (!Session.canBeRead(part.message, main.rulebook())) {
         return false;
       }
     }

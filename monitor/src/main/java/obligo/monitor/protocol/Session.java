@@ -2,6 +2,7 @@ package obligo.monitor.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.language.Rulebook;
 import obligo.monitor.protocol.MessageModel.Field;
 import obligo.monitor.protocol.MessageModel.Flag;
 import obligo.monitor.time.FlushPolicy;
@@ -9,6 +10,8 @@ import obligo.verdicts.coding.Coder;
 
 /** All that two monitors have to say to each other. It starts afresh when either restarts. */
 public final class Session {
+  private static final int VERSION_CHECK_BITS = 31;
+
   /** How long news that no verdict waits for may wait for a message to ride in. */
   private static final int LAZY_MS = 900;
 
@@ -134,17 +137,27 @@ public final class Session {
     return dueMs;
   }
 
-  /** The newest version of the rules that must be known before a message can be read. */
-  static long versionNeededBy(byte[] message) {
-    return codeVersion(Coder.reader(message), 0);
+  /**
+   * Whether this book has the version of the rules that a message needs. After a restore, one end
+   * may for a moment have an undone version of the same number.
+   */
+  static boolean canBeRead(byte[] message, Rulebook rulebook) {
+    return codeVersion(Coder.reader(message), 0, rulebook);
   }
 
   /**
    * It has no odds, so that a reader can look at it without learning anything. 0 stands for none.
+   * Returns whether the book has it.
    */
-  private static long codeVersion(Coder coder, int version) {
+  private static boolean codeVersion(Coder coder, int version, Rulebook rulebook) {
     // The first of these two bits is left for the multiplexer.
-    return coder.raw(2, version > 0 ? 1 : 0) == 0 ? 0 : coder.raw(Integer.SIZE - 1, version);
+    if (coder.raw(2, version > 0 ? 1 : 0) == 0) {
+      return true;
+    }
+    int number = (int) coder.raw(Integer.SIZE - 1, version);
+    boolean isKnown = number >= 1 && number <= rulebook.version();
+    long check = isKnown ? rulebook.version(number).id() >>> (Long.SIZE - VERSION_CHECK_BITS) : 0;
+    return coder.raw(VERSION_CHECK_BITS, check) == check && isKnown;
   }
 
   byte[] write() {
@@ -152,7 +165,7 @@ public final class Session {
     Coder coder = Coder.writer();
     out.model.begin(coder);
     out.model.reportTo(all.listenerFor(peer));
-    codeVersion(coder, asker.version() > toldVersion ? asker.version() : 0);
+    codeVersion(coder, asker.version() > toldVersion ? asker.version() : 0, all.rulebook());
     toldVersion = asker.version();
     out.model.number(Field.CONSUMED, answerer.consumed() - toldConsumed);
     toldConsumed = answerer.consumed();
@@ -182,10 +195,10 @@ public final class Session {
     return coder.finish();
   }
 
-  /** Acts on a message. The {@linkplain #versionNeededBy version that it needs} must be known. */
+  /** Acts on a message. The {@linkplain #canBeRead version that it needs} must be known. */
   void read(byte[] message) {
     Coder coder = Coder.reader(message);
-    codeVersion(coder, 0);
+    codeVersion(coder, 0, all.rulebook());
     in.model.begin(coder);
     heardConsumed += in.model.number(Field.CONSUMED, 0);
     in.model.require(heardConsumed <= written, "more is acknowledged than was sent");

@@ -3,6 +3,7 @@ package obligo.monitor.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.monitor.Address;
@@ -289,8 +290,8 @@ public final class Sessions {
     return isNode(peer) ? spareAtNodes : spareAtHubs;
   }
 
-  int latestVersion() {
-    return plans.latestVersion();
+  Rulebook rulebook() {
+    return plans.rulebook();
   }
 
   Answerer newAnswerer(Session session) {

@@ -147,7 +147,7 @@ public final class JournalReplica extends Replica {
   }
 
   private Quota newQuota(Settings settings) {
-    Map<Integer, Triggers> byVersion = new HashMap<>();
+    Map<Long, Triggers> byVersion = new HashMap<>();
     return new IngestQuota(
         settings.limits(),
         () -> settings.timetable().epochAt(System.currentTimeMillis(), epochMs),
@@ -155,7 +155,7 @@ public final class JournalReplica extends Replica {
           Rulebook known = rulebook();
           Rulebook.Version version = known.inForceAt(cluster.offset().internal(epoch));
           return byVersion.computeIfAbsent(
-              version.number(),
+              version.id(),
               _ -> new Triggers(cluster.layout(), address.participant(), known, version));
         });
   }

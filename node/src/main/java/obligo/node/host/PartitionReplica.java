@@ -1,15 +1,18 @@
 package obligo.node.host;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.monitor.Address;
 import obligo.monitor.HubMonitor;
+import obligo.monitor.MonitorContext;
 import obligo.monitor.ProcessHeap;
 import obligo.monitor.Wire;
 import obligo.node.deployment.Cluster;
@@ -21,6 +24,7 @@ import obligo.node.watch.Stopwatch;
 import obligo.storage.LogPartition;
 import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
+import obligo.verdicts.ColdStart;
 import obligo.verdicts.Partition;
 import obligo.verdicts.Proposal;
 import obligo.verdicts.VerdictStateMachine;
@@ -35,6 +39,11 @@ public final class PartitionReplica extends Replica {
   private final LogPartition log;
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
+
+  /** Whether this process knows that some hub has checked the partition since it started. */
+  private volatile boolean isChecked;
+
+  private final AtomicLong endWhenCaughtUp = new AtomicLong(-1);
 
   PartitionReplica(
       Cluster cluster,
@@ -63,7 +72,14 @@ public final class PartitionReplica extends Replica {
                         inbox.execute(() -> onReply.accept(reply));
                         tally.stamp();
                       });
-          return new HubMonitor(context(term, log.rulebook(), budget), onOwnThread, wire);
+          MonitorContext context = context(term, log.rulebook(), budget);
+          var hub = new HubMonitor(context, onOwnThread, wire);
+          if (!isChecked) {
+            hub.start(
+                new ColdStart(
+                    context.nonce(), Instant.now().getEpochSecond(), () -> isChecked = true));
+          }
+          return hub;
         });
   }
 
@@ -125,6 +141,7 @@ public final class PartitionReplica extends Replica {
 
   @Override
   void tend() {
+    watchTheLeader();
     Rulebook.Version newest = log.rulebook().versions().getLast();
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
       Spare.THREAD.execute(() -> cluster.planCache().prepare(newest));
@@ -133,6 +150,19 @@ public final class PartitionReplica extends Replica {
       tally.catchUp();
     } else if (!leading()) {
       tally.suspend();
+    }
+  }
+
+  /**
+   * Only a hub that has checked logs verdicts. So a follower that sees new ones can take over
+   * without hearing from other partitions.
+   */
+  private void watchTheLeader() {
+    if (status().phase() == ReplicaStatus.Phase.FOLLOWING) {
+      long end = log.end();
+      if (!endWhenCaughtUp.compareAndSet(-1, end) && end > endWhenCaughtUp.get()) {
+        isChecked = true;
+      }
     }
   }
 

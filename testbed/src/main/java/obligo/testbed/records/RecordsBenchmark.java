@@ -107,7 +107,7 @@ public final class RecordsBenchmark implements VerdictLogServer.Listener {
   }
 
   @Override
-  public void sendToHub(int hub, byte[] message) {}
+  public void sendToEveryReplica(int to, byte[] message) {}
 
   @Override
   public void leased(int owner, int seat, int incarnation) {}

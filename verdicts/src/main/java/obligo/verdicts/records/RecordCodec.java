@@ -73,6 +73,9 @@ public final class RecordCodec {
   /** How many negative keys the record in hand may have. */
   private int startKeys;
 
+  /** The id of the newest version that the writer of the record in hand knew. */
+  private long versionId;
+
   public RecordCodec(PendingInstances pending) {
     this.pending = pending;
     next = pending.next();
@@ -181,6 +184,7 @@ public final class RecordCodec {
     } else if (known < book.version() && next > book.version(known + 1).notice()) {
       throw new OutdatedRules();
     }
+    versionId = book.version(known).id();
     int coded = (int) count(coder, Count.STARTED, pending.isHub() ? known : 1, started);
     startKeys = Math.max(1, coded);
     return coded;
@@ -247,8 +251,8 @@ public final class RecordCodec {
     return coder.number(counts, count.ordinal(), max, value);
   }
 
-  private static long check(Report report) {
-    long hash = mix(report.next(), Arrays.hashCode(report.checkpoint()));
+  private long check(Report report) {
+    long hash = mix(versionId + report.next(), Arrays.hashCode(report.checkpoint()));
     for (Report.Declaration declaration : report.declared()) {
       EpochInstances epochInstances = declaration.epochInstances();
       hash = mix(hash, epochInstances.key());

@@ -1,0 +1,22 @@
+package obligo.monitor.owner;
+
+import obligo.model.BadInput;
+
+/**
+ * A restore has left a monitor without what it needs to reach the right verdicts. It stops, since
+ * {@code undecided} would take back what the saved events had proved.
+ */
+public final class CannotResume extends BadInput {
+  /** The message says what the operator must do. */
+  public CannotResume(String message) {
+    super(message);
+  }
+
+  /** Journals drop only what no open instance reads, so the log must have opened one again. */
+  public static CannotResume withoutThePast() {
+    return new CannotResume(
+        "the journals no longer have epochs that the verdict log lacks the verdicts of, so the log"
+            + " was restored from a copy that is older than they reach. Put back a newer copy of the"
+            + " log, or restore every process from the same copy");
+  }
+}

@@ -1,0 +1,171 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import obligo.backtest.Conditions;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualMonitor;
+import obligo.backtest.VirtualTime;
+import obligo.language.Amendment;
+import obligo.language.RuleFile;
+import obligo.language.Rulebook;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Evidence;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
+import obligo.monitor.Address;
+import obligo.monitor.MonitorStatus;
+import obligo.monitor.Tuning;
+import obligo.monitor.plan.Plans;
+import obligo.verdicts.Proposal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Two tills and a bank in virtual time, whose log a test copies and puts back. Each till logs to
+ * the partition of its own number. In every epoch each till sells, and the bank is paid for the
+ * sales of two epochs before.
+ */
+final class RestorableCluster {
+  static final int BANK = 2;
+
+  private static final int SALE = 0;
+  private static final int PAID = 1;
+  private static final String EVENTS =
+      "event sale(id: int) event paid(id: int) event refund(id: int)\n";
+  private static final Layout LAYOUT = new Layout(List.of(0, 1, 0), 2);
+  private static final Topology TOPOLOGY =
+      new Topology(List.of("t0", "t1", "bank"), Map.of("tills", List.of("t0", "t1")));
+
+  record Logged(int partition, String rule, int node, long epoch, Verdict verdict) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Copy(int partition, byte[] state, List<Logged> logged) {}
+
+  final VirtualCluster virtual;
+  private final List<Logged> logged = new ArrayList<>();
+  private long epoch;
+  private int term;
+
+  RestorableCluster(String rules) {
+    var plan =
+        new VirtualCluster.Plan(
+            Rules.compile(EVENTS + rules, TOPOLOGY), LAYOUT, Tuning.DEFAULT, 0, false);
+    virtual = new VirtualCluster(plan, new VirtualTime(), new Conditions() {}, this::log);
+    virtual.sharePlans();
+    IntStream.rangeClosed(0, BANK).forEach(node -> virtual.journal(node).retain(6_000));
+    virtual.start();
+    virtual.runFor(1_000);
+  }
+
+  /** The next epoch of the ledgers. */
+  long epoch() {
+    return epoch;
+  }
+
+  void trade(int epochs) {
+    for (long end = epoch + epochs; epoch < end; epoch++) {
+      save(0, SALE, epoch);
+      save(1, SALE, epoch);
+      save(BANK, PAID, epoch - 2);
+      virtual.runFor(Ledger.EPOCH_MS);
+    }
+  }
+
+  /** The ledgers send nothing for so long that all else comes to rest. */
+  void rest() {
+    virtual.runFor(10_000);
+  }
+
+  Copy copy(int partition) {
+    return new Copy(
+        partition,
+        virtual.partitionOf(LAYOUT.hub(partition)).copy(),
+        logged.stream().filter(each -> each.partition == partition).toList());
+  }
+
+  Copy[] copyTheLog() {
+    return new Copy[] {copy(0), copy(1)};
+  }
+
+  /** Puts copies back and starts their hubs, while all else runs on. */
+  void restore(Copy... copies) {
+    for (Copy copy : copies) {
+      stopHub(copy.partition);
+      virtual.partitionOf(LAYOUT.hub(copy.partition)).restore(copy.state);
+      logged.removeIf(each -> each.partition == copy.partition);
+      logged.addAll(copy.logged);
+      restartHub(copy.partition);
+    }
+  }
+
+  void stopHub(int partition) {
+    virtual.leader(LAYOUT.hub(partition)).ifPresent(VirtualMonitor::stop);
+  }
+
+  void restartHub(int partition) {
+    restart(LAYOUT.hub(partition));
+  }
+
+  void restart(int participant) {
+    virtual.lead(new Address(participant, 0), ++term);
+  }
+
+  void restartAll() {
+    IntStream.range(0, LAYOUT.participants()).forEach(this::restart);
+  }
+
+  /** Makes a new version, and returns its first epoch. */
+  long change(String rules) {
+    Rulebook.Version base = virtual.rulebook(0).versions().getLast();
+    var files = List.of(new RuleFile("rules.obl", EVENTS + rules));
+    List<Proposal.Outcome> outcomes = new ArrayList<>();
+    virtual.amend(
+        Plans.propose(base, Amendment.of(base.ruleSet(), files, TOPOLOGY)), outcomes::add);
+    for (int waitedMs = 0; outcomes.isEmpty() && waitedMs < 5_000; waitedMs++) {
+      virtual.runFor(1);
+    }
+    assertThat(outcomes).singleElement().isInstanceOf(Proposal.Enacted.class);
+    return virtual.rulebook(0).versions().getLast().start();
+  }
+
+  /** Whether every monitor says that the log has all its verdicts, as {@code status} asks. */
+  boolean claimsThatAllIsLogged() {
+    return IntStream.range(0, LAYOUT.participants())
+        .mapToObj(participant -> virtual.leader(participant).orElseThrow().monitor().status())
+        .allMatch(MonitorStatus::logged);
+  }
+
+  List<Logged> logged() {
+    return List.copyOf(logged);
+  }
+
+  /** A till's verdicts of the epochs from one up to another, which is left out. */
+  List<Verdict> verdicts(String rule, int till, long from, long end) {
+    return logged.stream()
+        .filter(each -> each.rule.equals(rule) && each.node == till)
+        .filter(each -> each.epoch >= from && each.epoch < end)
+        .map(Logged::verdict)
+        .toList();
+  }
+
+  private void save(int node, int type, long id) {
+    virtual.save(
+        node, Batch.sealed(epoch, List.of(new Event(type, new long[] {id}, Event.NO_TEXTS))));
+  }
+
+  private void log(
+      int rule, int node, long of, int index, Verdict verdict, @Nullable Evidence evidence) {
+    int known = node == VerdictSink.NONE ? 0 : LAYOUT.partitionOf(node);
+    String name = virtual.rulebook(known).inForceAt(of).ruleSet().rules().get(rule).name();
+    int owner = node == VerdictSink.NONE ? LAYOUT.ownerOfGlobalRule(name) : node;
+    logged.add(new Logged(LAYOUT.partitionOf(owner), name, node, of, verdict));
+  }
+}

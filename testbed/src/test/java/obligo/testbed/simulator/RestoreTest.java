@@ -1,0 +1,284 @@
+package obligo.testbed.simulator;
+
+import static obligo.model.Verdict.BROKEN;
+import static obligo.model.Verdict.MET;
+import static obligo.model.Verdict.UNDECIDED;
+import static obligo.testbed.simulator.RestorableCluster.BANK;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import obligo.model.Verdict;
+import obligo.monitor.owner.CannotResume;
+import obligo.testbed.simulator.RestorableCluster.Copy;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All or some of the verdict log is put back from a copy, and the journals are not. */
+class RestoreTest {
+  private static final String NOT_REFUNDED =
+      "rule kept on s: sale(id < 3) at tills expect always[0,1000] not refund(id == s.id) at bank\n";
+
+  @Test
+  void aNewVersionIsNotTakenForTheUndoneOneOfItsNumber() {
+    var cluster = started(paidWithin(2));
+    Copy[] log = cluster.copyTheLog();
+    cluster.change(paidWithin(1));
+    cluster.trade(80);
+    cluster.restore(log);
+    cluster.rest();
+
+    cluster.change(paidWithin(3));
+    cluster.trade(80);
+
+    assertAll(cluster, MET, 0);
+  }
+
+  @Test
+  void nodesThatHaveOnlyHeardOfAnUndoneVersionForgetIt() {
+    var cluster = started(paidWithin(2));
+    Copy[] log = cluster.copyTheLog();
+    cluster.change(paidWithin(1));
+    cluster.rest();
+    cluster.restore(log);
+    cluster.rest();
+
+    cluster.change(paidWithin(3));
+    cluster.trade(80);
+
+    assertAll(cluster, MET, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, BANK})
+  void soDoesOneThatSleptUntilAnotherHadItsNumber(int node) {
+    var cluster = started(paidWithin(2));
+    Copy[] log = cluster.copyTheLog();
+    cluster.change(paidWithin(1).replace("paid(id", "refund(id"));
+    cluster.rest();
+    cluster.virtual.leader(node).orElseThrow().pause(15_000);
+    cluster.restore(log);
+    cluster.rest();
+
+    cluster.change(paidWithin(3));
+    cluster.trade(150);
+
+    assertAll(cluster, MET, 0);
+  }
+
+  @Test
+  void theResidualsOfAnUndoneVersionAreNotLoaded() {
+    String never =
+        "rule paid on s: sale at tills expect always[0,900] not refund(id == s.id) at bank";
+    var cluster = started(paidWithin(2));
+    Copy[] log = cluster.copyTheLog();
+    long start =
+        cluster.change(
+            paidWithin(2)
+                .replace("eventually[0,2]", "not refund at bank until[0,900]")
+                .replace("paid(id", "refund(id"));
+    cluster.trade(700);
+    cluster.restore(log);
+    for (int node = 0; node <= BANK; node++) {
+      cluster.virtual.leader(node).orElseThrow().stop();
+    }
+    cluster.rest();
+    assertThat(cluster.change(never)).isEqualTo(start);
+
+    // The first monitors declare the epochs anew, and the next find them open and in a checkpoint.
+    for (int restart = 0; restart < 2; restart++) {
+      cluster.restartAll();
+      cluster.rest();
+    }
+    cluster.trade(300);
+
+    assertThat(cluster.verdicts("paid", 0, 0, 50)).hasSize(50).containsOnly(MET);
+  }
+
+  @Test
+  void anInstanceThatACheckpointHasAsDecidedIsJudgedAgain() {
+    var cluster = new RestorableCluster(paidWithin(2) + NOT_REFUNDED);
+    cluster.trade(1);
+    cluster.rest();
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(700);
+
+    cluster.restore(log);
+    cluster.trade(400);
+
+    assertAll(cluster, MET, 0);
+    assertThat(cluster.verdicts("kept", 0, 0, 3)).containsExactly(MET, MET, MET);
+  }
+
+  @Test
+  void nodesWithNothingMoreToSayLogTheirVerdictsAgain() {
+    var cluster = started(paidWithin(2));
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(20);
+    cluster.rest();
+
+    cluster.restore(log);
+
+    assertAll(cluster, MET, 0);
+    assertThat(cluster.claimsThatAllIsLogged()).isTrue();
+  }
+
+  @Test
+  void untilSuchANodeHasBeenHeardFromNotAllIsSaidToBeLogged() {
+    var cluster = started(paidWithin(2));
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(20);
+    cluster.rest();
+    cluster.virtual.leader(1).orElseThrow().pause(60_000);
+
+    cluster.restore(log);
+    cluster.rest();
+
+    assertThat(cluster.claimsThatAllIsLogged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aPartitionGetsBackTheVersionsThatAnotherStillHas(int partition) {
+    var cluster = started(paidWithin(2));
+    Copy copy = cluster.copy(partition);
+    cluster.change(paidWithin(3));
+    cluster.trade(70);
+    long start = cluster.change(paidWithin(1));
+    cluster.trade(70);
+
+    cluster.restore(copy);
+    cluster.restartAll();
+    cluster.trade(10);
+
+    assertAll(cluster, BROKEN, start);
+    assertThat(cluster.verdicts("paid", partition, 0, start))
+        .hasSize((int) start)
+        .containsOnly(MET);
+    long later = cluster.change(paidWithin(4));
+    cluster.trade(70);
+    assertAll(cluster, MET, later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void itLogsNothingWhileItCannotAskForThem(int partition) {
+    var cluster = started(paidWithin(2));
+    Copy copy = cluster.copy(partition);
+    long start = cluster.change(paidWithin(1));
+    cluster.trade(70);
+
+    cluster.stopHub(1 - partition);
+    cluster.restore(copy);
+    cluster.restart(partition);
+    cluster.rest();
+    assertThat(cluster.copy(partition).logged()).isEqualTo(copy.logged());
+
+    cluster.restartHub(1 - partition);
+    assertAll(cluster, BROKEN, start);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void partitionsOfDifferentHistoriesStop(int partition) {
+    var cluster = started(paidWithin(2));
+    Copy[] log = cluster.copyTheLog();
+    cluster.change(paidWithin(1));
+    cluster.rest();
+    Copy undone = cluster.copy(partition);
+    cluster.restore(log);
+    cluster.rest();
+    cluster.change(paidWithin(3));
+    cluster.rest();
+
+    cluster.restore(undone);
+
+    assertThatThrownBy(cluster::rest)
+        .hasCauseInstanceOf(CannotResume.class)
+        .hasMessageContaining("from the same copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void onePartitionIsPutBackWhileMonitorsThatRememberItsLaterLeasesRunOn(int partition) {
+    var cluster = started(paidWithin(2) + "rule tick on epoch expect paid at bank and sale at t1");
+    Copy copy = cluster.copy(partition);
+    for (int lease = 0; lease < 3; lease++) {
+      cluster.restartHub(partition);
+      cluster.restart(partition);
+      cluster.trade(20);
+    }
+
+    cluster.restore(copy);
+    cluster.restart(partition);
+    cluster.trade(20);
+
+    assertAll(cluster, MET, 0);
+    assertThat(cluster.logged())
+        .filteredOn(each -> each.rule().equals("tick"))
+        .hasSize((int) cluster.epoch());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rule r on s: sale(id < 20) at tills expect eventually[0,2] paid(id == s.id) at bank",
+        "rule r on s: sale(id < 20) at tills expect count[0,20](paid at bank) >= 9",
+        "rule r on epoch expect paid at bank"
+      })
+  void anOwnerStopsIfAnotherJournalHasDroppedWhatItMustReadAgain(String rule) {
+    var cluster = started(rule);
+    cluster.virtual.journal(BANK).retain(0);
+
+    assertStopsAfterARestore(cluster);
+  }
+
+  @Test
+  void andIfItsOwnHasDroppedTheEventsOfItsOpenInstances() {
+    var cluster =
+        started(paidWithin(2).replace("eventually[0,2] paid", "always[0,600] not refund"));
+    cluster.trade(500);
+    cluster.rest();
+    cluster.virtual.journal(0).retain(1_300);
+
+    assertStopsAfterARestore(cluster);
+  }
+
+  private static void assertStopsAfterARestore(RestorableCluster cluster) {
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(1_200);
+    cluster.restore(log);
+
+    assertThatThrownBy(cluster::rest)
+        .hasCauseInstanceOf(CannotResume.class)
+        .hasMessageContaining("restore every process from the same copy");
+    assertThat(cluster.logged()).noneMatch(each -> each.verdict() == UNDECIDED);
+  }
+
+  private static String paidWithin(int epochs) {
+    return "rule paid on s: sale at tills expect eventually[0,%d] paid(id == s.id) at bank\n"
+        .formatted(epochs);
+  }
+
+  private static RestorableCluster started(String rules) {
+    var cluster = new RestorableCluster(rules);
+    cluster.trade(10);
+    cluster.rest();
+    return cluster;
+  }
+
+  /**
+   * Each sale from this epoch on has this verdict, but for those that are too recent to have one.
+   */
+  private static void assertAll(RestorableCluster cluster, Verdict verdict, long from) {
+    cluster.rest();
+    long end = cluster.epoch() - 2;
+    for (int till : List.of(0, 1)) {
+      assertThat(cluster.verdicts("paid", till, from, end))
+          .as("till %d", till)
+          .hasSize((int) (end - from))
+          .containsOnly(verdict);
+    }
+  }
+}
