@@ -55,6 +55,9 @@ public final class Server implements AutoCloseable {
     ProcessSpec process = deployment.process(name);
     Secrets secrets = Secrets.of(deployment);
     Identity identity = Identity.load(secrets, name);
+    if (deployment.settings().clientTls()) {
+      secrets.requireCertified(process);
+    }
     Tokens tokens = secrets.tokens();
     Host host = new Host(identity, cluster.apply(deployment), directory);
     try {

@@ -214,6 +214,17 @@ class ServerTest {
   }
 
   @Test
+  void aProcessThatNoClientWouldAcceptDoesNotStart() throws IOException {
+    Deployment old = cluster.deployment();
+    DeploymentFile.write(
+        old.withSettings(old.settings().withClientTls(true))
+            .withProcesses(process -> process.on("local", "localhost")),
+        cluster.file);
+
+    assertRefused("Run ./obligo certs");
+  }
+
+  @Test
   void tokensAreNotTakenInTheClearBeyondLoopback() throws IOException {
     DeploymentFile.write(cluster.deployment().replacing("local", "local", "0.0.0.0"), cluster.file);
 

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "certs",
     description =
-        "Make a deployment's authority, and a certificate for each process that has none.",
+        "Make a deployment's authority, and a certificate for each process that has none for its host.",
     footer = {"", "Example:", "  ./obligo certs cluster/deployment.json"})
 public final class CertsCommand implements Subcommand {
   @Parameters(paramLabel = "DEPLOYMENT", description = "The deployment file.")

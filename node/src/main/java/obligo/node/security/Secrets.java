@@ -1,10 +1,16 @@
 package obligo.node.security;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateParsingException;
+import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import obligo.formats.DurableFiles;
+import obligo.model.BadInput;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.ProcessSpec;
 
@@ -36,9 +42,41 @@ public record Secrets(Path folder) {
     return new Tokens(folder.resolve("tokens"));
   }
 
-  /** Makes the authority if there is none, and an identity for each process that has none. */
+  /**
+   * Makes the authority if there is none, and an identity for each process that has none for its
+   * present host.
+   */
   public void certifyMissing(List<ProcessSpec> processes) throws IOException {
-    certify(processes.stream().filter(process -> !Files.exists(identity(process.name()))).toList());
+    certify(processes.stream().filter(process -> !isCertified(process)).toList());
+  }
+
+  /** A process that no client accepts must not start, or it would lead and serve nobody. */
+  public void requireCertified(ProcessSpec process) {
+    if (!isCertified(process)) {
+      throw new BadInput(
+          ("%s is not for the host %s, so no client would accept it. Run ./obligo certs where"
+                  + " ca.key is, and copy the new file here")
+              .formatted(identity(process.name()), process.host()));
+    }
+  }
+
+  private boolean isCertified(ProcessSpec process) {
+    Path file = identity(process.name());
+    try {
+      return Files.exists(file)
+          && Stream.ofNullable(Pem.certificate(file).getSubjectAlternativeNames())
+              .flatMap(Collection::stream)
+              .anyMatch(name -> spelled(name.getLast().toString()).equals(spelled(process.host())));
+    } catch (CertificateParsingException e) {
+      throw new BadInput(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** An IPv6 address can be written in several ways, and a name in either case. */
+  private static String spelled(String host) {
+    return host.contains(":")
+        ? InetAddress.ofLiteral(host).getHostAddress()
+        : host.toLowerCase(Locale.ROOT);
   }
 
   /** Gives these processes new identities, for their present hosts. */

@@ -19,6 +19,8 @@ import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecretsTest {
   private static final List<ProcessSpec> PROCESSES =
@@ -128,6 +130,21 @@ class SecretsTest {
     Identity fresh = Identity.load(secrets, "a");
     assertThat(fresh.authority()).isEqualTo(old.authority());
     assertThat(fresh.certificate()).isNotEqualTo(old.certificate());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.7", "fd00::7", "Ledger.example"})
+  void aProcessThatHasMovedIsCertifiedAgainAndOnlyOnce(String host) throws IOException {
+    List<ProcessSpec> moved = List.of(PROCESSES.getFirst().on("other", host));
+    Identity old = Identity.load(secrets, "a");
+
+    secrets.certifyMissing(moved);
+    Identity renewed = Identity.load(secrets, "a");
+    secrets.certifyMissing(moved);
+
+    assertThat(renewed.certificate())
+        .isNotEqualTo(old.certificate())
+        .isEqualTo(Identity.load(secrets, "a").certificate());
   }
 
   @Test
