@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -158,6 +159,33 @@ class CommandsTest {
       assertThat(outcome.status()).isEqualTo(2);
       assertThat(outcome.err()).contains("cannot listen on 127.0.0.1:" + port);
     }
+  }
+
+  @Test
+  void upGoesOnToResumeAClusterWhoseFolderHasAMistake(@TempDir Path edited) throws IOException {
+    int port = createCluster().processes().getLast().ports().copy();
+    Files.copy(RESPONSE.resolve("topology.json"), edited.resolve("topology.json"));
+    Files.writeString(edited.resolve("rules.obl"), "evnt a()");
+    // The port stops it at the moment when it would start the processes.
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(run("up", edited, "--data", folder).err())
+          .contains("rules.obl:1:", "resuming", "cannot listen on 127.0.0.1:" + port);
+    }
+  }
+
+  @Test
+  void fmtNeverWritesIntoTheOnlyCopyOfAFile() throws IOException {
+    write("event  a ( )");
+    Path file = folder.resolve("rules.obl");
+    var mode = PosixFilePermissions.fromString("rw-r-----");
+    Files.setPosixFilePermissions(file, mode);
+    Path oldCopy = Files.createLink(folder.resolve("old"), file);
+
+    assertThat(run("fmt", folder).status()).isZero();
+
+    assertThat(oldCopy).hasContent("event  a ( )");
+    assertThat(file).hasContent("event a()");
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(mode);
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import obligo.formats.Json;
 import obligo.model.BadInput;
+import obligo.model.Batch;
 import obligo.model.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,11 @@ public final class Refused extends BadInput {
   /** Whether an epoch has no room for a batch's events. It can still be ended as a gap. */
   boolean isEpochFull() {
     return limit != null && limit.startsWith("max_epoch_") && position != null;
+  }
+
+  /** Whether a batch was too old for its node to compare it with what was saved. */
+  public boolean isExpired() {
+    return position != null && String.valueOf(getMessage()).contains(Batch.EXPIRED);
   }
 
   public int status() {

@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
 /**
  * Replaces files so that a reader, or a restart after a power loss, finds the old or the new. Only
- * its owner can read the new one.
+ * its owner can read the new one, unless it is {@linkplain #edit edited}.
  */
 public final class DurableFiles {
   private DurableFiles() {}
@@ -37,6 +38,23 @@ public final class DurableFiles {
     // A temporary file is born with mode 0600.
     Path draft = Files.createTempFile(PrivateFiles.createFolders(folderOf(file)), ".", ".next");
     replace(file, draft, text.getBytes(UTF_8));
+  }
+
+  /** Replaces a user's own file, which keeps its mode and any symbolic links to it. */
+  public static void edit(Path file, String text) throws IOException {
+    Path real = file.toRealPath();
+    if (!Files.isWritable(real)) {
+      throw new AccessDeniedException(file.toString());
+    }
+    Path draft = Files.createTempFile(folderOf(real), ".", ".next");
+    try {
+      Files.copy(
+          real, draft, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+      sync(Files.writeString(draft, text));
+      Files.move(draft, real, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
   }
 
   /** Forces a file's content, or the names in a folder, to the disk. */

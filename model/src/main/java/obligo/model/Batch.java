@@ -15,6 +15,8 @@ public record Batch(
     long through,
     boolean restate,
     boolean close) {
+  /** What a node says of a batch for an epoch that it no longer keeps. */
+  public static final String EXPIRED = "older than the journal's retention";
 
   /** What a batch says of its epoch. */
   public enum End {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import obligo.cli.Subcommand;
+import obligo.formats.DurableFiles;
 import obligo.language.RuleFile;
 import obligo.language.Rules;
 import obligo.language.WorkloadFolder;
@@ -42,7 +43,7 @@ public final class FmtCommand implements Subcommand {
     for (var change : changes.entrySet()) {
       System.out.println(change.getKey());
       if (!check) {
-        Files.writeString(change.getKey(), change.getValue());
+        DurableFiles.edit(change.getKey(), change.getValue());
       }
     }
     return check && !changes.isEmpty() ? 1 : 0;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -16,11 +17,13 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import obligo.client.Ledger;
 import obligo.client.Operator;
+import obligo.client.Refused;
 import obligo.formats.Vocabulary;
 import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,16 @@ public final class Feed {
   private static final Ledger.Options BUFFERS = Ledger.Options.DEFAULT.withBufferBytes(4 << 20);
 
   /** One node's batches, of which the first has been read. */
-  private record Trace(int node, @Nullable Batch first, Iterator<Batch> rest) {}
+  private record Trace(int node, @Nullable Batch first, Iterator<Batch> rest) {
+    /** Whether its first batch ends at or before this position. A close is always sent again. */
+    boolean beginsWithSaved(Position position) {
+      return first != null && !first.close() && !first.next().isAfter(position);
+    }
+
+    Trace withoutFirst() {
+      return begin(node, rest);
+    }
+  }
 
   private final Connection connection;
   private final WorkloadFolder folder;
@@ -107,29 +119,72 @@ public final class Feed {
   }
 
   private Trace send(Trace trace, Clock clock) throws InterruptedException {
-    String name = folder.topology().nodes().get(trace.node());
-    var replicas = connection.replicasOf(trace.node()).withPatience(PATIENCE);
-    Ledger ledger = Ledger.open(replicas, name, BUFFERS);
+    sendRest(resendSaved(trace, clock), clock);
+    return trace;
+  }
+
+  /**
+   * Sends the batches that the node has already, so that it refuses any that differ, and gives the
+   * others. If they begin before what the node still keeps, they are passed over.
+   */
+  private Trace resendSaved(Trace trace, Clock clock) throws InterruptedException {
+    Ledger ledger = open(trace);
+    Position saved = ledger.position();
+    Trace left = trace;
+    try {
+      for (; left.beginsWithSaved(saved); left = left.withoutFirst()) {
+        send(Objects.requireNonNull(left.first()), ledger, clock);
+      }
+      ledger.flush();
+    } catch (Refused refused) {
+      long firstEpoch = connection.deployment().settings().timetable().firstEpoch();
+      if (!refused.isExpired() || clock.firstEpoch() < firstEpoch) {
+        throw refused;
+      }
+      System.err.printf(
+          "%s no longer keeps its first epochs, so what it has saved is not compared%n",
+          nameOf(trace));
+      while (left.beginsWithSaved(saved)) {
+        left = left.withoutFirst();
+      }
+    } finally {
+      ledger.abort();
+    }
+    return left;
+  }
+
+  private void sendRest(Trace trace, Clock clock) throws InterruptedException {
+    Ledger ledger = open(trace);
     try {
       boolean closed = false;
-      for (Batch batch = trace.first();
-          batch != null;
-          batch = trace.rest().hasNext() ? trace.rest().next() : null) {
-        if (pace) {
-          clock.awaitEndOf(batch.epoch());
-        }
-        var _ = ledger.send(batch);
-        events.add(batch.events().size());
-        closed |= batch.close();
+      for (Trace left = trace; left.first() != null; left = left.withoutFirst()) {
+        send(left.first(), ledger, clock);
+        closed |= left.first().close();
       }
       if (close && !closed) {
         var _ = ledger.closeNode();
       }
       ledger.flush();
-      return trace;
     } finally {
       ledger.abort();
     }
+  }
+
+  private void send(Batch batch, Ledger ledger, Clock clock) throws InterruptedException {
+    if (pace) {
+      clock.awaitEndOf(batch.epoch());
+    }
+    var _ = ledger.send(batch);
+    events.add(batch.events().size());
+  }
+
+  private Ledger open(Trace trace) {
+    var replicas = connection.replicasOf(trace.node()).withPatience(PATIENCE);
+    return Ledger.open(replicas, nameOf(trace), BUFFERS);
+  }
+
+  private String nameOf(Trace trace) {
+    return folder.topology().nodes().get(trace.node());
   }
 
   /** The clock starts at the first epoch of the trace, which need not be epoch 0. */

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import obligo.cli.ClusterOptions;
 import obligo.cli.Subcommand;
+import obligo.cli.cluster.DataFolder;
 import obligo.cli.cluster.LocalCluster;
 import obligo.language.WorkloadFolder;
+import obligo.model.BadInput;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,7 +39,7 @@ public final class UpCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (LocalCluster cluster = options.start(WorkloadFolder.load(folder), data)) {
+    try (LocalCluster cluster = options.start(workload(), data)) {
       var deployment = cluster.deployment();
       System.err.printf(
           """
@@ -52,5 +54,20 @@ public final class UpCommand implements Subcommand {
       cluster.watch(restart);
     }
     return 0;
+  }
+
+  /** A cluster resumes with its own rules, so a mistake in the folder need not keep it down. */
+  private WorkloadFolder workload() {
+    try {
+      return WorkloadFolder.load(folder);
+    } catch (BadInput mistake) {
+      var existing = new DataFolder(data);
+      if (!existing.holdsCluster()) {
+        throw mistake;
+      }
+      System.err.println(mistake.getMessage());
+      System.err.println("resuming with the cluster's own rules");
+      return WorkloadFolder.load(Path.of(existing.deployment().rules()));
+    }
   }
 }

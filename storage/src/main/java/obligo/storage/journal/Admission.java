@@ -97,7 +97,9 @@ public final class Admission {
       throw new Refusal(
           "epoch "
               + batch.epoch()
-              + " is older than the journal's retention, or than the deployment's first epoch");
+              + " is "
+              + Batch.EXPIRED
+              + ", or than the deployment's first epoch");
     }
     Batch whole = epoch(batch.epoch());
     compareEvents(batch, whole);

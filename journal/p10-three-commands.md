@@ -1,0 +1,9 @@
+# P10: `fmt`, `up` and `feed`
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| `fmt` left a file truncated when its write failed | it wrote into the file itself | it writes a draft with the same mode, and renames that | `CommandsTest.fmtNeverWritesIntoTheOnlyCopyOfAFile` |
+| `up` would not resume a cluster while the user's folder had a typo | it compiled that folder first, though a cluster resumes with its own rules | it prints the mistake, and resumes | `CommandsTest.upGoesOnToResumeAClusterWhoseFolderHasAMistake` |
+| `feed` could not be run again once epoch 0 was trimmed | the node refuses a batch that it cannot compare with what it saved | on that refusal it says so, and goes on from the node's position | `FeedTest` |
+
+**Cost.** `fmt` needs to write in the file's folder, and parts a file from its hard links. Once its first epochs are trimmed, `feed` compares none of the saved part of a trace with the journal.
