@@ -8,7 +8,10 @@
 version has the request, and `Plans.isAbandoned` is a function of the log alone. It covers each form of the rule that was changed or removed by then.
 Instances in the spill store are brought back to be ended, and a new leader asks nothing for those that are abandoned.
 
-**Tests.** `AbandoningTest`. Its first case fails on the old code. The hostile simulations, `SettlerHeapTest`, `SmallHeapTest` and the fault check's
+Seed 1312 was then right, but 736 ms late. Its rule was costly for a bad reason: in every turn an instance unfolded its whole past, for up to 30 million units of work, found the
+residual too large and threw it away. `Progression` now stops unfolding after 200,000 units, and leaves the rest for a later turn.
+
+**Tests.** `AbandoningTest`, whose cases all fail on the old code, and that seed in `SimulatorTest`. The hostile simulations, `SettlerHeapTest`, `SmallHeapTest` and the fault check's
 `hot-key` and `dense-windows` now ask for what they used to get unasked, within the same limits.
 
 **Cost.** `verdict-records` is version 5. Removing a costly rule no longer frees its nodes unless the operator adds `--abandon`.

@@ -35,6 +35,12 @@ public final class Progression {
    */
   private static final int MOST_LITERALS = 128;
 
+  /**
+   * After so much work on one residual, the rest of its unfolding waits for a later turn. Otherwise
+   * one that always grows too large would unfold its whole past in every turn, to throw it away.
+   */
+  private static final int MOST_UNFOLDING_WORK = 200_000;
+
   static final int WORK_A_LITERAL = 8;
 
   private final long stride;
@@ -45,6 +51,7 @@ public final class Progression {
   private Knowledge knowledge = _ -> new NodeAnswer[0];
   private long anchor;
   private long work;
+  private long unfoldUntilWork;
   private boolean mayUnfold = true;
   private boolean overgrown;
 
@@ -98,6 +105,7 @@ public final class Progression {
   /** What is left to prove. A {@link Truth} is final. */
   public CoreFormula progress(CoreFormula formula) {
     int awaitedBefore = awaited.size();
+    unfoldUntilWork = work + MOST_UNFOLDING_WORK;
     CoreFormula left = step(formula);
     if (overgrown) {
       overgrown = false;
@@ -279,7 +287,10 @@ public final class Progression {
     record Step(CoreFormula until, CoreFormula goal, CoreFormula hold) {}
     List<Step> steps = new ArrayList<>();
     for (;
-        !overgrown && unfolding.hasSettledEpochs() && !unfolded.containsKey(unfolding.rest());
+        !overgrown
+            && work < unfoldUntilWork
+            && unfolding.hasSettledEpochs()
+            && !unfolded.containsKey(unfolding.rest());
         unfolding.advance()) {
       steps.add(new Step(unfolding.rest(), step(unfolding.goalNow()), step(unfolding.holdNow())));
     }

@@ -67,6 +67,16 @@ class SimulatorTest {
     assertThat(failures).isEmpty();
   }
 
+  /** In this run a residual was unfolded in vain in every turn, and its rule was then given up. */
+  @Test
+  void aResidualThatCannotBeUnfoldedIsOnTimeThroughChangesOfRules() {
+    List<Campaign.Failure> failures = new ArrayList<>();
+
+    new Campaign(Optional.of(Mode.CHANGING_HEALTHY), failures::add).run(1312, 1);
+
+    assertThat(failures).isEmpty();
+  }
+
   /** In these runs a router waited for ever for a closed node to answer a message with no asks. */
   @Test
   void aCancelledForwardHoldsNoWatermarkBack() {
