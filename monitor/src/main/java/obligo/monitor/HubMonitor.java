@@ -210,7 +210,7 @@ public final class HubMonitor implements Monitor {
       reviewAtMs = nowMs + REVIEW_EVERY_MS;
       routes.avoidUnreachableHubs(nowMs);
       sessions.tidy();
-      room.review();
+      room.review(evaluator.subformulaBytes());
       membership.keepInTouch(nowMs);
     }
     router.step();

@@ -21,6 +21,7 @@ import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.LocalSource;
 import obligo.monitor.obligation.ObligationHandler;
+import obligo.monitor.obligation.Retention;
 import obligo.monitor.owner.CannotResume;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.FailureWindow;
@@ -101,7 +102,17 @@ public final class NodeMonitor implements Monitor {
     budget = context.budget();
     pressure =
         new Pressure(
-            false, OptionalInt.empty(), 0, 0, budget, IntSet.of(), FOREVER, context.rulebook());
+            false,
+            OptionalInt.empty(),
+            false,
+            false,
+            IntSet.of(),
+            0,
+            0,
+            budget,
+            IntSet.of(),
+            FOREVER,
+            context.rulebook());
     hub = layout.hubOf(self);
     spillStoreBytes = budget.spilledBytes(layout.nodesOf(hub).length);
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
@@ -136,6 +147,10 @@ public final class NodeMonitor implements Monitor {
    *     a node that is late: then new epochs wait in the journal, until its disk is full
    * @param crowdedPeer a node or a hub that has no room for more of this node's obligations. There
    *     is none either while a node is late
+   * @param awaited whether an instance, here or elsewhere, may be waiting for this node's next
+   *     epochs
+   * @param behind whether its owner has a backlog of saved epochs
+   * @param triggeringTypes the event types that can start an instance at this node
    * @param openBytes an estimate of what open instances take of the heap
    * @param stateBytes the same for the keys of its states, and their changes since the low
    *     watermark
@@ -146,6 +161,9 @@ public final class NodeMonitor implements Monitor {
   public record Pressure(
       boolean full,
       OptionalInt crowdedPeer,
+      boolean awaited,
+      boolean behind,
+      IntSet triggeringTypes,
       long openBytes,
       long stateBytes,
       Budget budget,
@@ -160,19 +178,22 @@ public final class NodeMonitor implements Monitor {
       return budget.stateBytes(openBytes);
     }
 
-    /** Empty epochs can always be sealed, so that deadlines pass and make room. */
+    /** Events that start nothing are always taken, since they and their epochs only make room. */
     public boolean hasRoomForInstances(Batch batch) {
-      return !full || batch.events().isEmpty();
+      return !full || !hasAny(batch, triggeringTypes);
     }
 
     public boolean hasRoomAtPeers(Batch batch) {
-      return crowdedPeer.isEmpty() || batch.events().isEmpty();
+      return crowdedPeer.isEmpty() || !hasAny(batch, triggeringTypes);
     }
 
     /** Keys can always be turned off, which makes room once the low watermark has passed. */
     public boolean hasRoomForStates(Batch batch) {
-      return stateBytes <= stateRoomBytes()
-          || batch.events().stream().noneMatch(event -> growingTypes.contains(event.type()));
+      return stateBytes <= stateRoomBytes() || !hasAny(batch, growingTypes);
+    }
+
+    private static boolean hasAny(Batch batch, IntSet types) {
+      return batch.events().stream().anyMatch(event -> types.contains(event.type()));
     }
   }
 
@@ -289,7 +310,7 @@ public final class NodeMonitor implements Monitor {
       reviewAtMs = policy.nowMs() + REVIEW_EVERY_MS;
       routes.avoidUnreachableHubs(policy.nowMs());
       sessions.tidy();
-      room.review();
+      room.review(evaluator.subformulaBytes());
       crowded = room.worstHeard();
       isLeft |= progress();
     }
@@ -313,6 +334,11 @@ public final class NodeMonitor implements Monitor {
         new Pressure(
             full,
             isCrowded ? OptionalInt.of(crowded.participant()) : OptionalInt.empty(),
+            (full || isCrowded) && isAwaited(),
+            ownerLag() > Retention.USUAL_LAG_EPOCHS,
+            full || isCrowded
+                ? plans.inForceAt(settler.next()).triggeringTypes(context.self().participant())
+                : IntSet.of(),
             openBytes,
             settler.stateBytes(),
             budget,
@@ -320,6 +346,12 @@ public final class NodeMonitor implements Monitor {
             producer.pending().next(),
             plans.rulebook());
     return isLeft;
+  }
+
+  /** Obligations that have just ended may still count, which errs towards letting a ledger in. */
+  private boolean isAwaited() {
+    return evaluator.readsOwnNode()
+        || sessions.all().stream().anyMatch(each -> each.answerer().isAsked());
   }
 
   private void progressCostly() {
@@ -356,6 +388,10 @@ public final class NodeMonitor implements Monitor {
     long end = context.throttle().allow(next, journal.next());
     boolean mayDeclare = next < Math.min(end, settler.next()) && mayDeclare(owner);
     long work = mayDeclare && isSettlerFarAhead() ? 0 : settleNext();
+    boolean wasFull = pressure.openBytes() > pressure.openRoomBytes();
+    if (work == 0 && mayDeclare && wasFull && mayAskAboutThePast()) {
+      work = catchUp(owner); // Or a backlog of new epochs would take all the room that is freed.
+    }
     if (work == 0 && mayDeclare) {
       Batch epoch = settled.take(next);
       policy.setOriginOf(epoch.epoch());

@@ -123,7 +123,7 @@ class SmallHeapTest {
         .contains("no room for open instances", "MiB, a quarter of the heap", "-Xmx");
 
     assertThat(save("a", 401, "").statusCode()).isEqualTo(200);
-    await(() -> save("a", 1, events("ack", 1, _ -> 0, 0)).statusCode() == 200);
+    awaitRoom("a", "loan");
   }
 
   @Test
@@ -139,7 +139,7 @@ class SmallHeapTest {
     takeOut(RULE_OF_A_DAY);
     assertThat(apply("--abandon=redeemed")).isZero();
 
-    await(() -> save("a", 1, events("loan", 1, _ -> -1, 0)).statusCode() == 200);
+    awaitRoom("a", "loan");
     assertThat(get("/v1/rules")).contains("\"abandoned\":[\"redeemed\"]");
     assertThat(save("a", 401, "").statusCode()).isEqualTo(200);
   }
@@ -170,7 +170,7 @@ class SmallHeapTest {
     }
 
     assertThat(save("b", 401, "").statusCode()).isEqualTo(200);
-    await(() -> save("b", 1, events("ack", 1, _ -> 0, 0)).statusCode() == 200);
+    awaitRoom("b", "debt");
   }
 
   @Test
@@ -197,6 +197,14 @@ class SmallHeapTest {
     await(() -> get("/v1/verdicts?rule=hot").lines().count() == 20_000);
     assertThat(get("/v1/verdicts?rule=hot&only=undecided")).contains("an operator abandoned");
     assertThat(status().costly()).isEmpty();
+  }
+
+  /** It seals an empty epoch after each refusal, since a ledger that insists may need no room. */
+  private static void awaitRoom(String node, String type) throws Exception {
+    while (save(node, 1, events(type, 1, _ -> -1, 0)).statusCode() != 200) {
+      save(node, 1, "");
+      Thread.sleep(100);
+    }
   }
 
   private static void takeOut(String rule) throws IOException {

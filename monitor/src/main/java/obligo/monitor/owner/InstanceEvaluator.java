@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import obligo.model.Prefetch;
 import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 import obligo.monitor.Tuning;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
@@ -55,6 +56,7 @@ public final class InstanceEvaluator {
   private final Requester requester;
   private final GroupProgression progression;
   private final CostlyInstances costly;
+  private final long bytesLentToSubformulas;
 
   /** The groups that have been told that an obligation of theirs is too large to answer. */
   private final Set<InstanceGroup> stuck = new LinkedHashSet<>();
@@ -64,6 +66,7 @@ public final class InstanceEvaluator {
   private long reviewedAt = -1;
   private long openedSinceReview;
   private long groups;
+  private long subformulaGroups;
   private long work;
 
   public InstanceEvaluator(
@@ -106,6 +109,7 @@ public final class InstanceEvaluator {
             spillStore);
     progression = new GroupProgression(nodes, plans, obligations, gaps, tuning.lagEpochs());
     costly = new CostlyInstances(budget.workAStep() / 4, policy.epochMs(), budget.stopwatchNanos());
+    bytesLentToSubformulas = HeapShare.INSTANCES.of(budget.heapBytes()) / 3;
     gaps.onRestate(obligations::restated);
   }
 
@@ -116,6 +120,7 @@ public final class InstanceEvaluator {
         new SubformulaInstance(plans.version(asked.template().version()), formula, asked);
     asked.onEnd(() -> close(instance));
     obligations.advanceTo(asked.anchor());
+    subformulaGroups++;
     open(instance);
   }
 
@@ -171,11 +176,29 @@ public final class InstanceEvaluator {
     return work + obligations.work() + progression.work() / FINE_WORK_A_UNIT;
   }
 
-  /** An estimate of the heap that its groups take. */
+  /** An estimate of the heap that its groups take, less {@link #subformulaBytes}. */
   public long bytes() {
     return BYTES_A_GROUP * groups
         + BYTES_A_DEPENDENCY * obligations.dependencies()
-        + BYTES_A_MATCH * obligations.matchesHeld();
+        + BYTES_A_MATCH * obligations.matchesHeld()
+        - subformulaBytes();
+  }
+
+  /**
+   * What other monitors' subformulas take beyond the part of the instances' share that they may
+   * have. That counts towards the room for obligations, so it stops their owners and not this one.
+   */
+  public long subformulaBytes() {
+    long all =
+        BYTES_A_GROUP * subformulaGroups
+            + BYTES_A_DEPENDENCY * obligations.dependenciesForOthers()
+            + BYTES_A_MATCH * obligations.matchesForOthers();
+    return Math.max(0, all - bytesLentToSubformulas);
+  }
+
+  /** Whether some group still reads an obligation of this node's own settler. */
+  public boolean readsOwnNode() {
+    return obligations.readsOwnNode();
   }
 
   /** Lets go of what it keeps only because later instances might read it. */
@@ -282,6 +305,7 @@ public final class InstanceEvaluator {
     if (group.isLive) {
       group.isLive = false;
       groups--;
+      subformulaGroups -= group instanceof SubformulaInstance ? 1 : 0;
       if (!stuck.isEmpty()) {
         stuck.remove(group);
       }

@@ -77,6 +77,9 @@ final class Obligations {
   private long newestAnchor;
   private long matchesHeld;
   private long dependencies;
+  private long matchesForOthers;
+  private long dependenciesForOthers;
+  private long localDependencies;
   private long deferred;
   private long looks;
 
@@ -111,6 +114,19 @@ final class Obligations {
 
   long dependencies() {
     return dependencies;
+  }
+
+  /** The part of {@link #matchesHeld} that is for other monitors' subformulas. */
+  long matchesForOthers() {
+    return matchesForOthers;
+  }
+
+  long dependenciesForOthers() {
+    return dependenciesForOthers;
+  }
+
+  boolean readsOwnNode() {
+    return localDependencies > 0;
   }
 
   long work() {
@@ -189,7 +205,7 @@ final class Obligations {
     }
     OwnedObligation asked = dependency.obligation;
     dependency.isReleased = true;
-    dependencies--;
+    count(dependency, -1);
     WaitQueue.remove(dependency);
     asked.removeReader(dependency);
     if (asked.readers == null) {
@@ -314,6 +330,7 @@ final class Obligations {
             this, join, template, group.anchor, span, from, request.nodes, !group.isGlobal());
     asked.setKey(request.high, request.low);
     asked.repeats = repeats;
+    asked.isForOthers = group instanceof SubformulaInstance;
     if (template.formula() != null) {
       asked.setBindings(group.bindings);
     } else if (request.mayShare && (last == null || last.anchor() <= group.anchor)) {
@@ -384,8 +401,14 @@ final class Obligations {
     if (!asked.isParked && !asked.isFormula() && !routes.isLocal(asked.nodes())) {
       costs.costOf(join).countReader(asked.keyHigh(), asked.readersSoFar > 1);
     }
-    dependencies++;
+    count(dependency, 1);
     return dependency;
+  }
+
+  private void count(Dependency dependency, int change) {
+    dependencies += change;
+    dependenciesForOthers += dependency.group instanceof SubformulaInstance ? change : 0;
+    localDependencies += routes.isLocal(dependency.obligation.nodes()) ? change : 0;
   }
 
   private void drop(OwnedObligation asked) {
@@ -401,6 +424,7 @@ final class Obligations {
     int matches = asked.isDropped ? 0 : asked.matchCount();
     boolean isDeferred = asked.isDeferred() && !asked.isDropped;
     matchesHeld += matches - asked.matchesCounted;
+    matchesForOthers += asked.isForOthers ? matches - asked.matchesCounted : 0;
     deferred += (isDeferred ? 1 : 0) - (asked.isCountedAsDeferred ? 1 : 0);
     asked.matchesCounted = matches;
     asked.isCountedAsDeferred = isDeferred;

@@ -47,6 +47,9 @@ final class OwnedObligation extends OutgoingObligation {
   boolean hasNews;
   boolean isDropped;
 
+  /** Whether it was made for a subformula of another monitor. */
+  boolean isForOthers;
+
   // How it stands in its table's totals.
   int matchesCounted;
   boolean isCountedAsDeferred;

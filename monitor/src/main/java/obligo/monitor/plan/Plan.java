@@ -2,6 +2,8 @@ package obligo.monitor.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -57,6 +59,7 @@ public final class Plan {
   private final Map<Operands, Integer> operandIds;
   private final Requests requests;
   private final Map<Variant, RulePlan> variants = new ConcurrentHashMap<>();
+  private final Map<Integer, IntSet> triggeringTypes = new ConcurrentHashMap<>();
   private final List<List<Field>> boundTexts = new ArrayList<>();
   private final List<WideValue> constants = new ArrayList<>();
   private final Map<WideValue, Integer> constantNumbers = new HashMap<>();
@@ -147,6 +150,11 @@ public final class Plan {
     return bounded;
   }
 
+  /** The ids of the event types that some rule is triggered by at this node. */
+  public IntSet triggeringTypes(int node) {
+    return triggeringTypes.computeIfAbsent(node, this::findTriggeringTypes);
+  }
+
   public long[] bindingsOf(Event trigger) {
     EventType type = version.ruleSet().schema().types().get(trigger.type());
     return Bindings.of(trigger, type, boundTexts.get(trigger.type()), digests);
@@ -174,6 +182,17 @@ public final class Plan {
   /** How many epochs before its own an instance can read. */
   public long lookBack() {
     return rules.stream().mapToLong(RulePlan::lookBack).max().orElse(0);
+  }
+
+  private IntSet findTriggeringTypes(int node) {
+    IntSet types = new IntOpenHashSet();
+    for (Rule rule : version.ruleSet().rules()) {
+      if (rule.trigger() instanceof Trigger.OnEvent event
+          && event.place().members().contains(node)) {
+        types.add(event.type().id());
+      }
+    }
+    return types;
   }
 
   private RulePlan compile(Variant variant) {

@@ -3,6 +3,7 @@ package obligo.monitor.protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import obligo.model.Prefetch;
 import obligo.monitor.metrics.TrafficListener.Content;
 import obligo.monitor.obligation.IncomingObligation;
@@ -63,6 +64,11 @@ public final class Answerer implements IncomingObligation.Outbox {
 
   public boolean hasObligations() {
     return open.size() > 0;
+  }
+
+  /** Whether the asker may be waiting for this node's next epochs, for an obligation or a feed. */
+  public boolean isAsked() {
+    return size() > 0;
   }
 
   /**
@@ -188,10 +194,10 @@ public final class Answerer implements IncomingObligation.Outbox {
     return open.size() + publisher.feeds();
   }
 
-  /** How many of its open obligations are about this node. It visits them all. */
-  long countAbout(int node) {
+  /** How many of its open obligations pass a test. It visits them all. */
+  long count(Predicate<IncomingObligation> test) {
     long[] count = {0};
-    open.forEach(each -> count[0] += !each.isOver() && each.nodes().contains(node) ? 1 : 0);
+    open.forEach(each -> count[0] += !each.isOver() && test.test(each) ? 1 : 0);
     return count[0];
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
+import obligo.monitor.obligation.IncomingObligation;
 
 /**
  * Bounds what other monitors' obligations take of this one's heap. An obligation is never turned
@@ -41,25 +42,31 @@ public final class ObligationRoom {
     this.share = share;
   }
 
-  /** Tells the owners that must stop. They go on when they are told so no longer. */
-  public void review() {
+  /**
+   * Tells the owners that must stop. They go on when they are told so no longer.
+   *
+   * @param subformulaBytes what judging those that are formulas takes of this room
+   */
+  public void review(long subformulaBytes) {
     if (main.policy().nowMs() < reviewAtMs) {
       return;
     }
     reviewAtMs = main.policy().nowMs() + REVIEW_EVERY_MS;
     List<Session> sessions = main.withThoseOfShards();
-    Crowding own = crowdingOf(sessions);
+    Crowding own = crowdingOf(sessions, subformulaBytes);
     if (own != Crowding.NONE) {
       // The tables also count obligations that are over.
       for (Session session : sessions) {
         session.answerer().sweep();
         session.asker().sweep();
       }
-      own = crowdingOf(sessions);
+      own = crowdingOf(sessions, subformulaBytes);
     }
     Map<Integer, Crowding> byOwner = new HashMap<>();
     if (own != Crowding.NONE) {
-      blame(sessions, session -> session.answerer().size(), own, byOwner);
+      long formulas = sessions.stream().mapToLong(ObligationRoom::formulasOf).sum();
+      long weight = subformulaBytes / Math.max(1, formulas) / BYTES_AN_INCOMING;
+      blame(sessions, each -> each.answerer().size() + weight * formulasOf(each), own, byOwner);
     }
     if (!main.isNode(main.self())) {
       passOn(sessions, Crowding.TIGHT, byOwner);
@@ -79,9 +86,13 @@ public final class ObligationRoom {
     return worst;
   }
 
-  private Crowding crowdingOf(List<Session> sessions) {
+  private static long formulasOf(Session session) {
+    return session.answerer().count(IncomingObligation::isFormula);
+  }
+
+  private Crowding crowdingOf(List<Session> sessions, long subformulaBytes) {
     long bytesAnOutgoing = main.isNode(main.self()) ? 0 : BYTES_A_FORWARDED;
-    long bytes = 0;
+    long bytes = subformulaBytes;
     for (Session session : sessions) {
       bytes += (long) BYTES_AN_INCOMING * session.answerer().size();
       bytes += bytesAnOutgoing * session.asker().size();
@@ -101,7 +112,11 @@ public final class ObligationRoom {
       }
     }
     for (int settler : settlers.stream().distinct().toList()) {
-      blame(sessions, session -> session.answerer().countAbout(settler), crowding, byOwner);
+      blame(
+          sessions,
+          session -> session.answerer().count(each -> each.nodes().contains(settler)),
+          crowding,
+          byOwner);
     }
   }
 

@@ -13,6 +13,7 @@ import obligo.model.Batch;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.monitor.Address;
+import obligo.monitor.IngestGate;
 import obligo.monitor.Monitor;
 import obligo.monitor.MonitorStatus;
 import obligo.monitor.NodeMonitor;
@@ -30,9 +31,13 @@ import obligo.storage.ReplicaStatus;
 import obligo.storage.Store;
 import obligo.verdicts.triggers.Triggers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica of a node's journal. While it leads, it takes the node's batches. */
 public final class JournalReplica extends Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalReplica.class);
+
   /** How far a ledger may run ahead of a monitor that is working flat out. */
   private static final long MAX_LAG_EPOCHS = 600;
 
@@ -47,6 +52,7 @@ public final class JournalReplica extends Replica {
   private record Progress(long savedThrough, boolean closed, MonitorStatus monitor) {}
 
   private final Journal journal;
+  private final IngestGate gate = new IngestGate(this::warnOfOverflow);
   private final int epochMs;
   private final CentralEstimate central;
   private volatile @Nullable Long originMs;
@@ -86,31 +92,14 @@ public final class JournalReplica extends Replica {
   public CompletableFuture<Outcome> append(List<Batch> more) {
     if (monitors.monitor().orElse(null) instanceof NodeMonitor monitor) {
       NodeMonitor.Pressure pressure = monitor.pressure();
-      if (!more.stream().allMatch(batch -> pressure.hasRoomForInstances(batch) || isSaved(batch))) {
-        return busy(
-            ("it has no room for open instances: they take %d MiB, and the limit is %d MiB, a quarter of"
-                    + " the heap less what its states have borrowed. Seal empty epochs so that deadlines pass;"
-                    + " restart its processes with a larger -Xmx; or %s")
-                .formatted(
-                    pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20, HOW_TO_ABANDON));
-      }
-      if (!more.stream().allMatch(batch -> pressure.hasRoomForStates(batch) || isSaved(batch))) {
-        return busy(
-            ("it has no room for more keys of its states: with their past they take %d MiB, and the limit"
-                    + " is %d MiB, 15 to 20%% of the heap, as open instances leave room. Turn keys off, or send an empty epoch with"
-                    + " \"restate\"; if another ledger is silent, end its epochs as a gap, so that the past"
-                    + " can be dropped; or restart its processes with a larger -Xmx")
-                .formatted(pressure.stateBytes() >> 20, pressure.stateRoomBytes() >> 20));
-      }
-      if (!more.stream().allMatch(batch -> pressure.hasRoomAtPeers(batch) || isSaved(batch))) {
-        return busy(
-            ("there is no room for more of its obligations at %s, or at a node that they reach"
-                    + " through it. Seal empty epochs there and here so that deadlines pass; restart"
-                    + " the processes there with a larger -Xmx; or %s")
-                .formatted(cluster.nameOf(pressure.crowdedPeer().orElseThrow()), HOW_TO_ABANDON));
+      Optional<IngestGate.Shortage> shortage =
+          gate.refusal(pressure, more, journal.savedHere().next(), System.nanoTime() / 1_000_000);
+      if (shortage.isPresent()) {
+        return busy(explain(shortage.get(), pressure));
       }
       // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
-      long lagEpochs = saved().map(SavedEpochs::next).orElse(0L) - pressure.nextEpoch();
+      long lagEpochs =
+          cluster.offset().internal(journal.savedHere().next().epoch()) - pressure.nextEpoch();
       if (lagEpochs > MAX_LAG_EPOCHS && monitors.workingFor().toSeconds() >= 1) {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
       }
@@ -160,8 +149,34 @@ public final class JournalReplica extends Replica {
         });
   }
 
-  private boolean isSaved(Batch batch) {
-    return !batch.next().isAfter(journal.savedHere().next());
+  private String explain(IngestGate.Shortage shortage, NodeMonitor.Pressure pressure) {
+    return switch (shortage) {
+      case INSTANCES ->
+          ("it has no room for open instances: they take %d MiB, and the limit is %d MiB, a quarter of"
+                  + " the heap less what its states have borrowed. Seal empty epochs so that deadlines pass;"
+                  + " restart its processes with a larger -Xmx; or %s")
+              .formatted(
+                  pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20, HOW_TO_ABANDON);
+      case STATE_KEYS ->
+          ("it has no room for more keys of its states: with their past they take %d MiB, and the limit"
+                  + " is %d MiB, 15 to 20%% of the heap, as open instances leave room. Turn keys off, or send an empty epoch with"
+                  + " \"restate\"; if another ledger is silent, end its epochs as a gap, so that the past"
+                  + " can be dropped; or restart its processes with a larger -Xmx")
+              .formatted(pressure.stateBytes() >> 20, pressure.stateRoomBytes() >> 20);
+      case OBLIGATIONS ->
+          ("there is no room for more of its obligations at %s, or at a node that they reach"
+                  + " through it. Seal empty epochs there and here so that deadlines pass; restart"
+                  + " the processes there with a larger -Xmx; or %s")
+              .formatted(cluster.nameOf(pressure.crowdedPeer().orElseThrow()), HOW_TO_ABANDON);
+    };
+  }
+
+  private void warnOfOverflow() {
+    LOG.warn(
+        "{} has no room to start more instances, but open ones wait for its epochs. It saves them, and its"
+            + " verdicts will be late. Give the processes a larger -Xmx, or {}",
+        name(),
+        HOW_TO_ABANDON);
   }
 
   private CompletableFuture<Outcome> busy(String why) {

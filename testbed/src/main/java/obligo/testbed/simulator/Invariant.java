@@ -50,6 +50,9 @@ public enum Invariant {
    * the one that it asks.
    */
   REFUSALS_ARE_NEEDED,
+  /** However full the heaps are, ledgers that drop nothing get through, and so do the verdicts. */
+  FULL_HEAPS_COST_ONLY_TIME,
+
   /** After every node has closed, every monitor reports that it is done. */
   MONITORS_COME_TO_REST
 }

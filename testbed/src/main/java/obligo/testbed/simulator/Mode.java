@@ -27,6 +27,12 @@ public enum Mode {
 
   /** As faulty, with so little heap and work that monitors put off nearly everything. */
   STARVED,
+
+  /**
+   * Heaps are tiny, ledgers send again what is refused, and none closes: see {@link CrampedRun}.
+   */
+  CRAMPED,
+
   /**
    * Nothing fails, but one rule or one ledger is as harmful as it legally can be: see {@link
    * Attack}.
@@ -54,7 +60,7 @@ public enum Mode {
 
   /** Whether its runs are on random rules, which can be shrunk and written out. */
   boolean hasRandomRules() {
-    return this != LOADED && this != HOSTILE;
+    return this != LOADED && this != HOSTILE && this != CRAMPED;
   }
 
   boolean isTimed() {

@@ -24,6 +24,7 @@ final class Simulation {
     return switch (mode) {
       case LOADED -> runLoaded(seed);
       case HOSTILE -> new HostileRun(seed).run();
+      case CRAMPED -> new CrampedRun(seed).run();
       default -> run(Scenario.of(seed, mode));
     };
   }

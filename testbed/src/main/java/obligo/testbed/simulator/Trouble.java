@@ -27,7 +27,7 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
     int traceOverMs = (int) START_MS + epochs * EPOCH_MS;
     List<Fault> faults =
         switch (mode) {
-          case HEALTHY, HOSTILE, CHANGING_HEALTHY, RENDEZVOUS_HEALTHY -> List.of();
+          case HEALTHY, HOSTILE, CRAMPED, CHANGING_HEALTHY, RENDEZVOUS_HEALTHY -> List.of();
           case SILENT, RENDEZVOUS_SILENT -> {
             long atMs = dice.between(0, traceOverMs);
             var crash = new Fault.Crash(dice.below(nodes));

@@ -89,6 +89,11 @@ class SimulatorTest {
   }
 
   @Test
+  void aClusterWithTinyHeapsFinishesBeforeTheClose() {
+    assertEveryInvariantHolds(Mode.CRAMPED, 20);
+  }
+
+  @Test
   void faultsUnderLoadCostNoVerdictEither() {
     assertEveryInvariantHolds(Mode.LOADED, 2);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -22,6 +23,7 @@ import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
+import obligo.monitor.IngestGate;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
 import obligo.monitor.plan.Plans;
@@ -42,6 +44,8 @@ final class SmallCluster {
   final VirtualCluster virtual;
   private final Topology topology;
   private final List<Logged> logged = new ArrayList<>();
+  private final VirtualTime time = new VirtualTime();
+  private final Map<Integer, IngestGate> gates = new HashMap<>();
   private int term;
 
   SmallCluster(List<String> nodes, String rules, Budget budget) {
@@ -58,7 +62,7 @@ final class SmallCluster {
         new VirtualCluster(
             new VirtualCluster.Plan(
                 Rules.compile(EVENTS + rules, topology), layout, Tuning.DEFAULT, 0, false),
-            new VirtualTime(),
+            time,
             conditions,
             (rule, _, epoch, _, verdict, _) ->
                 logged.add(new Logged(nameOf(rule, epoch), epoch, verdict)));
@@ -92,9 +96,11 @@ final class SmallCluster {
   }
 
   boolean hasRoom(int node, List<Event> events) {
-    Batch batch = Batch.sealed(nextEpoch(node), events);
-    NodeMonitor.Pressure pressure = monitor(node).pressure();
-    return pressure.hasRoomForInstances(batch) && pressure.hasRoomAtPeers(batch);
+    List<Batch> batches = List.of(Batch.sealed(nextEpoch(node), events));
+    return gates
+        .computeIfAbsent(node, _ -> new IngestGate(() -> {}))
+        .refusal(monitor(node).pressure(), batches, virtual.journal(node).position(), time.nowMs())
+        .isEmpty();
   }
 
   void tick() {

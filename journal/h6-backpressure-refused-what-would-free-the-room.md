@@ -1,0 +1,24 @@
+# H6, and the second half of U11: backpressure refused the epochs that would free the room
+
+**How it showed.** A ledger that paused for 10 s got 429 for ever, though the hub was full of obligations that only its epochs could end. So did a settler that
+triggered no rule, because other nodes' subformulas counted as its own instances. A node whose instances wait for its own events, or two that wait for each other, stuck in the same way.
+
+**Cause.** Any batch with an event was refused while a room was full. Only a ledger that dropped its events could get past that.
+
+**Fix.** [limits.md](../docs/limits.md#why-nothing-waits-in-a-circle) has the argument.
+
+- Events that trigger nothing at their node are never refused for this room.
+- `IngestGate` ends a refusal after 2 s if anything waits for the node's epochs. They then wait in the journal, and the owner's own stop protects the heap.
+- Subformulas may take a third of the settler's share for instances. The rest counts towards the room for obligations, so it is their owners that are stopped.
+  With none of that share, those that pile up before a silent ledger is noticed stopped their owner in the hostile simulation.
+- A full owner gives freed room first to the instances that wait in its journal. A backlog of new epochs used to take it all.
+
+We did not want to spare only the node that is furthest behind: with level ledgers that is every node, and an owner does not hear how far the others are until something is due.
+
+**U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
+its ledgers ignore refusals, and its rules may have no deadline. Instances that never end can fill any heap, and what is behind them waits until they are abandoned.
+
+**Tests.** `BackpressureTest`, and `cramped` in `SimulatorTest`. `SmallHeapTest` now waits for room with an event that needs some.
+
+**Cost.** A ledger that insists gets late verdicts for its whole node, where it used to get none, and its journal grows by the length of the deadline. The owners of many
+subformulas are refused sooner.

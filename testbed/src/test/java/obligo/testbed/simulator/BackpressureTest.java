@@ -1,0 +1,125 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A full heap never keeps out the epochs that would make room. */
+class BackpressureTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int RATE = 50;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"here", "all"})
+  void ledgersThatDropNothingGetThroughThoughTheirInstancesWaitForTheirOwnEpochs(String place) {
+    SmallCluster cluster = start("at all expect always[0,200] not ack(k == r.k) at " + place);
+
+    insist(cluster, 500, A, B);
+
+    assertThat(cluster.nextEpoch(A)).isGreaterThan(400);
+    assertThat(cluster.verdictsOf("long", 0, 150))
+        .hasSize(2 * RATE * 150)
+        .containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void twoFullNodesThatWaitForEachOtherBothGetThrough() {
+    SmallCluster cluster =
+        start(
+            """
+            at a expect always[0,200] not ack(k == r.k) at b
+            rule back on r: req at b expect always[0,200] not ack(k == r.k) at a
+            """);
+
+    insist(cluster, 500, A, B);
+
+    assertThat(cluster.verdictsOf("long", 0, 150)).hasSize(RATE * 150);
+    assertThat(cluster.verdictsOf("back", 0, 150)).hasSize(RATE * 150);
+  }
+
+  @Test
+  void aLedgerThatNobodyWaitsForStaysRefused() {
+    SmallCluster cluster = start("at a expect always[0,864000] not ack(k == r.k) at b");
+
+    insist(cluster, 500, A, B);
+
+    assertThat(cluster.nextEpoch(A)).isLessThan(100);
+    assertThat(cluster.nextEpoch(B)).isEqualTo(500);
+  }
+
+  @Test
+  void aFullNodeTakesTheEventsThatEndItsInstancesAtOnce() {
+    SmallCluster cluster = start("at a expect eventually[0,864000] ack(k == r.k) at here");
+    while (cluster.offer(A, requests(cluster, A))) {
+      cluster.tick();
+    }
+
+    assertThat(cluster.offer(A, events(ACK, RATE * (int) cluster.nextEpoch(A), i -> 2 * i)))
+        .isTrue();
+    cluster.idle(5, A);
+    assertThat(cluster.hasRoom(A, requests(cluster, A))).isTrue();
+  }
+
+  @Test
+  void subformulasStopTheirOwnerAndNotTheirSettler() {
+    SmallCluster cluster =
+        start(
+            """
+            at a expect count[0,1000](ack(k == r.k, n >= r.n) at b) <= 500
+            rule own on x: ack at b expect not req at here
+            """);
+    boolean wasRefused = false;
+    for (long epoch = 0; epoch < 300; epoch++) {
+      long key = epoch;
+      if (!cluster.offer(A, events(REQ, 1, _ -> key))) {
+        wasRefused = true;
+        cluster.seal(A, List.of());
+      }
+      assertThat(cluster.offer(B, events(ACK, 300, _ -> key))).isTrue();
+      cluster.tick();
+    }
+
+    assertThat(wasRefused).isTrue();
+    assertThat(cluster.verdictsOf("own", 0, 295)).hasSize(300 * 295);
+  }
+
+  @Test
+  void aBacklogDoesNotStarveTheInstancesThatARestartLeftInTheJournal() {
+    SmallCluster cluster = start("at a expect always[0,200] not ack(k == r.k) at here");
+    insist(cluster, 150, A, B);
+
+    cluster.restartAll();
+    insist(cluster, 500, A, B);
+
+    assertThat(cluster.verdictsOf("long", 0, 150)).hasSize(RATE * 150);
+  }
+
+  /** For so many epochs' time, these ledgers send requests, and send again what is refused. */
+  private static void insist(SmallCluster cluster, int epochs, int... nodes) {
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      for (int node : nodes) {
+        var _ = cluster.offer(node, requests(cluster, node));
+      }
+      cluster.tick();
+    }
+  }
+
+  private static List<Event> requests(SmallCluster cluster, int node) {
+    return events(REQ, RATE, i -> 2 * (RATE * cluster.nextEpoch(node) + i) + node);
+  }
+
+  private static SmallCluster start(String rules) {
+    return new SmallCluster(
+        List.of("a", "b"), "rule long on r: req " + rules, Budget.forHeap(4 << 20));
+  }
+}
