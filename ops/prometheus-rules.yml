@@ -45,10 +45,10 @@ groups:
           summary: "The monitor of {{ $labels.replica }} failed and was replaced. The process's log says why"
 
       - alert: ObligoStreamSpoiled
-        expr: obligo_spoiled_streams > 0
+        expr: obligo_spoiled_streams > 0 or increase(obligo_malformed_messages_total[10m]) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.replica }} got a malformed message, and reads no more from its sender, whom its log names. Restart either"
+          summary: "{{ $labels.replica }} got a malformed message, whose sender its log names. Their session begins again by itself, but this is a defect, and verdicts are late if it recurs"
 
       - alert: ObligoLateMatch
         expr: sum by (replica) (increase(obligo_late_matches_total[10m])) > 0

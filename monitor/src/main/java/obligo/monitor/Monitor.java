@@ -33,7 +33,7 @@ public interface Monitor {
 
   /**
    * The participants that sent a malformed message, each with what was wrong. Nothing more is read
-   * from one until its monitor or this one starts again.
+   * from one for some seconds. Their session then starts afresh, as after a restart.
    */
   Map<Integer, String> spoiled();
 }

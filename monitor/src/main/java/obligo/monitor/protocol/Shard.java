@@ -119,7 +119,11 @@ public final class Shard {
 
   /** Has the main thread send what has been written. */
   public void collect() {
-    spoiled.forEach(main.transport()::spoil);
+    if (spoiled.containsKey(main.self())) {
+      // No stream carries a hub's messages to itself, so only a new monitor can begin them again.
+      throw new BadInput("A message of its own was malformed: " + spoiled.get(main.self()));
+    }
+    spoiled.forEach((peer, fault) -> main.transport().spoil(peer, fault, main.policy().nowMs()));
     for (int i = 0; i < written.size(); i++) {
       int peer = written.getInt(i);
       if (peer == main.self()) {

@@ -27,6 +27,11 @@ final class Connection {
   private static final int REQUEST_PAUSE_MS = 150;
   private static final int LOG_BYTES_A_PACKET = 1 << 20;
 
+  /** A stream that cannot be read begins again after a pause, which doubles while that recurs. */
+  private static final int FIRST_SPOILED_MS = 2_000;
+
+  private static final int LONGEST_SPOILED_MS = 64_000;
+
   private final Transport transport;
   private final int peer;
   private final List<byte[]> logMessages = new ArrayList<>();
@@ -41,6 +46,9 @@ final class Connection {
   private long requestedMs = Long.MIN_VALUE / 2;
   private long silentSinceMs = NEVER;
   private long writtenMs;
+  private long renewAtMs = NEVER;
+  private long spoiledMs = Long.MIN_VALUE / 2;
+  private long spoiledForMs;
 
   /** Whether a message that was due is waiting because the peer is behind. */
   private boolean paused;
@@ -66,7 +74,7 @@ final class Connection {
   }
 
   long dueMs() {
-    return Math.min(sendAtMs, probeAtMs);
+    return Math.min(renewAtMs, Math.min(sendAtMs, probeAtMs));
   }
 
   /** For how long it has owed a reply and sent nothing at all. */
@@ -108,6 +116,22 @@ final class Connection {
     restart(fencingToken == 0 ? 0 : generation + 1, true, nowMs);
     probeAtMs = nowMs;
     transport.wakeBy(nowMs);
+  }
+
+  /** A message could not be read. Later ones are coded against it, so the stream is of no use. */
+  void spoil(long nowMs) {
+    boolean recurs = nowMs - spoiledMs < 2L * LONGEST_SPOILED_MS;
+    spoiledForMs = recurs ? Math.min(2 * spoiledForMs, LONGEST_SPOILED_MS) : FIRST_SPOILED_MS;
+    spoiledMs = nowMs;
+    renewAtMs = nowMs + spoiledForMs;
+    transport.wakeBy(renewAtMs);
+  }
+
+  /** Begins a spoiled stream again, if its pause is over. */
+  void renewIfDue(long nowMs) {
+    if (renewAtMs <= nowMs) {
+      abandon(nowMs);
+    }
   }
 
   void receive(
@@ -178,6 +202,7 @@ final class Connection {
   private void restart(int newGeneration, boolean losesState, long nowMs) {
     generation = newGeneration;
     stream = new ReliableStream();
+    renewAtMs = NEVER;
     request = Packet.Request.NOTHING;
     probeAtMs = NEVER;
     probeAfterMs = FIRST_PROBE_MS;

@@ -104,6 +104,9 @@ public final class Transport {
    * @return whether it wanted no more before all were delivered
    */
   public boolean deliver(long nowMs, BooleanSupplier wantsMore) {
+    if (!spoiled.isEmpty()) {
+      List.copyOf(spoiled.keySet()).forEach(peer -> to(peer).renewIfDue(nowMs));
+    }
     for (Arrival next = arrivals.poll(); next != null; next = arrivals.poll()) {
       accept(next, nowMs);
     }
@@ -172,9 +175,11 @@ public final class Transport {
     return connection == null ? 0 : connection.unreadMs(nowMs);
   }
 
-  /** Reads nothing more from a peer that sent a malformed message, until either end restarts. */
-  public void spoil(int peer, String fault) {
-    spoiled.putIfAbsent(peer, fault);
+  /** Reads nothing from a peer that sent a malformed message, until their stream begins again. */
+  public void spoil(int peer, String fault, long nowMs) {
+    if (spoiled.putIfAbsent(peer, fault) == null) {
+      to(peer).spoil(nowMs);
+    }
   }
 
   /** Makes both ends forget their stream, as if one had restarted. */
@@ -265,7 +270,7 @@ public final class Transport {
       return !spoiled.containsKey(peer)
           && connection.deliver(message -> listener.deliver(peer, message), mostMessages, nowMs);
     } catch (BadInput malformed) {
-      spoil(peer, String.valueOf(malformed.getMessage()));
+      spoil(peer, String.valueOf(malformed.getMessage()), nowMs);
       return false;
     }
   }

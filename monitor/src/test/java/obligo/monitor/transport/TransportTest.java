@@ -241,7 +241,7 @@ class TransportTest {
     network.ends[1].send(0, 3);
     network.pass(1_000);
     receiver.distrusted = -1;
-    settle(network);
+    network.pass(900);
 
     assertThat(receiver.transport.spoiled()).containsOnlyKeys(2);
     assertThat(receiver.peers[2].read).isZero();
@@ -253,6 +253,23 @@ class TransportTest {
 
     assertThat(receiver.transport.spoiled()).isEmpty();
     network.assertAllHasArrived(2, 0);
+  }
+
+  @Test
+  void aSpoiledStreamBeginsAgainByItselfAndLessOftenWhileThatRecurs() {
+    var network = new Network(0);
+    End receiver = network.ends[0];
+    receiver.distrusted = 2;
+    network.ends[2].send(0, 3);
+    network.pass(60_000);
+    assertThat(receiver.restarts).isEqualTo(4);
+
+    receiver.distrusted = -1;
+    network.pass(10_000);
+
+    assertThat(receiver.transport.spoiled()).isEmpty();
+    network.assertAllHasArrived(2, 0);
+    network.assertAllHasArrived(0, 2);
   }
 
   @Test

@@ -55,6 +55,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private final ProcessHeap heap;
   private final IntFunction<String> names;
   private final LongAdder failures = new LongAdder();
+  private final LongAdder malformedMessages = new LongAdder();
   private final LongAdder droppedPackets = new LongAdder();
   private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
   private @Nullable Thread thread;
@@ -163,6 +164,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   int spoiledStreams() {
     return spoiled.size();
+  }
+
+  long malformedMessages() {
+    return malformedMessages.sum();
   }
 
   long droppedPackets() {
@@ -276,8 +281,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
     now.forEach(
         (peer, why) -> {
           if (!spoiled.containsKey(peer)) {
+            malformedMessages.increment();
             LOG.error(
-                "{} reads nothing more from {} until one of them restarts, since a message was malformed: {}",
+                "{} could not read a message from {}, and what it said will be sent again: {}",
                 name,
                 names.apply(peer),
                 why);

@@ -84,6 +84,10 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     return monitors.spoiledStreams();
   }
 
+  public long malformedMessages() {
+    return monitors.malformedMessages();
+  }
+
   public long lateMatches() {
     return obligations.lateMatches();
   }

@@ -51,6 +51,7 @@ final class Metrics {
     UNSENT("obligo_unsent_messages", "Messages dropped for want of a connection or of room."),
     UNDELIVERED("obligo_dropped_packets", "Packets that were malformed, or found the inbox full."),
     FAILURES("obligo_monitor_failures", "Monitors that failed and were replaced."),
+    MALFORMED("obligo_malformed_messages", "Times that a peer's message could not be read."),
     LATE_MATCHES("obligo_late_matches", "Matches that a watermark had denied. Each is a defect."),
     VERDICTS("obligo_verdicts", "Verdicts logged while this process led the partition."),
     CPU("process_cpu_seconds", "CPU time used.");
@@ -75,7 +76,8 @@ final class Metrics {
     WAITING("obligo_waiting_instances", "Instances that wait for a node that is behind."),
     COSTLY("obligo_costly_instances", "Instances that are late because of what their rule costs."),
     COSTLY_RULES("obligo_costly_rules", "Rules that are late because of what they cost."),
-    SPOILED("obligo_spoiled_streams", "Peers that are read no more, after a malformed message."),
+    SPOILED(
+        "obligo_spoiled_streams", "Peers that are not read for now, after a malformed message."),
     LEDGER_ORIGIN(
         "obligo_ledger_origin_seconds", "When the last epoch ended, less all epochs' length."),
     VERDICT_ORIGIN(
@@ -219,6 +221,7 @@ final class Metrics {
 
     void replica(Replica replica) {
       add(Counted.FAILURES, replica.monitorFailures(), "replica", replica.name());
+      add(Counted.MALFORMED, replica.malformedMessages(), "replica", replica.name());
       add(Counted.LATE_MATCHES, replica.lateMatches(), "replica", replica.name());
       add(Gauged.SPOILED, replica.spoiledStreams(), "replica", replica.name());
       add(Counted.UNDELIVERED, replica.droppedPackets(), "replica", replica.name());

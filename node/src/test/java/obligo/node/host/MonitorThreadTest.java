@@ -119,6 +119,7 @@ class MonitorThreadTest {
         });
     thread.lost();
     Await.until("it is gone", () -> thread.spoiledStreams() == 0);
+    assertThat(thread.malformedMessages()).isOne();
   }
 
   @Test
