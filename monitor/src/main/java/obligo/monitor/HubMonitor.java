@@ -192,6 +192,11 @@ public final class HubMonitor implements Monitor {
     return Reports.status(producer, evaluator, hasAllVersions && logServer.hasCheckedEveryNode());
   }
 
+  /** For the simulator: see {@link InstanceEvaluator#auditSleepers}. */
+  public List<String> auditSleepers() {
+    return evaluator.auditSleepers();
+  }
+
   private GlobalOwner recover() {
     transport.open(producer.fencingToken(), policy.nowMs());
     return new GlobalOwner(

@@ -261,6 +261,11 @@ public final class NodeMonitor implements Monitor {
     return owner == null ? Optional.empty() : owner.subformulasSent(epoch, index);
   }
 
+  /** For the simulator: see {@link InstanceEvaluator#auditSleepers}. */
+  public List<String> auditSleepers() {
+    return evaluator.auditSleepers();
+  }
+
   private void judge(IncomingObligation subformula) {
     evaluator.admit(subformula);
     hasNewSubformulas = true;

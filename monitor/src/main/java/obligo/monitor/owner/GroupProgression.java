@@ -141,6 +141,11 @@ final class GroupProgression {
     }
   }
 
+  /** What is left of an instance after all that is known. */
+  CoreFormula progressed(InstanceGroup group, int slot) {
+    return progression.progress(group.residual(slot));
+  }
+
   void decide(InstanceGroup group, int slot, CoreFormula.Truth truth, @Nullable String reason) {
     group.decide(slot, truth, reason);
     group.forget(slot);
@@ -211,7 +216,7 @@ final class GroupProgression {
     if (judged != null) {
       return judged == CoreFormula.Truth.UNKNOWN ? null : judged;
     }
-    CoreFormula left = progression.progress(group.residual(slot));
+    CoreFormula left = progressed(group, slot);
     if (left instanceof CoreFormula.Truth truth) {
       return truth;
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import obligo.model.Prefetch;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
@@ -54,6 +55,7 @@ public final class InstanceEvaluator {
   private final LaggingNodes laggingNodes;
   private final SpillStore spillStore;
   private final Requester requester;
+  private final Supplier<GroupProgression> progressions;
   private final GroupProgression progression;
   private final CostlyInstances costly;
   private final long bytesLentToSubformulas;
@@ -107,7 +109,8 @@ public final class InstanceEvaluator {
             obligations,
             laggingNodes,
             spillStore);
-    progression = new GroupProgression(nodes, plans, obligations, gaps, tuning.lagEpochs());
+    progressions = () -> new GroupProgression(nodes, plans, obligations, gaps, tuning.lagEpochs());
+    progression = progressions.get();
     costly = new CostlyInstances(budget.workAStep() / 4, policy.epochMs(), budget.stopwatchNanos());
     bytesLentToSubformulas = HeapShare.INSTANCES.of(budget.heapBytes()) / 3;
     gaps.onRestate(obligations::restated);
@@ -236,6 +239,11 @@ public final class InstanceEvaluator {
     waits.addOverdue(obligations.overdue(late()), late());
     spillStore.countWaits(late(), waits);
     return waits;
+  }
+
+  /** See {@link SleepAudit}. It visits every instance that waits. */
+  public List<String> auditSleepers() {
+    return SleepAudit.of(obligations, progressions.get());
   }
 
   SentSubformulas sentSubformulas() {

@@ -84,6 +84,42 @@ public record RandomCase(Topology topology, List<String> rules, List<List<Batch>
     return new RandomCase(usual.topology, List.copyOf(rules), usual.batches);
   }
 
+  /** A case of {@link GroupRules} on a few nodes. The group {@code back} leaves out the first. */
+  public static RandomCase atGroups(long seed) {
+    Dice dice = new Dice(seed);
+    List<String> nodes = IntStream.range(0, dice.between(3, 5)).mapToObj(i -> "n" + i).toList();
+    var topology =
+        new Topology(
+            nodes,
+            Map.of(
+                "front", nodes.subList(0, nodes.size() - 1),
+                "back", nodes.subList(1, nodes.size())));
+    List<String> rules = new ArrayList<>();
+    for (String body : new GroupRules(dice).some()) {
+      rules.add("rule g" + rules.size() + " " + body);
+    }
+    var trace =
+        new RandomTrace(
+            dice,
+            new RandomValues(dice, nodes, Extremes.NONE),
+            Rules.compile(DECLARATIONS, topology),
+            Extremes.NONE,
+            dice.between(50, 140));
+    return new RandomCase(topology, List.copyOf(rules), trace.batchesWithBursts());
+  }
+
+  /** The epoch of one of its events {@code open}, or 0. So it is likely to be that of a burst. */
+  public long epochOfSomeOpen(Dice dice) {
+    int open = Rules.compile(DECLARATIONS, topology).schema().type("open").orElseThrow().id();
+    List<Long> epochs = new ArrayList<>();
+    for (Batch batch : batches.stream().flatMap(List::stream).toList()) {
+      batch.events().stream()
+          .filter(event -> event.type() == open)
+          .forEach(_ -> epochs.add(batch.epoch()));
+    }
+    return epochs.isEmpty() ? 0 : dice.pick(epochs);
+  }
+
   /** A case whose trace is long enough for a change of rules to come into force. */
   public static RandomCase lengthy(long seed) {
     return LongStream.iterate(seed, other -> other + (seed < 0 ? -1L << 41 : 1L << 41))

@@ -1,7 +1,9 @@
 package obligo.testbed.oracle;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.language.Literal;
@@ -21,17 +23,29 @@ final class RandomTrace {
   private final Schema schema;
   private final Extremes extremes;
   private final int epochs;
-  private final double gaps;
+  private double gaps;
 
   /** By node, then by epoch. */
   private final List<List<List<Event>>> events;
 
+  /** The gaps that are not left to chance, each as its node and its epoch. */
+  private final Set<List<Integer>> plannedGaps = new HashSet<>();
+
   RandomTrace(Dice dice, RandomValues values, RuleSet declared, Extremes extremes) {
+    this(
+        dice,
+        values,
+        declared,
+        extremes,
+        dice.chance(0.15) ? dice.between(150, 500) : dice.between(1, 80));
+  }
+
+  RandomTrace(Dice dice, RandomValues values, RuleSet declared, Extremes extremes, int epochs) {
     this.extremes = extremes;
     this.dice = dice;
     this.values = values;
     this.schema = declared.schema();
-    this.epochs = dice.chance(0.15) ? dice.between(150, 500) : dice.between(1, 80);
+    this.epochs = epochs;
     this.gaps = dice.oneOf(0.0, 0.0, 0.005, 0.03, 0.15);
     this.events = declared.topology().nodes().stream().map(_ -> emptyEpochs()).toList();
   }
@@ -53,6 +67,59 @@ final class RandomTrace {
     }
     extremes.bursts().forEach(this::burst);
     return IntStream.range(0, events.size()).mapToObj(this::batchesOf).toList();
+  }
+
+  /**
+   * Another trace, for {@link GroupRules}. Its keys go on and off well before they are opened,
+   * which happens in bursts. Meanwhile other keys may fail and be done in every epoch.
+   */
+  List<List<Batch>> batchesWithBursts() {
+    // The first gap of a run changes most, so there is often just one, soon after a burst.
+    gaps = dice.chance(0.8) ? 0 : gaps;
+    int keys = 0;
+    for (int bursts = dice.between(1, 3); bursts > 0; bursts--) {
+      int node = dice.below(events.size());
+      int epoch = dice.between(epochs / 3, epochs - 5);
+      for (int left = dice.oneOf(1, 4, 12); left > 0; left--) {
+        openWithAPast(keys++, node, epoch);
+      }
+      if (dice.chance(0.5)) {
+        plannedGaps.add(List.of(dice.below(events.size()), epoch + dice.below(20)));
+      }
+    }
+    double steady = dice.oneOf(0.1, 1.0, 1.0);
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      if (dice.chance(steady)) {
+        addKeyed("fail", keys, dice.below(events.size()), epoch);
+        addKeyed("done", keys++, dice.below(events.size()), epoch + dice.below(3));
+      }
+    }
+    return IntStream.range(0, events.size()).mapToObj(this::batchesOf).toList();
+  }
+
+  private void openWithAPast(int key, int node, int epoch) {
+    addKeyed("open", key, node, epoch);
+    int home = dice.below(events.size());
+    for (int left = dice.oneOf(0, 1, 1, 2); left > 0; left--) {
+      int holder = dice.oneOf(home, dice.below(events.size()));
+      int from = dice.chance(0.7) ? dice.below(epoch / 2) : epoch + dice.between(-3, 10);
+      addKeyed("up", key, holder, from);
+      addKeyed("down", key, holder, from + dice.between(1, dice.oneOf(3, epoch / 2)));
+    }
+    for (int left = dice.below(4); left > 0; left--) {
+      int at = epoch + dice.oneOf(0, 1, dice.below(5), dice.below(20));
+      addKeyed("done", key, dice.oneOf(home, dice.below(events.size())), at);
+    }
+    if (dice.chance(0.6)) {
+      addKeyed("fail", key, home, epoch - dice.below(4));
+    }
+  }
+
+  private void addKeyed(String name, int key, int node, int epoch) {
+    Event event = event(name, null, node);
+    Field field = type(name).field("key").or(() -> type(name).field("unit")).orElseThrow();
+    new Literal.Word(key).putIn(event, field);
+    add(node, epoch, event);
   }
 
   private void happen(int node, int epoch) {
@@ -120,7 +187,7 @@ final class RandomTrace {
     List<Batch> batches = new ArrayList<>();
     Position next = Position.START;
     while (next.epoch() < length) {
-      batches.add(batchAt(next, own));
+      batches.add(batchAt(node, next, own));
       next = batches.getLast().next();
       if (next.epoch() == length - 1 && next.offset() > 0 && dice.chance(0.5)) {
         break;
@@ -136,7 +203,7 @@ final class RandomTrace {
     return List.copyOf(batches);
   }
 
-  private Batch batchAt(Position at, List<List<Event>> own) {
+  private Batch batchAt(int node, Position at, List<List<Event>> own) {
     int epoch = (int) at.epoch();
     List<Event> rest = own.get(epoch).subList(at.offset(), own.get(epoch).size());
     boolean restate = dice.chance(0.02 + gaps);
@@ -150,7 +217,8 @@ final class RandomTrace {
         through++;
       }
     }
-    Batch.End end = dice.chance(gaps) ? Batch.End.GAP : Batch.End.SEAL;
+    boolean isGap = dice.chance(gaps) || plannedGaps.contains(List.of(node, epoch));
+    Batch.End end = isGap ? Batch.End.GAP : Batch.End.SEAL;
     return new Batch(epoch, at.offset(), List.copyOf(rest), end, through, restate, false);
   }
 }

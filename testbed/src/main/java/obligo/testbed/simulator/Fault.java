@@ -29,6 +29,9 @@ record Fault(long atMs, long forMs, Kind kind) {
   /** A node with a local journal dies and comes back empty. Its ledger sends everything again. */
   record DiskLoss(int node) implements Kind {}
 
+  /** No message that a participant is sent can be read. */
+  record Garble(int receiver) implements Kind {}
+
   /** A ledger sends nothing, and then catches up. */
   record Stall(int node) implements Kind {}
 

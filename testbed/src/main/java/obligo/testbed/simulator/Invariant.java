@@ -20,6 +20,12 @@ public enum Invariant {
   /** No match comes for an epoch that its node's watermark has already covered. */
   WATERMARKS_ARE_KEPT,
 
+  /** To progress an instance that sleeps never decides it. */
+  NO_INSTANCE_OVERSLEEPS,
+
+  /** Once the faults are over, every verdict that the saved events give comes with no more news. */
+  NO_VERDICT_WAITS_FOR_THE_CLOSE,
+
   /** Promise 4: with all nodes healthy, met and broken come within five epochs. */
   VERDICTS_ARE_ON_TIME,
 

@@ -25,6 +25,7 @@ final class Ledger {
   private final int node;
   private final List<Batch> batches;
   private final int traceEpochs;
+  private final int phaseMs;
   private final VirtualTime time;
   private final VirtualCluster cluster;
   private final List<Long> firstSavedAtMs = new ArrayList<>();
@@ -32,11 +33,19 @@ final class Ledger {
   private long stalledUntilMs;
   private long rushingUntilMs;
   private long alarm;
+  private boolean holdsClose;
 
-  Ledger(int node, List<Batch> batches, int traceEpochs, VirtualTime time, VirtualCluster cluster) {
+  Ledger(
+      int node,
+      List<Batch> batches,
+      int traceEpochs,
+      int phaseMs,
+      VirtualTime time,
+      VirtualCluster cluster) {
     this.node = node;
     this.batches = batches;
     this.traceEpochs = traceEpochs;
+    this.phaseMs = phaseMs;
     this.time = time;
     this.cluster = cluster;
   }
@@ -53,6 +62,21 @@ final class Ledger {
   void rush(long untilMs) {
     rushingUntilMs = Math.max(rushingUntilMs, untilMs);
     sendAt(time.nowMs());
+  }
+
+  /** Keeps back the close that follows the trace. One within the trace is sent as usual. */
+  void holdClose() {
+    holdsClose = true;
+  }
+
+  void releaseClose() {
+    holdsClose = false;
+    sendAt(time.nowMs());
+  }
+
+  /** Whether no more is left to send than the close that follows the trace. */
+  boolean hasSentItsEpochs() {
+    return next == batches.size() || batches.get(next).epoch() >= traceEpochs;
   }
 
   /** When an epoch ends in a healthy run: when its seal, or the close, is sent. */
@@ -104,7 +128,7 @@ final class Ledger {
     time.at(
         timeMs,
         () -> {
-          if (mine == alarm && next < batches.size()) {
+          if (mine == alarm && next < batches.size() && !(holdsClose && hasSentItsEpochs())) {
             send();
           }
         });
@@ -112,7 +136,7 @@ final class Ledger {
 
   private void send() {
     long nowMs = time.nowMs();
-    long arrivesMs = dueMs(next) + Sites.SAVE_MS;
+    long arrivesMs = dueMs(next) + phaseMs + Sites.SAVE_MS;
     if (nowMs < arrivesMs && nowMs >= rushingUntilMs) {
       sendAt(arrivesMs);
     } else if (nowMs < stalledUntilMs || !accepting()) {

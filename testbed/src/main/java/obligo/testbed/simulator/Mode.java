@@ -45,7 +45,13 @@ public enum Mode {
   RENDEZVOUS_HEALTHY,
 
   /** As silent, with the same rendezvous. */
-  RENDEZVOUS_SILENT;
+  RENDEZVOUS_SILENT,
+
+  /** Bursts of instances read states and events at a group, whose members crash just then. */
+  GROUPS,
+
+  /** As faulty, with the skew and the further checks of {@link #GROUPS}. */
+  SKEWED;
 
   /** The mix of a campaign that names no mode. A loaded run takes as long as fifty others. */
   public static Mode of(long seed) {
@@ -65,6 +71,11 @@ public enum Mode {
 
   boolean isTimed() {
     return isHealthy() || isSilent();
+  }
+
+  /** Whether its runs have a {@link Skew}, and an {@link IdleCheck}. */
+  boolean isSkewed() {
+    return this == GROUPS || this == SKEWED;
   }
 
   boolean isSilent() {

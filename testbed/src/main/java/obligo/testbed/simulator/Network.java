@@ -6,6 +6,7 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.cli.traffic.Sites;
+import obligo.formats.ByteReader;
 import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.metrics.TrafficListener;
@@ -15,12 +16,17 @@ import obligo.testbed.oracle.Dice;
 final class Network implements Conditions {
   private static final int STRAGGLER_MS = 8_000;
 
+  // The flags of a packet, as the transport writes them.
+  private static final int PLAIN_MESSAGE = 0b11010;
+  private static final int HAS_GENERATION = 0b100;
+
   private final Sites sites;
   private final Weather weather;
   private final Budget budget;
   private final Capacity capacity;
   private final Dice dice;
   private final List<Fault.Partition> partitions = new ArrayList<>();
+  private final List<Fault.Garble> garbles = new ArrayList<>();
   private final List<Violation> lateMatches = new ArrayList<>();
 
   Network(Sites sites, Weather weather, Budget budget, Capacity capacity, Dice dice) {
@@ -37,6 +43,14 @@ final class Network implements Conditions {
 
   void heal(Fault.Partition partition) {
     partitions.remove(partition);
+  }
+
+  void garble(Fault.Garble garble) {
+    garbles.add(garble);
+  }
+
+  void heal(Fault.Garble garble) {
+    garbles.remove(garble);
   }
 
   /** One for each match that a monitor has refused. */
@@ -76,11 +90,36 @@ final class Network implements Conditions {
     if (isCut(from.participant(), to.participant()) || dice.chance(weather.loss())) {
       return;
     }
+    if (!garbles.isEmpty() && garbles.contains(new Fault.Garble(to.participant()))) {
+      makeUnreadable(packet);
+    }
     for (int copies = dice.chance(weather.repeats()) ? 2 : 1; copies > 0; copies--) {
       int extraMs = dice.chance(weather.stragglers()) ? STRAGGLER_MS : weather.jitterMs();
       arriveAfterMs.accept(
-          sites.delayMs(from.participant(), to.participant()) + dice.between(0, extraMs));
+          delayMs(from.participant(), to.participant()) + dice.between(0, extraMs));
     }
+  }
+
+  /**
+   * Gives a packet's message a first byte that none has. A packet that is not just a header and the
+   * end of a message is left alone, and no message of these runs is longer than a packet.
+   */
+  private static void makeUnreadable(byte[] packet) {
+    var in = new ByteReader(packet);
+    int flags = in.readByte();
+    if ((flags & ~HAS_GENERATION) == PLAIN_MESSAGE) {
+      for (int numbers = flags == PLAIN_MESSAGE ? 4 : 5; numbers > 0; numbers--) {
+        var _ = in.readVarint();
+      }
+      if (in.hasMore()) {
+        packet[packet.length - in.remaining()] = -1;
+      }
+    }
+  }
+
+  private long delayMs(int from, int to) {
+    Skew skew = weather.skew();
+    return skew.isNone() ? sites.delayMs(from, to) : skew.linksMs().get(from).get(to);
   }
 
   private boolean isCut(int from, int to) {

@@ -14,6 +14,8 @@ import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
+import obligo.testbed.oracle.Trace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a cluster through a trace and its trouble, from start-up until the monitors are at rest.
@@ -29,6 +31,10 @@ final class Run {
 
   private static final int STACK_LINES = 12;
 
+  /** A unit of work takes a nanosecond, which is no time until a {@link Skew} multiplies it. */
+  private static final Capacity METERED =
+      new Capacity(1, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE);
+
   /** What a run came to. The counts show that it did exercise something. */
   record Result(
       List<Violation> violations, int faults, long verdicts, long forgottenEpochs, long changes) {}
@@ -41,6 +47,7 @@ final class Run {
   private final Operators operators;
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Audit.Logged> log = new ArrayList<>();
+  private @Nullable IdleCheck idleCheck;
 
   Run(RuleSet rules, List<List<Batch>> batches, Trouble trouble) {
     Trouble.Setup setup = trouble.setup();
@@ -52,7 +59,7 @@ final class Run {
             setup.sites(),
             trouble.weather(),
             setup.budget(),
-            Capacity.UNLIMITED,
+            trouble.weather().skew().isNone() ? Capacity.UNLIMITED : METERED,
             new Dice(trouble.seed() + 2));
     this.cluster =
         new VirtualCluster(
@@ -69,7 +76,8 @@ final class Run {
     }
     this.operators = new Operators(time, cluster);
     for (int node = 0; node < batches.size(); node++) {
-      ledgers.add(new Ledger(node, batches.get(node), traceEpochs, time, cluster));
+      int phaseMs = trouble.weather().skew().phaseMs(node);
+      ledgers.add(new Ledger(node, batches.get(node), traceEpochs, phaseMs, time, cluster));
     }
   }
 
@@ -82,6 +90,11 @@ final class Run {
   Run changing(List<Operators.Change> changes) {
     changes.forEach(operators::plan);
     return this;
+  }
+
+  /** Adds an {@link IdleCheck}, for a run whose rules do not change. */
+  void checkIdleness(Trace trace) {
+    idleCheck = new IdleCheck(time, cluster, ledgers, trace);
   }
 
   Result run(Auditor auditor) {
@@ -97,6 +110,7 @@ final class Run {
     }
     violations.addAll(0, auditor.check(log, ledgers, cluster.rulebook(0)));
     violations.addAll(network.lateMatches());
+    violations.addAll(idleCheck == null ? List.of() : idleCheck.violations());
     violations.addAll(operators.check());
     return resultOf(violations);
   }
@@ -125,6 +139,9 @@ final class Run {
     long traceOverMs = Ledger.START_MS + (long) traceEpochs * Ledger.EPOCH_MS;
     long faultsOverMs = trouble.faults().stream().mapToLong(Fault::overAtMs).max().orElse(0);
     cluster.runFor(Math.max(traceOverMs, faultsOverMs));
+    if (idleCheck != null) {
+      idleCheck.awaitVerdicts(log, PATIENCE_MS);
+    }
     var completion = new Completion(cluster);
     for (long waitedMs = 0;
         !completion.reached() || !operators.atRest();

@@ -13,6 +13,7 @@ import obligo.testbed.oracle.Dice;
 /** Makes faults happen to a cluster, and holds the elections that follow them. */
 final class Saboteur {
   private final Trouble.Setup setup;
+  private final Skew skew;
   private final Layout layout;
   private final VirtualTime time;
   private final VirtualCluster cluster;
@@ -28,6 +29,7 @@ final class Saboteur {
       Network network,
       List<Ledger> ledgers) {
     this.setup = trouble.setup();
+    this.skew = trouble.weather().skew();
     this.layout = setup.layout();
     this.time = time;
     this.cluster = cluster;
@@ -66,6 +68,10 @@ final class Saboteur {
         crash(node, overAtMs);
         cluster.loseDisk(node);
         ledgers.get(node).sendFromTheStart();
+      }
+      case Fault.Garble garble -> {
+        network.garble(garble);
+        time.at(overAtMs, () -> network.heal(garble));
       }
       case Fault.Stall(int node) -> ledgers.get(node).stall(overAtMs);
       case Fault.Rush(int node) -> ledgers.get(node).rush(overAtMs);
@@ -110,6 +116,9 @@ final class Saboteur {
       cluster.lead(new Address(participant, seat), ++term);
     } else {
       cluster.lead(new Address(participant, 0), 0);
+    }
+    if (!skew.isNone()) {
+      cluster.leader(participant).orElseThrow().slowDown(skew.coldNanos(), Skew.COLD_MS);
     }
   }
 }

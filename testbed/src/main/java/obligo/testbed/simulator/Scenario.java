@@ -16,12 +16,19 @@ record Scenario(Mode mode, RandomCase workload, Trouble trouble, List<Change> ch
           case CHANGING, CHANGING_HEALTHY -> RandomCase.lengthy(seed);
           case DECLARING -> RandomCase.lengthy(seed).withLateEvents();
           case RENDEZVOUS, RENDEZVOUS_HEALTHY, RENDEZVOUS_SILENT -> RandomCase.keyed(seed);
+          case GROUPS -> RandomCase.atGroups(seed);
           default -> RandomCase.of(seed);
         };
     int epochs = new Trace(workload.batches()).length();
     Trouble trouble = Trouble.of(seed, mode, workload.batches().size(), epochs);
     List<Change> changes = new ArrayList<>();
     Dice dice = new Dice(seed + 3);
+    if (mode == Mode.GROUPS) {
+      trouble = trouble.crashingAfter(Ledger.endMs(workload.epochOfSomeOpen(dice)), dice);
+    }
+    if (mode.isSkewed() && dice.chance(0.2)) {
+      trouble = trouble.garblingAfter(Ledger.endMs(workload.epochOfSomeOpen(dice)), dice);
+    }
     RandomCase rules = workload;
     for (int left = mode.changesRules() ? dice.oneOf(1, 1, 2, 4) : 0; left > 0; left--) {
       long atMs = dice.between(0, epochs * Ledger.EPOCH_MS * dice.oneOf(1, 2, 4) / 4);

@@ -55,7 +55,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--mode",
       paramLabel = "MODE",
       description =
-          "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent or loaded. Default: a mix of the first five.")
+          "healthy, silent, faulty, siege, changing, changing_healthy, rendezvous, rendezvous_healthy, rendezvous_silent, groups, skewed or loaded. Default: a mix of the first five.")
   @Nullable Mode mode;
 
   @Option(names = "--healthy", description = "The same as --mode healthy.")

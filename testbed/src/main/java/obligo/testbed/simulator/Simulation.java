@@ -11,6 +11,7 @@ import obligo.testbed.bench.check.Scorecard;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
 import obligo.testbed.oracle.Reign;
+import obligo.testbed.oracle.Trace;
 import obligo.testbed.workload.Meridian;
 import obligo.testbed.workload.Sheet;
 import obligo.testbed.workload.Sizing;
@@ -31,8 +32,11 @@ final class Simulation {
 
   static Run.Result run(Scenario scenario) {
     RuleSet rules = scenario.workload().compile();
-    return new Run(rules, scenario.workload().batches(), scenario.trouble())
-        .changing(scenario.changes())
+    var run = new Run(rules, scenario.workload().batches(), scenario.trouble());
+    if (scenario.mode().isSkewed()) {
+      run.checkIdleness(new Trace(scenario.workload().batches()));
+    }
+    return run.changing(scenario.changes())
         .run(
             (log, ledgers, rulebook) ->
                 rulebook.versions().stream()

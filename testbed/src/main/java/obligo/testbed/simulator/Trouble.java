@@ -33,13 +33,23 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
             var crash = new Fault.Crash(dice.below(nodes));
             yield List.of(new Fault(atMs, traceOverMs + 2 * CLOSE_AFTER_MS - atMs, crash));
           }
-          case FAULTY, LOADED, CHANGING, DECLARING, RENDEZVOUS, STARVED ->
+          case GROUPS ->
+              Stream.generate(() -> anyFault(dice, setup, traceOverMs))
+                  .limit(dice.oneOf(0, 0, 1, 3))
+                  .toList();
+          case FAULTY, LOADED, CHANGING, DECLARING, RENDEZVOUS, STARVED, SKEWED ->
               Stream.generate(() -> anyFault(dice, setup, traceOverMs))
                   .limit(dice.oneOf(0, 1, 2, 4, 8, 16, 30))
                   .toList();
           case SIEGE -> siege(dice, setup, traceOverMs);
         };
-    return new Trouble(seed, setup, mode.isTimed() ? Weather.CALM : weather(dice), faults);
+    boolean isCalm = mode.isTimed() || (mode == Mode.GROUPS && dice.chance(0.7));
+    Weather weather = isCalm ? Weather.CALM : weather(dice);
+    return new Trouble(
+        seed,
+        setup,
+        mode.isSkewed() ? weather.with(Skew.some(dice, setup.layout())) : weather,
+        faults);
   }
 
   private static Setup setup(Dice dice, int nodes, int mostPartitions, Mode mode) {
@@ -49,13 +59,15 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
             Stream.generate(() -> dice.below(Math.max(4, partitions))).limit(nodes).toList());
     var layout = new Layout(sites.stream().map(site -> site % partitions).toList(), partitions);
     IntStream.range(0, partitions).forEach(sites::add);
-    Tuning tuning = tuning(dice, mode);
+    // A cramped history or frequent checkpoints would hide a long replay behind a rendezvous.
+    boolean isRoomy = mode == Mode.GROUPS && dice.chance(0.6);
+    Tuning tuning = isRoomy ? roomy(dice) : tuning(dice, mode);
     return new Setup(
         layout,
         new Sites(List.copyOf(sites)),
         dice.chance(0.6),
         tuning,
-        mode == Mode.STARVED ? scarce(dice) : Budget.DEFAULT);
+        mode == Mode.STARVED ? scarce(dice) : mode.isSkewed() ? stepwise(dice) : Budget.DEFAULT);
   }
 
   private static Tuning tuning(Dice dice, Mode mode) {
@@ -90,6 +102,21 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         more.nextBoolean() ? 0 : 1 + more.nextInt(3));
   }
 
+  private static Tuning roomy(Dice dice) {
+    Tuning usual = Tuning.DEFAULT;
+    return new Tuning(
+        EPOCH_MS,
+        usual.patiencePercent(),
+        usual.relay(),
+        usual.fingerprintBits(),
+        dice.chance(0.8) ? Tuning.Choice.ALWAYS : usual.rendezvous(),
+        dice.oneOf(Tuning.Choice.values()),
+        usual.historyEvents(),
+        usual.lagEpochs(),
+        usual.checkpointEpochs(),
+        dice.oneOf(0, 0, 2));
+  }
+
   private static Budget scarce(Dice dice) {
     long plenty = Budget.DEFAULT.heapBytes();
     return new Budget(
@@ -99,6 +126,16 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         dice.oneOf(16L, Budget.DEFAULT.failuresInFlight()));
   }
 
+  /** A short journal is then replayed in many steps, as a long one is with the usual budget. */
+  private static Budget stepwise(Dice dice) {
+    Budget usual = Budget.DEFAULT;
+    return new Budget(
+        usual.heapBytes(),
+        dice.oneOf(1_000L, 5_000L, usual.workAStep()),
+        usual.workAnEpoch(),
+        usual.failuresInFlight());
+  }
+
   private static Weather weather(Dice dice) {
     return new Weather(
         dice.oneOf(0.0, 0.0, 0.02, 0.2),
@@ -106,7 +143,8 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
         dice.oneOf(0.0, 0.0, 0.01, 0.05),
         dice.oneOf(0, 10, 150, 600),
         dice.oneOf(0, 30, 400),
-        dice.chance(0.4));
+        dice.chance(0.4),
+        Skew.NONE);
   }
 
   private static Fault anyFault(Dice dice, Setup setup, int traceOverMs) {
@@ -167,6 +205,29 @@ record Trouble(long seed, Setup setup, Weather weather, List<Fault> faults) {
       long forMs = dice.between(1, dice.oneOf(200, 3_000, 15_000));
       more.add(new Fault(fromMs, forMs, kind(dice, setup, node, victim, dice.below(12))));
     }
+    return with(more);
+  }
+
+  /** With up to five crashes of one node in the four seconds after a moment, and slow ledgers. */
+  Trouble crashingAfter(long atMs, Dice dice) {
+    int nodes = setup.layout().nodes();
+    var crash = new Fault.Crash(dice.below(nodes));
+    List<Fault> more = new ArrayList<>(faults);
+    for (int left = dice.oneOf(0, 0, 1, 1, 2, 5); left > 0; left--) {
+      more.add(new Fault(atMs + dice.below(4_000), dice.between(1, dice.oneOf(50, 500)), crash));
+    }
+    for (int left = dice.below(3); left > 0; left--) {
+      long fromMs = atMs + dice.between(-500, 500);
+      more.add(new Fault(fromMs, dice.below(6_000), new Fault.Stall(dice.below(nodes))));
+    }
+    return with(more);
+  }
+
+  /** With a while, soon after a moment, in which one participant can read no message. */
+  Trouble garblingAfter(long atMs, Dice dice) {
+    var garble = new Fault.Garble(dice.below(setup.layout().participants()));
+    List<Fault> more = new ArrayList<>(faults);
+    more.add(new Fault(atMs + dice.below(1_000), dice.below(dice.oneOf(300, 3_000)), garble));
     return with(more);
   }
 

@@ -16,6 +16,11 @@ record Weather(
     double stragglers,
     int jitterMs,
     int slowDiskMs,
-    boolean wrongClocks) {
-  static final Weather CALM = new Weather(0, 0, 0, 0, 0, false);
+    boolean wrongClocks,
+    Skew skew) {
+  static final Weather CALM = new Weather(0, 0, 0, 0, 0, false, Skew.NONE);
+
+  Weather with(Skew other) {
+    return new Weather(loss, repeats, stragglers, jitterMs, slowDiskMs, wrongClocks, other);
+  }
 }

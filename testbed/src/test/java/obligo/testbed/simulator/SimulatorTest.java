@@ -114,6 +114,16 @@ class SimulatorTest {
   }
 
   @Test
+  void aGroupsMembersMayCrashOrLagJustAfterABurst() {
+    assertEveryInvariantHolds(Mode.GROUPS, 200);
+  }
+
+  @Test
+  void noVerdictWaitsForMoreNewsWhateverIsOutOfStep() {
+    assertEveryInvariantHolds(Mode.SKEWED, 20);
+  }
+
+  @Test
   void aRendezvousIsOnTime() {
     assertEveryInvariantHolds(Mode.RENDEZVOUS_HEALTHY, 15);
   }
