@@ -161,6 +161,12 @@ final class OwnedObligation extends OutgoingObligation {
     table.announce(this);
   }
 
+  /** It is no longer deferred, and its table must count that. */
+  @Override
+  public void onRepeated() {
+    table.announce(this);
+  }
+
   /** Matches can be ahead of the watermark, and those will come again. */
   @Override
   public void onLost() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
+import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
@@ -43,8 +44,12 @@ final class ScriptedCluster {
   Links links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(5);
   private final RuleSet ruleSet;
 
-  /** Starts it, and lets it come to rest. */
   ScriptedCluster(Topology topology, Tuning tuning, String rules) {
+    this(topology, tuning, Capacity.UNLIMITED, rules);
+  }
+
+  /** Starts it, and lets it come to rest. */
+  ScriptedCluster(Topology topology, Tuning tuning, Capacity capacity, String rules) {
     ruleSet = Rules.compile(EVENTS + rules, topology);
     var layout = new Layout(Collections.nCopies(topology.nodes().size(), 0), 1);
     var conditions =
@@ -52,6 +57,11 @@ final class ScriptedCluster {
           @Override
           public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
             links.carry(from, to, arriveAfterMs);
+          }
+
+          @Override
+          public Capacity capacityOf(Address seat) {
+            return capacity;
           }
 
           @Override
