@@ -38,7 +38,7 @@ public enum Format {
   CHECKPOINT(Scope.STORED, 'C', 9),
 
   /** The frames and datagrams of a connection between two processes. */
-  LINK(Scope.BETWEEN_PROCESSES, 'L', 3),
+  LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
 
   /** What the replicas of a Raft group say to each other. */
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 2),

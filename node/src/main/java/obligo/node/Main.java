@@ -23,10 +23,10 @@ public final class Main {
     }
   }
 
-  /** Serves until the JVM is shut down, or throws if this build cannot read the process's data. */
+  /** Serves until the JVM is shut down, or throws if the process cannot go on. */
   public static void run(Path deploymentFile, String name) {
     Server server = Server.start(deploymentFile, name);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
-    throw server.awaitUnreadable();
+    throw server.awaitFatal();
   }
 }

@@ -5,7 +5,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import obligo.formats.UnreadableData;
+import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
@@ -73,9 +73,9 @@ public final class Server implements AutoCloseable {
     }
   }
 
-  /** Waits until some of this process's data proves unreadable. The process must then stop. */
-  UnreadableData awaitUnreadable() {
-    return host.awaitUnreadable();
+  /** Waits until the process must stop: its data has proved unreadable, or it has been replaced. */
+  BadInput awaitFatal() {
+    return host.awaitFatal();
   }
 
   Api api() {

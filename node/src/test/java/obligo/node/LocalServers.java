@@ -82,7 +82,12 @@ final class LocalServers implements AutoCloseable {
   }
 
   void start(String process) {
-    running.put(process, Server.start(file, process));
+    start(process, file);
+  }
+
+  /** Starts a process that does not see the others' deployment file. */
+  void start(String process, Path ownFile) {
+    running.put(process, Server.start(ownFile, process));
   }
 
   Server server(String process) {

@@ -227,6 +227,7 @@ class ServerTest {
   @Test
   void tokensAreNotTakenInTheClearBeyondLoopback() throws IOException {
     DeploymentFile.write(cluster.deployment().replacing("local", "local", "0.0.0.0"), cluster.file);
+    cluster.secrets.certify(cluster.deployment().processes());
 
     assertRefused("\"client_tls\": true");
   }
@@ -244,7 +245,7 @@ class ServerTest {
 
     cluster.start("a");
 
-    assertThat(CompletableFuture.supplyAsync(cluster.server("a")::awaitUnreadable))
+    assertThat(CompletableFuture.supplyAsync(cluster.server("a")::awaitFatal))
         .succeedsWithin(Duration.ofSeconds(50))
         .asString()
         .contains("a stops", "journal-0", "version 99 of the snapshot format", "Run the build");

@@ -65,6 +65,7 @@ final class Checks {
       require(
           HOST.matcher(process.host()).matches(),
           "the host of " + name + " must be a host name or an IP address");
+      require(process.generation() >= 0, "the generation of " + name + " cannot be negative");
       var ports = process.ports();
       for (int port : List.of(ports.http(), ports.monitoring(), ports.copy())) {
         require(port > 0 && port < 65536, "the ports of " + name + " must be from 1 to 65535");

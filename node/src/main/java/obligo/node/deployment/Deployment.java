@@ -86,13 +86,16 @@ public record Deployment(
     return processes.stream().filter(process -> process.machine().equals(machine)).toList();
   }
 
-  /** This deployment with one machine's processes on another, under the same names and ports. */
+  /** This deployment with successors to one machine's processes, of the same names and ports. */
   public Deployment replacing(String machine, String newMachine, String newHost) {
     if (processesOn(machine).isEmpty()) {
       throw new BadInput("the deployment has no machine named " + machine);
     }
     return withProcesses(
-        process -> process.machine().equals(machine) ? process.on(newMachine, newHost) : process);
+        process ->
+            process.machine().equals(machine)
+                ? process.on(newMachine, newHost).inNextGeneration()
+                : process);
   }
 
   public Deployment withProcesses(UnaryOperator<ProcessSpec> change) {

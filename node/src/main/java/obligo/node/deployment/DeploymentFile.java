@@ -73,7 +73,7 @@ public final class DeploymentFile {
       root.putIfAbsent("settings", JSON.createObjectNode());
       fillIn(root.get("settings"), JSON.valueToTree(Settings.DEFAULT));
       for (JsonNode process : root.path("processes")) {
-        fillIn(process, JSON.createObjectNode().put("busy", false));
+        fillIn(process, JSON.createObjectNode().put("busy", false).put("generation", 0));
       }
       return JSON.treeToValue(root, Deployment.class);
     } catch (JacksonException e) {

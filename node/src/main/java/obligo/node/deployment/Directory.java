@@ -56,6 +56,10 @@ public final class Directory {
       throw new BadInput(
           file.path() + ": only the machines, hosts and ports of processes can change");
     }
+    if (read.processes().stream()
+        .anyMatch(it -> it.generation() < process(it.name()).generation())) {
+      throw new BadInput(file.path() + " is from before a machine was replaced");
+    }
     deployment = old.withProcesses(process -> Objects.requireNonNull(now.get(process.name())));
     byName = now;
     return read.processes().stream()
@@ -77,7 +81,9 @@ public final class Directory {
   }
 
   private static boolean moved(ProcessSpec before, ProcessSpec now) {
-    return !before.host().equals(now.host()) || !before.ports().equals(now.ports());
+    return !before.host().equals(now.host())
+        || !before.ports().equals(now.ports())
+        || before.generation() != now.generation();
   }
 
   private static Map<String, ProcessSpec> byName(Deployment deployment) {

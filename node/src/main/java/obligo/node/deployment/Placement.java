@@ -293,6 +293,7 @@ public final class Placement {
             machine.host(),
             ports.next(machine),
             "data/" + name,
-            busy));
+            busy,
+            0));
   }
 }

@@ -1,5 +1,6 @@
 package obligo.node.deployment;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URI;
 
 /**
@@ -8,6 +9,8 @@ import java.net.URI;
  * @param host the address that it listens on, and that others reach it at
  * @param data its own folder on its machine
  * @param busy whether it deserves a large heap and the optimising compiler
+ * @param generation how often its machine has been replaced. Only a certificate of this generation
+ *     holds its seats
  */
 public record ProcessSpec(
     String name,
@@ -17,7 +20,8 @@ public record ProcessSpec(
     String host,
     Ports ports,
     String data,
-    boolean busy) {
+    boolean busy,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int generation) {
 
   /** Every process keeps all the others', whose names repeat. */
   public ProcessSpec {
@@ -49,14 +53,18 @@ public record ProcessSpec(
   }
 
   public ProcessSpec on(String newMachine, String newHost) {
-    return new ProcessSpec(name, role, newMachine, site, newHost, ports, data, busy);
+    return new ProcessSpec(name, role, newMachine, site, newHost, ports, data, busy, generation);
+  }
+
+  ProcessSpec inNextGeneration() {
+    return new ProcessSpec(name, role, machine, site, host, ports, data, busy, generation + 1);
   }
 
   public ProcessSpec withPorts(Ports newPorts) {
-    return new ProcessSpec(name, role, machine, site, host, newPorts, data, busy);
+    return new ProcessSpec(name, role, machine, site, host, newPorts, data, busy, generation);
   }
 
   public ProcessSpec withData(String newData) {
-    return new ProcessSpec(name, role, machine, site, host, ports, newData, busy);
+    return new ProcessSpec(name, role, machine, site, host, ports, newData, busy, generation);
   }
 }

@@ -57,7 +57,8 @@ public final class Host implements AutoCloseable {
   private final List<String> hubsDialledAhead;
 
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
-  private final CompletableFuture<UnreadableData> unreadable = new CompletableFuture<>();
+  private final CompletableFuture<BadInput> fatal = new CompletableFuture<>();
+  private final Replacements replacements;
   private volatile @Nullable Store store;
   private boolean settledIn;
   private long notServingNanos = System.nanoTime();
@@ -66,11 +67,18 @@ public final class Host implements AutoCloseable {
     this.name = identity.process();
     this.cluster = cluster;
     this.directory = directory;
+    replacements = new Replacements(identity, directory, fatal::complete);
     Credentials credentials = new Credentials(identity, cluster.digest());
     boolean datagrams = directory.deployment().settings().datagrams();
     monitoring =
-        new Links(credentials, process -> directory.process(process).monitoringPort(), datagrams);
-    copy = new Links(credentials, process -> directory.process(process).copyPort(), false);
+        new Links(
+            credentials,
+            process -> directory.process(process).monitoringPort(),
+            replacements,
+            datagrams);
+    copy =
+        new Links(
+            credentials, process -> directory.process(process).copyPort(), replacements, false);
     List<String> hubs =
         directory.deployment().partitions().stream().map(it -> it.seats().getFirst()).toList();
     hubsDialledAhead = hubs.size() > MOST_HUBS_DIALLED_AHEAD ? List.of() : hubs;
@@ -80,6 +88,7 @@ public final class Host implements AutoCloseable {
   /** Listens, and starts the replicas. It does not wait for other processes. */
   public void open() {
     Deployment deployment = directory.deployment();
+    replacements.requireCurrent();
     // Holding a port first keeps a second process of this name away from the folder.
     PacketProtocol packets = new PacketProtocol(monitoring, cluster.seats(), this::deliver);
     Path folder = Path.of(deployment.process(name).data());
@@ -88,7 +97,7 @@ public final class Host implements AutoCloseable {
     RpcProtocol calls = new RpcProtocol(copy);
     Store opened = new Store(storeSettings(folder, deployment), calls);
     store = opened;
-    var _ = opened.unreadable().thenAccept(unreadable::complete);
+    var _ = opened.unreadable().thenAccept(this::cannotRead);
     calls.listen(opened::serve);
     List<Address> seats = cluster.seats().heldBy(name);
     var heap = new ProcessHeap(Runtime.getRuntime().maxMemory(), seats.size());
@@ -102,14 +111,17 @@ public final class Host implements AutoCloseable {
                   cluster, seat, deployment.settings(), opened, heap, packets.wire(seat)));
     }
     for (Replica replica : replicas.values()) {
-      var _ = replica.monitors.unreadable().thenAccept(unreadable::complete);
+      var _ = replica.monitors.unreadable().thenAccept(this::cannotRead);
     }
   }
 
-  /** Waits until some of this process's data proves unreadable, and says what to do about it. */
-  public UnreadableData awaitUnreadable() {
-    return new UnreadableData(
-        name + " stops: " + unreadable.join().getMessage() + FolderClaim.ADVICE);
+  /** Waits until this process must stop, and says why. */
+  public BadInput awaitFatal() {
+    return fatal.join();
+  }
+
+  private void cannotRead(UnreadableData cause) {
+    fatal.complete(new UnreadableData(name + " stops: " + cause.getMessage() + FolderClaim.ADVICE));
   }
 
   /** The folder may be somebody else's work, as a mount point or a restored copy is. */
@@ -212,6 +224,7 @@ public final class Host implements AutoCloseable {
     } catch (BadInput unusable) {
       LOG.warn("Keeping the deployment as it was. {}", unusable.getMessage());
     }
+    replacements.review();
     replicas.values().forEach(Replica::tend);
     if (replicas.values().stream().anyMatch(Replica::leading)) {
       hubsDialledAhead.stream().filter(hub -> !hub.equals(name)).forEach(monitoring::prepare);

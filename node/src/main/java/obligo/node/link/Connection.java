@@ -11,9 +11,12 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import obligo.node.link.Frames.Frame;
 import obligo.node.security.Identity;
+import obligo.node.security.Subject;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends ChannelInboundHandlerAdapter {
 
   private static final long GREETING_SECONDS = 15;
+  private static final Duration TIME_TO_HEAR_DISMISSAL = Duration.ofSeconds(1);
 
   private final Links links;
   private final Channel channel;
@@ -31,6 +35,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Link link;
   private @Nullable DtlsHandshake handshake;
   private @Nullable UdpPath datagrams;
+  private int peerGeneration;
+  private boolean dismissed;
   private boolean flushDue;
 
   Connection(Links links, Channel channel, @Nullable Link dialledFor) {
@@ -109,14 +115,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       throws SSLPeerUnverifiedException {
     Frame frame = (Frame) message;
     if (link == null) {
-      if (channel.isActive()) {
-        link = admit(frame);
-        links.unauthenticated().remove(channel);
-        handshake = links.hasDatagrams() ? new DtlsHandshake(links, this, link.peer()) : null;
-        link.established(this);
-        if (handshake != null && links.expectsTraffic(link.peer())) {
-          handshake.beginAtOnce();
-        }
+      if (channel.isActive() && !dismissed) {
+        greeted(frame);
       }
     } else if (frame.tag() >= ControlFrame.TAGS) {
       countFrame();
@@ -127,12 +127,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void deliver(Frame frame) {
-    links.protocol().receive(Objects.requireNonNull(link).peer(), this, frame);
+    String peer = Objects.requireNonNull(link).peer();
+    // Its successor may have been admitted already, before anybody hung up on this one.
+    if (peerGeneration == links.generations().of(peer)) {
+      links.protocol().receive(peer, this, frame);
+    } else {
+      close();
+    }
   }
 
   /** A handshake that gets no answer leaves both ends on TCP. */
   private void heed(ControlFrame control, byte[] body) {
-    if (control == ControlFrame.HANDSHAKE) {
+    if (control == ControlFrame.REPLACED) {
+      links.generations().replacedBy(new ByteReader(body).readInt());
+    } else if (control == ControlFrame.HANDSHAKE) {
       if (handshake != null) {
         handshake.receive(body);
       }
@@ -162,13 +170,43 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private Link admit(Frame greeting) throws SSLPeerUnverifiedException {
-    String peer = Identity.peerOf(channel.pipeline().get(SslHandler.class).engine().getSession());
+  private void greeted(Frame greeting) throws SSLPeerUnverifiedException {
+    Subject subject =
+        Identity.peerOf(channel.pipeline().get(SslHandler.class).engine().getSession());
+    String peer = subject.process();
     if (dialledFor != null && !dialledFor.peer().equals(peer)) {
       throw new BadInput(peer + " answered at the address of " + dialledFor.peer());
     }
     Greeting.check(peer, greeting, links.credentials().clusterDigest());
-    return links.to(peer);
+    peerGeneration = subject.generation();
+    int holder = links.generations().of(peer);
+    if (peerGeneration > holder) {
+      // Only the deployment file would still keep its predecessor out after a restart here.
+      throw new BadInput(peer + " is on a new machine. Copy the new deployment file to this one");
+    } else if (peerGeneration < holder) {
+      dismiss(peer, holder);
+    } else {
+      admit(links.to(peer));
+    }
+  }
+
+  private void admit(Link admitted) {
+    link = admitted;
+    links.unauthenticated().remove(channel);
+    handshake = links.hasDatagrams() ? new DtlsHandshake(links, this, admitted.peer()) : null;
+    admitted.established(this);
+    if (handshake != null && links.expectsTraffic(admitted.peer())) {
+      handshake.beginAtOnce();
+    }
+  }
+
+  private void dismiss(String peer, int successor) {
+    dismissed = true;
+    links.complain(peer, new BadInput("it runs on a machine that has been replaced"));
+    ByteWriter body = new ByteWriter();
+    body.writeVarint(successor);
+    control(ControlFrame.REPLACED, body.toByteArray());
+    closeAfter(TIME_TO_HEAR_DISMISSAL);
   }
 
   @Override

@@ -1,8 +1,8 @@
 package obligo.node.link;
 
 /**
- * What the ends of a connection say to each other about its datagrams. These take the lowest tags,
- * and a protocol's tags come after them.
+ * What the ends of a connection say to each other about the connection itself. These take the
+ * lowest tags, and a protocol's tags come after them.
  */
 enum ControlFrame {
   /** A flight of the DTLS handshake. */
@@ -12,7 +12,10 @@ enum ControlFrame {
   DATAGRAM,
 
   /** How many datagrams have been read, and whether a later one waits behind a hole. */
-  RECEIPT;
+  RECEIPT,
+
+  /** The generation that has replaced the receiver. Nothing follows it. */
+  REPLACED;
 
   private static final ControlFrame[] ALL = values();
   static final int TAGS = ALL.length;

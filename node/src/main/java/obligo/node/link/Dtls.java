@@ -80,7 +80,7 @@ final class Dtls {
   }
 
   String peer() throws SSLException {
-    return Identity.peerOf(engine.getSession());
+    return Identity.peerOf(engine.getSession()).process();
   }
 
   /** Seals a record. They are numbered from 0, without gaps. */

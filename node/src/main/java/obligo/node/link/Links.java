@@ -40,6 +40,7 @@ public final class Links implements AutoCloseable {
   private final Port own;
   private final Credentials credentials;
   private final Function<String, Port> ports;
+  private final Generations generations;
   private final boolean datagrams;
   private final EventLoopGroup thread;
 
@@ -88,10 +89,15 @@ public final class Links implements AutoCloseable {
    *     process that does not belong
    * @param datagrams whether busy links may use UDP, on the same port number
    */
-  public Links(Credentials credentials, Function<String, Port> ports, boolean datagrams) {
+  public Links(
+      Credentials credentials,
+      Function<String, Port> ports,
+      Generations generations,
+      boolean datagrams) {
     this.own = ports.apply(credentials.process());
     this.credentials = credentials;
     this.ports = ports;
+    this.generations = generations;
     this.datagrams = datagrams && Sockets.LINUX;
     this.thread = Sockets.oneThread(own.kind());
     // A connection that fails while writing is gone before the meter can see it again.
@@ -267,6 +273,10 @@ public final class Links implements AutoCloseable {
 
   Protocol protocol() {
     return Objects.requireNonNull(protocol, "not listening yet");
+  }
+
+  Generations generations() {
+    return generations;
   }
 
   Credentials credentials() {

@@ -18,6 +18,8 @@ import obligo.formats.DurableFiles;
 import obligo.model.BadInput;
 import obligo.node.deployment.ProcessSpec;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -33,7 +35,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** The cluster's own certificate authority. A certificate's common name is its process's name. */
+/** The cluster's own certificate authority. A certificate names its process and its generation. */
 final class Authority {
   private static final X500Name NAME = new X500Name("CN=Obligo CA");
   private static final Duration LIFE = Duration.ofDays(3650);
@@ -71,7 +73,7 @@ final class Authority {
     KeyPair own = newKeys();
     int kind = IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
     var certificate =
-        draft(new X500Name("CN=" + process.name()), own.getPublic())
+        draft(subjectOf(process), own.getPublic())
             .addExtension(
                 Extension.subjectAlternativeName,
                 false,
@@ -81,6 +83,14 @@ final class Authority {
                 false,
                 identifiers().createAuthorityKeyIdentifier(keys.getPublic()));
     return pem(own.getPrivate()) + pem(sign(certificate));
+  }
+
+  private static X500Name subjectOf(ProcessSpec process) {
+    var subject = new X500NameBuilder().addRDN(BCStyle.CN, process.name());
+    if (process.generation() > 0) {
+      subject.addRDN(BCStyle.GENERATION, Integer.toString(process.generation()));
+    }
+    return subject.build();
   }
 
   private String certifyItself() throws IOException {

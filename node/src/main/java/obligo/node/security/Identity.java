@@ -34,12 +34,16 @@ public record Identity(
   }
 
   /** The process at the other end of a session. */
-  public static String peerOf(SSLSession session) throws SSLPeerUnverifiedException {
-    return nameIn((X509Certificate) session.getPeerCertificates()[0]);
+  public static Subject peerOf(SSLSession session) throws SSLPeerUnverifiedException {
+    return Subject.of((X509Certificate) session.getPeerCertificates()[0]);
   }
 
   private static String nameIn(X509Certificate certificate) {
-    return certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", "");
+    return Subject.of(certificate).process();
+  }
+
+  public int generation() {
+    return Subject.of(certificate).generation();
   }
 
   /** For serving HTTPS, and for calling the HTTPS of other processes. */

@@ -265,6 +265,31 @@ class LinksTest {
   }
 
   @Test
+  void aProcessIsNotHeardOnceItIsReplacedEvenOnAConnectionThatIsOpen() {
+    calls(network.links("b"), ECHO);
+    RpcProtocol a = calls(network.links("a"), ECHO);
+    assertThat(a.call("b", 0, bytes("?")).join()).isEqualTo(bytes("?"));
+
+    network.replaced.put("a", 1);
+
+    assertUnreachable(a.call("b", 0, bytes("on the old connection")));
+    assertUnreachable(a.call("b", 0, bytes("on a new one")));
+  }
+
+  @Test
+  void aSuccessorIsHeardOnlyByThoseWhoKeepItsPredecessorOut() throws IOException {
+    network.secrets.certify(
+        List.of(network.deployment.replacing("local", "new", "127.0.0.1").process("a")));
+    calls(network.links("b"), ECHO);
+    RpcProtocol a = calls(network.links("a"), ECHO);
+    assertUnreachable(a.call("b", 0, bytes("?")));
+
+    network.replaced.put("a", 1);
+
+    assertThat(a.call("b", 0, bytes("?")).join()).isEqualTo(bytes("?"));
+  }
+
+  @Test
   void aProcessWithOtherRulesIsRefused() {
     calls(network.links("b"), ECHO);
     RpcProtocol a = calls(network.links("a", network.secrets, bytes("12345678"), identity()), ECHO);

@@ -6,7 +6,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Placement;
@@ -23,6 +25,17 @@ final class Network implements AutoCloseable {
   final Deployment deployment = Placement.onThisMachine("rules", NODES, Set.of(), Settings.DEFAULT);
   final Seats seats = new Seats(deployment);
   final Secrets secrets;
+  final Map<String, Integer> replaced = new ConcurrentHashMap<>();
+  private final Generations generations =
+      new Generations() {
+        @Override
+        public int of(String process) {
+          return replaced.getOrDefault(process, 0);
+        }
+
+        @Override
+        public void replacedBy(int generation) {}
+      };
   private final List<Links> opened = new ArrayList<>();
 
   Network(Path folder) {
@@ -48,13 +61,18 @@ final class Network implements AutoCloseable {
     Credentials credentials = new Credentials(Identity.load(from, process), digest);
     opened.add(
         new Links(
-            credentials, peer -> deployment.process(whereIs.apply(peer)).monitoringPort(), true));
+            credentials,
+            peer -> deployment.process(whereIs.apply(peer)).monitoringPort(),
+            generations,
+            true));
     return opened.getLast();
   }
 
   Links linksWithoutDatagrams(String process) {
     Credentials credentials = new Credentials(Identity.load(secrets, process), DIGEST);
-    opened.add(new Links(credentials, peer -> deployment.process(peer).monitoringPort(), false));
+    opened.add(
+        new Links(
+            credentials, peer -> deployment.process(peer).monitoringPort(), generations, false));
     return opened.getLast();
   }
 

@@ -95,6 +95,7 @@ class MusterTest {
         "h",
         ports,
         "d",
-        isBusy(number));
+        isBusy(number),
+        0);
   }
 }
