@@ -78,6 +78,10 @@ public final class Server implements AutoCloseable {
     return host.awaitFatal();
   }
 
+  Host host() {
+    return host;
+  }
+
   Api api() {
     return api;
   }

@@ -67,6 +67,10 @@ final class LocalServers implements AutoCloseable {
   /** Starts everything, and waits until the lead is where it should be. */
   LocalServers startAll() {
     deployment().processes().forEach(process -> start(process.name()));
+    return awaitFirstSeats();
+  }
+
+  LocalServers awaitFirstSeats() {
     for (String process : running.keySet()) {
       Await.until(process + " serves", () -> get(process, "/healthz").statusCode() == 200);
     }

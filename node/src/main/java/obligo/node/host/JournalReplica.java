@@ -135,6 +135,11 @@ public final class JournalReplica extends Replica {
     return journal.position();
   }
 
+  @Override
+  public boolean confirmLead() {
+    return leading() && journal.position().join() instanceof Outcome.Saved;
+  }
+
   private Quota newQuota(Settings settings) {
     Map<Long, Triggers> byVersion = new HashMap<>();
     return new IngestQuota(

@@ -91,6 +91,11 @@ public final class PartitionReplica extends Replica {
     return log;
   }
 
+  @Override
+  public boolean confirmLead() {
+    return leading() && log.committedEnd().handle((_, failure) -> failure == null).join();
+  }
+
   /** Puts a proposal to the hub, and waits. Empty if it is not known what became of it. */
   public Optional<Proposal.Outcome> amend(Proposal proposal) {
     var outcome = new CompletableFuture<Optional<Proposal.Outcome>>();

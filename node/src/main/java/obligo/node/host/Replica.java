@@ -71,10 +71,17 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     return cluster.nameOf(address.participant());
   }
 
-  /** Whether it leads, and holds everything that earlier leaders committed. */
+  /** Whether it believes that it leads. One that has been deposed may not know yet. */
   public boolean leading() {
     return monitors.leading();
   }
+
+  /**
+   * Whether it leads, and a majority confirms that it holds all that was committed before this
+   * call. It waits for that, for a few seconds at most. Only then may an answer say what there is
+   * not.
+   */
+  public abstract boolean confirmLead();
 
   public long monitorFailures() {
     return monitors.failures();

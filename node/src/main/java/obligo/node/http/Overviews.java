@@ -66,7 +66,7 @@ final class Overviews {
                             .stream());
     Optional<RuleCatalog> own =
         partitions()
-            .filter(PartitionReplica::leading)
+            .filter(PartitionReplica::confirmLead)
             .map(partition -> RuleCatalog.of(partition.log().rulebook()))
             .max(Comparator.comparingInt(RuleCatalog::version));
     request.json(

@@ -159,7 +159,7 @@ final class Records {
   /** The partition that logs a participant's verdicts, if this process leads it. */
   Optional<LogPartition> logOf(int participant) {
     return host.partition(cluster.layout().partitionOf(participant))
-        .filter(PartitionReplica::leading)
+        .filter(PartitionReplica::confirmLead)
         .map(PartitionReplica::log);
   }
 
@@ -194,7 +194,8 @@ final class Records {
       Request request, I asked, BiFunction<SavedEpochs, BooleanSupplier, Record> answer)
       throws IOException {
     int node = numberOf(cluster, asked.node());
-    Optional<SavedEpochs> journal = host.journal(node).flatMap(JournalReplica::saved);
+    Optional<SavedEpochs> journal =
+        host.journal(node).filter(JournalReplica::confirmLead).flatMap(JournalReplica::saved);
     if (journal.isPresent()) {
       request.json(ReportJson.write(read(mayGoOn -> answer.apply(journal.get(), mayGoOn))));
     } else {

@@ -73,7 +73,7 @@ final class Rulebooks {
   private void serve(
       Request request, @Nullable String body, Function<PartitionReplica, String> answer)
       throws IOException {
-    Optional<PartitionReplica> leader = host.partition(0).filter(PartitionReplica::leading);
+    Optional<PartitionReplica> leader = host.partition(0).filter(PartitionReplica::confirmLead);
     if (leader.isPresent()) {
       request.json(answer.apply(leader.get()));
       return;

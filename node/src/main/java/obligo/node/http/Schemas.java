@@ -62,7 +62,7 @@ final class Schemas {
   }
 
   private Readers confirmed(Request request) {
-    if (host.partition(0).filter(PartitionReplica::leading).isPresent()) {
+    if (host.partition(0).filter(PartitionReplica::confirmLead).isPresent()) {
       return heardOf();
     }
     Optional<String> answer =
