@@ -85,6 +85,11 @@ public record EpochOffset(long firstEpoch) {
     }
 
     @Override
+    public boolean mayCheckpointBeAhead() {
+      return journal.mayCheckpointBeAhead();
+    }
+
+    @Override
     public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
       journal.saveCheckpoint(checkpoint, whenSaved);
     }

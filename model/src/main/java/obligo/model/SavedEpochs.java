@@ -41,6 +41,14 @@ public interface SavedEpochs {
   Optional<byte[]> checkpoint();
 
   /**
+   * Whether the checkpoint may have outlived epochs that it had taken. The ledger can have ended
+   * those differently since, so it holds only for the epochs before {@link #first}.
+   */
+  default boolean mayCheckpointBeAhead() {
+    return false;
+  }
+
+  /**
    * Saves a checkpoint as durably as a batch, then runs {@code whenSaved} on the monitor's thread.
    * If it cannot be saved, {@code whenSaved} never runs.
    */

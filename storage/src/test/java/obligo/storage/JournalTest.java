@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -357,6 +358,63 @@ class JournalTest {
       assertHolds(cluster, 0, 0, kept);
       feed(cluster, kept, 60);
     }
+  }
+
+  @Test
+  void aLoneReplicaLosesNothingToDamageInEntriesThatItHasTrimmed() throws IOException {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      trimBefore60(cluster);
+      cluster.kill(0);
+      Cluster.flipByte(logFiles(cluster).getFirst(), 9);
+      cluster.start(0);
+
+      assertThat(position(cluster)).isEqualTo(savedUpTo(151));
+      assertHolds(cluster, 0, 60, 151);
+      assertThat(view(cluster, 0).checkpoint().orElseThrow()).containsExactly(2);
+      assertThat(view(cluster, 0).mayCheckpointBeAhead()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aLoneReplicaKeepsTheCheckpointThatLetItTrimWhateverItLoses(int filesKept)
+      throws IOException {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      trimBefore60(cluster);
+      cluster.kill(0);
+      Files.delete(logFiles(cluster).get(filesKept));
+      cluster.start(0);
+
+      feed(cluster, ((Outcome.Saved) position(cluster)).next().epoch(), 160);
+
+      assertThat(view(cluster, 0).checkpoint().orElseThrow()).containsExactly(2);
+      assertThat(view(cluster, 0).mayCheckpointBeAhead()).isTrue();
+      saveCheckpoint(cluster, new byte[] {3});
+      assertThat(view(cluster, 0).checkpoint().orElseThrow()).containsExactly(3);
+      assertThat(view(cluster, 0).mayCheckpointBeAhead()).isFalse();
+    }
+  }
+
+  /** Only the second of its two checkpoints can do without those epochs. */
+  private static void trimBefore60(Cluster<Journal> cluster) {
+    feed(cluster, 0, 62);
+    saveCheckpoint(cluster, new byte[] {1});
+    feed(cluster, 62, 150);
+    saveCheckpoint(cluster, new byte[] {2});
+    view(cluster, 0).releaseBefore(60);
+    feed(cluster, 150, 151);
+    await("the log is purged", () -> cluster.files(0, "log_0-.*").isEmpty());
+    cluster.kill(0);
+    cluster.start(0);
+    assertHolds(cluster, 0, 60, 151);
+  }
+
+  private static List<Path> logFiles(Cluster<Journal> cluster) {
+    return cluster.files(0, "log_[0-9]+-.*").stream()
+        .sorted(
+            Comparator.comparingInt(
+                file -> Integer.parseInt(file.toString().replaceAll(".*-", ""))))
+        .toList();
   }
 
   @Test

@@ -123,7 +123,8 @@ public final class JournalQuery {
     SettlerCheckpoint start =
         journal
             .checkpoint()
-            .map(bytes -> SettlerCheckpoint.read(states, Format.CHECKPOINT.open(bytes)).oldest())
+            .map(bytes -> SettlerCheckpoint.read(states, Format.CHECKPOINT.open(bytes)))
+            .map(saved -> saved.fitTo(journal).oldest())
             .orElseGet(
                 () -> new SettlerCheckpoint(0, -1, new States(states, new Digests(0)), null));
     long next = start.next();

@@ -311,7 +311,7 @@ public final class Settler implements ObligationHandler {
    * @throws BadInput if its digests were made with another secret
    */
   public void load(List<State> declared, ByteReader in) {
-    SettlerCheckpoint checkpoint = SettlerCheckpoint.read(declared, in);
+    SettlerCheckpoint checkpoint = SettlerCheckpoint.read(declared, in).fitTo(journal);
     if (checkpoint.states().digests().secret() != states.digests().secret()) {
       throw new BadInput("The journal's checkpoint was written under another digest_secret");
     }

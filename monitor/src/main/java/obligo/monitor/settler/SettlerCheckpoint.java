@@ -4,6 +4,7 @@ import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.State;
+import obligo.model.SavedEpochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,26 @@ public record SettlerCheckpoint(
         in.readVarint() - 1,
         States.load(declared, in),
         in.readBool() ? read(declared, in) : null);
+  }
+
+  /** As much of it as this journal, which it came from, still bears out. */
+  public SettlerCheckpoint fitTo(SavedEpochs journal) {
+    return journal.mayCheckpointBeAhead() ? before(journal.first()) : this;
+  }
+
+  private SettlerCheckpoint before(long epoch) {
+    if (next <= epoch) {
+      return this;
+    } else if (states.firstHeld() < epoch) {
+      return new SettlerCheckpoint(epoch, epoch - 1, states.before(epoch), older);
+    } else if (older != null) {
+      return older.before(epoch);
+    }
+    // It cannot go back that far. What it has left out had been released, so it counts as purged.
+    long oldest = states.firstHeld() + 1;
+    States values = states.before(oldest);
+    values.forgetBefore(oldest);
+    return new SettlerCheckpoint(oldest, oldest - 1, values, null);
   }
 
   /** Where to begin, in order to learn the values in every epoch that can still be read. */

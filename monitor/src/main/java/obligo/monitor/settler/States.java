@@ -233,13 +233,25 @@ public final class States {
 
   /** A copy that has taken the epochs up to this one, and knows no earlier values. */
   States at(long epoch) {
+    return between(epoch, epoch, epoch);
+  }
+
+  /** A copy that has taken only the epochs before this one. */
+  States before(long epoch) {
+    return between(firstHeld, epoch - 1, gaps.firstReadable());
+  }
+
+  private States between(long from, long to, long firstReadable) {
     var copy = new States(declared, digests);
-    EpochSet taken = EpochSet.of(0, epoch + 1);
+    EpochSet taken = EpochSet.of(0, to + 1);
     copy.gaps =
-        new Gaps(gaps.declared().intersection(taken), gaps.restates().intersection(taken), epoch);
-    copy.unknownByDefault = copy.gaps.unknownStates().contains(epoch);
-    copy.firstHeld = epoch;
-    byState.forEach(keys -> keys.forEach(key -> copy.copy(key, epoch, epoch)));
+        new Gaps(
+            gaps.declared().intersection(taken),
+            gaps.restates().intersection(taken),
+            firstReadable);
+    copy.unknownByDefault = copy.gaps.unknownStates().contains(to);
+    copy.firstHeld = from;
+    byState.forEach(keys -> keys.forEach(key -> copy.copy(key, from, to)));
     return copy;
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +32,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 final class Salvage {
   private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
   private static final int CHECKSUM_BYTES = 4;
+  private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+  private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
 
   private final Path directory;
   private final TermIndex snapshot;
@@ -79,7 +82,14 @@ final class Salvage {
   /** Returns whether another segment may follow this one. */
   private boolean keepIntactPart(Path segment) throws IOException {
     long first = firstIn(segment);
-    boolean readable = read(segment);
+    byte[] file = Files.readAllBytes(segment);
+    boolean readable = read(segment, file);
+    if (next <= snapshot.getIndex()) {
+      Optional<Path> rest = keepWhatFollowsSnapshot(segment, file);
+      if (rest.isPresent()) {
+        return keepIntactPart(rest.get());
+      }
+    }
     boolean whole = readable && next - 1 == lastIn(segment);
     if (!readable || (!whole && lastIn(segment) != Long.MAX_VALUE)) {
       damaged.keepCopyOf(segment);
@@ -89,8 +99,8 @@ final class Salvage {
       return false;
     }
     if (!whole) {
-      try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-        file.truncate(intactBytes);
+      try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+        channel.truncate(intactBytes);
       }
     }
     // A process that was killed may have written entries that it never synced.
@@ -102,15 +112,53 @@ final class Salvage {
   }
 
   /**
-   * Returns false if it comes to damage. A file that cannot be read is not known to be damaged, so
-   * that throws. Ratis's own reader throws the same exceptions for both.
+   * Damage to entries that the snapshot has replaced need cost nothing. It may hide where they end,
+   * so this looks for a place from which all the later ones are intact, and drops what is before
+   * it.
+   */
+  private Optional<Path> keepWhatFollowsSnapshot(Path segment, byte[] file) throws IOException {
+    long stuckAt = next;
+    long wanted = snapshot.getIndex() + 1;
+    for (int at = 0; at < file.length; at++) {
+      if (mayBegin(wanted, file, at) && readEntries(segment, file, wanted, at) && next > wanted) {
+        damaged.keepCopyOf(segment);
+        int header = SegmentedRaftLogFormat.getHeaderLength();
+        var rest = ByteBuffer.allocate(header + file.length - at);
+        rest.put(SegmentedRaftLogFormat.getHeaderBytebuffer()).put(file, at, file.length - at);
+        // After a crash between these two steps, the same search finds the same entries.
+        DurableFiles.replace(segment, rest.array());
+        String name = segment.getFileName().toString().replaceFirst("\\d+", Long.toString(wanted));
+        return Optional.of(Files.move(segment, segment.resolveSibling(name)));
+      }
+    }
+    next = stuckAt;
+    return Optional.empty();
+  }
+
+  /** A cheap test, to spare a checksum at every byte. An entry begins with its term and index. */
+  private static boolean mayBegin(long index, byte[] file, int at) {
+    var in = new ByteReader(file, at, file.length - at);
+    try {
+      return in.readVarint() > 0
+          && in.readByte() == TERM_TAG
+          && in.readVarint() > 0
+          && in.readByte() == INDEX_TAG
+          && in.readVarint() == index;
+    } catch (BadInput _) {
+      // The file ends first, or these are no numbers.
+      return false;
+    }
+  }
+
+  /**
+   * Returns false if it comes to damage. Ratis's own reader does not tell that from a file that
+   * cannot be read.
    *
    * <pre>
    * file = header (length entry checksum)* zeros       the checksum covers the length too
    * </pre>
    */
-  private boolean read(Path segment) throws IOException {
-    byte[] file = Files.readAllBytes(segment);
+  private boolean read(Path segment, byte[] file) {
     next = firstIn(segment);
     intactBytes = Math.min(SegmentedRaftLogFormat.getHeaderLength(), file.length);
     int differs =
@@ -119,6 +167,12 @@ final class Salvage {
     if (differs >= 0) {
       return isPaddingFrom(file, differs);
     }
+    return readEntries(segment, file, next, intactBytes);
+  }
+
+  private boolean readEntries(Path segment, byte[] file, long first, int at) {
+    next = first;
+    intactBytes = at;
     while (next <= lastIn(segment) && !isPaddingFrom(file, intactBytes)) {
       var in = new ByteReader(file, intactBytes, file.length - intactBytes);
       int length;

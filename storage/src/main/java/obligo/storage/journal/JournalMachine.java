@@ -3,6 +3,7 @@ package obligo.storage.journal;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Knows where in the log each epoch lies. The log is the journal: a snapshot is taken at an old
- * entry and says only what went before, so whoever has it and the log after it has everything.
+ * entry and says only what went before, so whoever has it and the log after it has everything. It
+ * also holds the newest checkpoint, since damage may take away all those in the log, and no monitor
+ * can start from a trimmed journal without one.
  *
  * <pre>
  * snapshot = header first frontier hasCheckpoint [length checkpoint]
@@ -44,9 +47,6 @@ final class JournalMachine implements Machine {
   /** The batches of a command of this length, which the monitor has yet to be done with. */
   private record Recent(List<Batch> batches, int bytes) {}
 
-  /** A checkpoint whose first part is the entry at index {@code begun}. */
-  private record Checkpoint(long begun, byte[] bytes) {}
-
   private final long retention;
   private final BatchBytes codec;
   private final Commands log;
@@ -60,8 +60,9 @@ final class JournalMachine implements Machine {
   private long released;
   private long term;
   private long recentBytes;
-  private @Nullable Checkpoint checkpoint;
-  private @Nullable Checkpoint arriving;
+  private byte @Nullable [] checkpoint;
+  private boolean isCheckpointFromSnapshot;
+  private byte @Nullable [] arriving;
   private int arrivedBytes;
 
   JournalMachine(
@@ -82,7 +83,8 @@ final class JournalMachine implements Machine {
       Format.JOURNAL.readHeader(in);
       first = in.readVarint();
       frontier = Frontier.read(in);
-      checkpoint = in.readBool() ? new Checkpoint(0, in.readBytes()) : null;
+      checkpoint = in.readBool() ? in.readBytes() : null;
+      isCheckpointFromSnapshot = checkpoint != null;
     }
   }
 
@@ -99,7 +101,14 @@ final class JournalMachine implements Machine {
   }
 
   synchronized Optional<byte[]> checkpoint() {
-    return Optional.ofNullable(checkpoint).map(Checkpoint::bytes);
+    return Optional.ofNullable(checkpoint);
+  }
+
+  /**
+   * Whether the log has not borne the checkpoint out, so that it may speak of entries since lost.
+   */
+  synchronized boolean isCheckpointFromSnapshot() {
+    return isCheckpointFromSnapshot;
   }
 
   /** The saved batches that speak of an epoch, in order. */
@@ -153,7 +162,7 @@ final class JournalMachine implements Machine {
           takeBatches(
               new Entry(span, frontier.next().epoch(), in.readVarint(), Frontier.read(in)),
               in.remaining());
-      case CHECKPOINT -> takeCheckpointPart(span, in.readInt(), in.readInt(), in.readBytes());
+      case CHECKPOINT -> takeCheckpointPart(in.readInt(), in.readInt(), in.readBytes());
       case RELEASE -> {}
     }
     return frontier;
@@ -182,19 +191,27 @@ final class JournalMachine implements Machine {
     recentBytes -= recent.pollFirstEntry().getValue().bytes();
   }
 
-  private void takeCheckpointPart(Pieces.Span span, int total, int offset, byte[] part) {
+  private void takeCheckpointPart(int total, int offset, byte[] part) {
     if (offset == 0) {
-      arriving = new Checkpoint(span.first(), new byte[total]);
+      arriving = new byte[total];
       arrivedBytes = 0;
     }
     // Otherwise its start was purged, and the snapshot or a later entry has one as new.
     if (arriving != null && offset == arrivedBytes) {
-      System.arraycopy(part, 0, arriving.bytes(), offset, part.length);
+      System.arraycopy(part, 0, arriving, offset, part.length);
       arrivedBytes += part.length;
       if (arrivedBytes == total) {
-        checkpoint = arriving;
+        takeCheckpoint(arriving);
         arriving = null;
       }
+    }
+  }
+
+  /** One from before the snapshot's own may need epochs that were released only later. */
+  private void takeCheckpoint(byte[] whole) {
+    if (!isCheckpointFromSnapshot || released >= first || Arrays.equals(whole, checkpoint)) {
+      checkpoint = whole;
+      isCheckpointFromSnapshot = false;
     }
   }
 
@@ -215,10 +232,8 @@ final class JournalMachine implements Machine {
     Format.JOURNAL.writeHeader(state);
     state.writeVarint(first);
     last.after().write(state);
-    Optional<Checkpoint> purged =
-        Optional.ofNullable(checkpoint).filter(newest -> newest.begun() <= last.span().last());
-    state.writeBool(purged.isPresent());
-    purged.ifPresent(newest -> state.writeBytes(newest.bytes()));
+    state.writeBool(checkpoint != null);
+    checkpoint().ifPresent(state::writeBytes);
     TermIndex at = TermIndex.valueOf(last.span().term(), last.span().last());
     return Optional.of(new Cut(new Snapshot(at, List.of(), state.toByteArray()), at.getIndex()));
   }

@@ -218,6 +218,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
       return saved.checkpoint();
     }
 
+    @Override
+    public boolean mayCheckpointBeAhead() {
+      return saved.isCheckpointFromSnapshot();
+    }
+
     /** Each part waits for the one before, so that batches can pass between them. */
     @Override
     public synchronized void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {

@@ -1,0 +1,96 @@
+package obligo.monitor.settler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.SavedEpochs;
+import obligo.model.Topology;
+import obligo.monitor.Budget;
+import obligo.monitor.Tuning;
+import obligo.monitor.plan.Plans;
+import org.junit.jupiter.api.Test;
+
+/** A checkpoint of epoch 30 is all that is left of a journal that had been trimmed to epoch 10. */
+class SettlerCheckpointTest {
+  private static final int FIRST = 10;
+  private static final RuleSet RULES =
+      Rules.compile(
+          "event up(id: int) event down(id: int) state busy(id) from up to down",
+          new Topology(List.of("a"), Map.of()));
+
+  private record Journal(long first, boolean mayCheckpointBeAhead) implements SavedEpochs {
+    @Override
+    public long next() {
+      return first;
+    }
+
+    @Override
+    public boolean closed() {
+      return false;
+    }
+
+    @Override
+    public Batch read(long epoch) {
+      throw new AssertionError();
+    }
+
+    @Override
+    public Optional<byte[]> checkpoint() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {}
+
+    @Override
+    public void releaseBefore(long epoch) {}
+  }
+
+  @Test
+  void theSettlerGoesBackToWhatItKnewBeforeTheLostEpochs() {
+    Settler restarted = settler(new Journal(FIRST, true));
+
+    restarted.load(RULES.states(), new ByteReader(save(after(30))));
+
+    assertThat(restarted.next()).isEqualTo(FIRST);
+    Settler unharmed = settler(new Journal(FIRST, false));
+    unharmed.load(RULES.states(), new ByteReader(save(after(FIRST))));
+    assertThat(save(restarted)).isEqualTo(save(unharmed));
+  }
+
+  /** Each epoch turns a key on, and the one of three epochs before off. */
+  private static Settler after(int epochs) {
+    Settler settler = settler(new Journal(0, false));
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      settler.take(
+          epoch == 20
+              ? new Batch(epoch, 0, List.of(), Batch.End.GAP, epoch, false, false)
+              : Batch.sealed(epoch, List.of(event(0, epoch), event(1, epoch - 3))));
+    }
+    return settler;
+  }
+
+  private static Event event(int type, long id) {
+    return new Event(type, new long[] {id}, Event.NO_TEXTS);
+  }
+
+  private static Settler settler(Journal journal) {
+    return new Settler(
+        0, journal, new Plans(Rulebook.of(RULES)), Tuning.DEFAULT, Budget.DEFAULT, _ -> {});
+  }
+
+  private static byte[] save(Settler settler) {
+    var out = new ByteWriter();
+    settler.save(out);
+    return out.toByteArray();
+  }
+}
