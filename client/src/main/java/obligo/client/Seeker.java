@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import obligo.model.BadInput;
 
 /**
@@ -31,6 +32,7 @@ final class Seeker {
 
   private static final Duration MAX_SILENCE = Duration.ofSeconds(20);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration WORTH_A_WARNING = Duration.ofSeconds(5);
   private static final int MAX_PROBLEM_BYTES = 64 * 1024;
   private static final int MAX_LEARNED_PROCESSES = 8;
 
@@ -41,12 +43,19 @@ final class Seeker {
 
   private final Endpoints endpoints;
   private final List<URI> processes;
+  private final Consumer<String> whileFailing;
   private int current;
   private volatile String trouble = "";
   private volatile boolean closed;
   private volatile Runnable abandon = () -> {};
 
   Seeker(Endpoints endpoints) {
+    this(endpoints, _ -> {});
+  }
+
+  /** Tells {@code whileFailing} of each failure of a call that has gone on for some seconds. */
+  Seeker(Endpoints endpoints, Consumer<String> whileFailing) {
+    this.whileFailing = whileFailing;
     this.endpoints = endpoints;
     this.processes = new ArrayList<>(endpoints.urls());
   }
@@ -84,6 +93,8 @@ final class Seeker {
       }
       if (System.nanoTime() - began > patience.toNanos()) {
         throw new Unavailable("gave up after " + patience.toSeconds() + " s; " + trouble);
+      } else if (System.nanoTime() - began > WORTH_A_WARNING.toNanos()) {
+        whileFailing.accept(trouble);
       }
     }
   }
@@ -95,6 +106,13 @@ final class Seeker {
 
   void moveOn() {
     current = (current + 1) % processes.size();
+  }
+
+  /** Moves on to any other process. Neighbours in the list share a site, and so their fate. */
+  void moveFarOn() {
+    current =
+        (current + 1 + ThreadLocalRandom.current().nextInt(Math.max(1, processes.size() - 1)))
+            % processes.size();
   }
 
   /** Makes the call in progress, and every later one, throw {@link Unavailable}. */

@@ -17,6 +17,7 @@ import obligo.formats.VerdictFilter;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictFrame.End;
 import obligo.formats.VerdictFrame.KeepAlive;
+import obligo.formats.VerdictFrame.Missing;
 import obligo.formats.VerdictFrame.Refusal;
 import obligo.formats.VerdictFrame.Start;
 import obligo.formats.VerdictFrame.Verdicts;
@@ -31,18 +32,27 @@ import obligo.model.VerdictSink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the verdict log on the calling thread. When a process fails or falls silent, it goes on at
- * another from its cursor, so nothing is repeated or missed. Reading returns at the end of the log,
- * or, if the query follows, once any thread calls {@link #close}.
+ * Reads the verdict log on the calling thread. When a process fails, falls silent or cannot reach a
+ * partition, it goes on at another from its cursor, so nothing is repeated or missed. Reading
+ * returns at the end of the log, or, if the query follows, once any thread calls {@link #close}.
  *
  * <p>Reading throws {@link CursorRefused} if it cannot go on without missing verdicts: the cursor
  * is from another cluster, or a restore has undone its history, or the log no longer keeps what
  * follows it.
  */
 public final class Subscriber implements AutoCloseable {
+  private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(30);
+
+  /** How a stream has stopped. */
+  private enum Stop {
+    AT_ITS_END,
+    CUT_SHORT,
+    MISSING_A_PARTITION
+  }
 
   private final Endpoints endpoints;
   private final VerdictQuery query;
+  private final Consumer<String> warnings;
   private final Seeker seeker;
   private final Versions versions = new Versions();
   private volatile @Nullable Vocabulary vocabulary;
@@ -52,10 +62,23 @@ public final class Subscriber implements AutoCloseable {
   /** The last version that the present stream has told of. */
   private int versionTold;
 
+  private long warnedNanos = System.nanoTime() - BETWEEN_WARNINGS.toNanos();
+
+  /** One that logs its warnings, with {@link System#getLogger}. */
   public Subscriber(Endpoints endpoints, VerdictQuery query) {
+    this(
+        endpoints,
+        query,
+        text ->
+            System.getLogger(Subscriber.class.getName()).log(System.Logger.Level.WARNING, text));
+  }
+
+  /** Tells {@code warnings} why verdicts are held up, about twice a minute while that lasts. */
+  public Subscriber(Endpoints endpoints, VerdictQuery query, Consumer<String> warnings) {
+    this.warnings = warnings;
     this.endpoints = endpoints;
     this.query = query;
-    this.seeker = new Seeker(endpoints);
+    this.seeker = new Seeker(endpoints, this::warn);
     this.cursor = query.after().orElse(null);
   }
 
@@ -112,8 +135,14 @@ public final class Subscriber implements AutoCloseable {
 
   private void read(Consumer<Verdicts> consumer) {
     try {
-      while (!readOneStream(consumer)) {
-        seeker.moveOn();
+      for (Stop stop = readOneStream(consumer);
+          stop != Stop.AT_ITS_END;
+          stop = readOneStream(consumer)) {
+        if (stop == Stop.CUT_SHORT) {
+          seeker.moveOn();
+        } else {
+          seeker.moveFarOn();
+        }
       }
     } catch (Refused e) {
       throw e.status() == CursorRefused.STATUS
@@ -126,8 +155,7 @@ public final class Subscriber implements AutoCloseable {
     }
   }
 
-  /** Returns whether the stream came to its end, rather than failing part of the way. */
-  private boolean readOneStream(Consumer<Verdicts> consumer) {
+  private Stop readOneStream(Consumer<Verdicts> consumer) {
     String path = "/v1/verdicts?" + cursor().map(query::after).orElse(query).toQueryString();
     var request = endpoints.request().header("Accept", VerdictFrame.CONTENT_TYPE);
     Duration patience =
@@ -138,7 +166,7 @@ public final class Subscriber implements AutoCloseable {
         stream -> readFrames(stream, consumer));
   }
 
-  private boolean readFrames(InputStream stream, Consumer<Verdicts> consumer) throws IOException {
+  private Stop readFrames(InputStream stream, Consumer<Verdicts> consumer) throws IOException {
     boolean gotSomewhere = false;
     try {
       while (!closed) {
@@ -148,18 +176,32 @@ public final class Subscriber implements AutoCloseable {
           case Verdicts frame -> gotSomewhere |= take(frame, consumer);
           case KeepAlive() -> gotSomewhere |= query.follow();
           case Refusal(String reason) -> throw new CursorRefused(reason);
+          case Missing missing -> {
+            warn(missing.reason());
+            // Leaving any sooner could starve it of the partitions that are within reach.
+            if (gotSomewhere) {
+              return Stop.MISSING_A_PARTITION;
+            }
+          }
           case End() -> {
-            return true;
+            return Stop.AT_ITS_END;
           }
         }
       }
-      return true;
+      return Stop.AT_ITS_END;
     } catch (IOException e) {
       // With the cursor where it was, the same request can be tried again, under the same patience.
       if (!gotSomewhere) {
         throw e;
       }
-      return false;
+      return Stop.CUT_SHORT;
+    }
+  }
+
+  private void warn(String why) {
+    if (System.nanoTime() - warnedNanos >= BETWEEN_WARNINGS.toNanos()) {
+      warnedNanos = System.nanoTime();
+      warnings.accept("verdicts are held up, and the subscriber keeps trying: " + why);
     }
   }
 

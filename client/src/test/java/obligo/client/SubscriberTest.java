@@ -85,6 +85,30 @@ class SubscriberTest {
   }
 
   @Test
+  void leavesAProcessThatMissesAPartitionAndSaysSo() {
+    first.behave(
+        exchange -> {
+          send(exchange, new VerdictFrame.Start(2, StubJournal.VOCABULARY).encode());
+          for (VerdictFrame frame :
+              List.of(VERSION, frame(0, 0), new VerdictFrame.Missing(1, "1 is out of reach"))) {
+            exchange.getResponseBody().write(frame.encode());
+          }
+          while (true) {
+            exchange.getResponseBody().write(new VerdictFrame.KeepAlive().encode());
+            exchange.getResponseBody().flush();
+          }
+        });
+    List<String> warnings = new ArrayList<>();
+    List<Long> epochs = new ArrayList<>();
+
+    new Subscriber(endpoints(first, second), VerdictQuery.ALL.following(), warnings::add)
+        .run((_, _, epoch, _, _, _) -> epochs.add(epoch));
+
+    assertThat(epochs).containsExactlyInAnyOrderElementsOf(EVERY_EPOCH);
+    assertThat(warnings).singleElement().asString().endsWith("1 is out of reach");
+  }
+
+  @Test
   void resumesFromTheCursorOfAnyFilteredVerdict() {
     VerdictQuery broken = VerdictQuery.ALL.withOnly(Verdict.BROKEN);
     List<LoggedVerdict> all = new ArrayList<>();

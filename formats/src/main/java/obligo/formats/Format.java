@@ -50,7 +50,7 @@ public enum Format {
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),
 
   /** The binary answer to {@code GET /v1/verdicts}. */
-  VERDICT_STREAM(Scope.EXTERNAL, 'W', 1),
+  VERDICT_STREAM(Scope.EXTERNAL, 'W', 2),
 
   /** Version 1 named no history. */
   CURSOR(Scope.EXTERNAL, 'c', 2),

@@ -16,7 +16,7 @@ import obligo.model.Topology;
  * One piece of the binary answer to {@code GET /v1/verdicts}.
  *
  * <pre>
- * stream = Start (Version | Verdicts | KeepAlive)* (End | Refusal)    a followed stream has no End
+ * stream = Start (Version | Verdicts | KeepAlive | Missing)* (End | Refusal)    a followed one has no End
  * frame  = length (4 bytes) kind (1 byte) the record's components, in order
  *
  * Start has the header of the format before its components.
@@ -69,6 +69,12 @@ public sealed interface VerdictFrame {
   /** The server is alive, and has nothing new. */
   record KeepAlive() implements VerdictFrame {}
 
+  /**
+   * A followed stream has had nothing from a partition for a while, though another process may
+   * reach it. This is repeated for as long as that lasts.
+   */
+  record Missing(int partition, String reason) implements VerdictFrame {}
+
   /** Everything has been sent. A stream that stops without it has failed. */
   record End() implements VerdictFrame {}
 
@@ -101,6 +107,11 @@ public sealed interface VerdictFrame {
         out.writeBytes(block.bytes());
       }
       case KeepAlive() -> out.writeByte('K');
+      case Missing(int partition, String reason) -> {
+        out.writeByte('M');
+        out.writeVarint(partition);
+        out.writeText(reason);
+      }
       case End() -> out.writeByte('E');
       case Refusal(String reason) -> {
         out.writeByte('X');
@@ -134,6 +145,7 @@ public sealed interface VerdictFrame {
                   in.readInt(),
                   new VerdictBlock(in.readBytes()));
           case 'K' -> new KeepAlive();
+          case 'M' -> new Missing(in.readInt(), in.readText());
           case 'E' -> new End();
           case 'X' -> new Refusal(in.readText());
           default -> throw in.bad("no such kind of frame");

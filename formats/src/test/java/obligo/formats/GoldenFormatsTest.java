@@ -25,6 +25,7 @@ class GoldenFormatsTest {
             new VerdictFrame.Verdicts(
                 1, 500, 77, Samples.blockOf(verdicts, new VerdictBlock.Builder())),
             new VerdictFrame.KeepAlive(),
+            new VerdictFrame.Missing(1, "away"),
             new VerdictFrame.Refusal("why"),
             new VerdictFrame.End());
     frames.forEach(frame -> written.writeBytes(frame.encode()));

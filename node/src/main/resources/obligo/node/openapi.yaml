@@ -72,6 +72,7 @@ paths:
           description: >-
             One verdict a line, unless `Accept` asks for the binary form. A read that fails is cut short.
             If the cursor is refused after a followed read has begun, the last line is the problem of a 410.
+            While a followed read cannot reach one of several partitions, it has the problem of a 503 as a line every 5 s, and goes on.
           content:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/LoggedVerdict"}}
             application/x-obligo-verdicts: {}

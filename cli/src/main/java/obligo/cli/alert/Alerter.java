@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.function.Consumer;
 import obligo.client.Endpoints;
 import obligo.client.Operator;
 import obligo.client.Subscriber;
@@ -53,8 +54,10 @@ final class Alerter {
     VerdictQuery broken = VerdictQuery.ALL.following().withOnly(Verdict.BROKEN);
     VerdictQuery query = from.after().map(broken::after).orElse(broken);
     Episodes episodes = new Episodes(from);
+    Consumer<String> warnings = System.err::println;
     List<Thread> threads = new ArrayList<>();
-    try (var subscriber = new Subscriber(cluster.withPatience(Duration.ofDays(3650)), query)) {
+    try (var subscriber =
+        new Subscriber(cluster.withPatience(Duration.ofDays(3650)), query, warnings)) {
       var tasks =
           new ExecutorCompletionService<Void>(task -> threads.add(Thread.startVirtualThread(task)));
       tasks.submit(

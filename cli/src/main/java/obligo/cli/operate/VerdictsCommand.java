@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import obligo.cli.ConnectionOptions;
 import obligo.cli.StandardOutput;
 import obligo.cli.Subcommand;
@@ -49,7 +50,8 @@ public final class VerdictsCommand implements Subcommand {
                 "only", String.join(",", only),
                 "rule", String.join(",", rules),
                 "node", String.join(",", nodes)));
-    try (var subscriber = new Subscriber(cluster.endpoints(), query)) {
+    Consumer<String> warnings = System.err::println;
+    try (var subscriber = new Subscriber(cluster.endpoints(), query, warnings)) {
       // System.out would hide that its reader has gone, and "--follow | head" would never end.
       subscriber.printTo(new FileOutputStream(FileDescriptor.out));
     } catch (UncheckedIOException e) {

@@ -22,7 +22,9 @@ import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
 import obligo.node.security.Identity;
+import obligo.node.subscription.NoRoom;
 import obligo.node.subscription.Tap;
+import obligo.node.subscription.UnknownToken;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -128,7 +130,15 @@ final class Peers {
           String detail = Json.parse(problem).get("detail").text();
           throw status == 400 ? new BadInput(detail) : new CursorRefused(detail);
         }
-        throw new IOException(process + " answered " + status);
+        throw switch (status) {
+          case 401 -> new UnknownToken(process);
+          case 429 ->
+              new NoRoom(
+                  process
+                      + ", which leads a partition of the log, has no memory for more subscribers"
+                      + " with this token");
+          default -> new IOException(process + " answered " + status);
+        };
       }
       return new RemoteFrames(connection, new BufferedInputStream(connection.getInputStream()));
     };

@@ -1,7 +1,5 @@
 package obligo.node.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -18,7 +16,9 @@ import obligo.formats.Versions;
 import obligo.monitor.HeapShare;
 import obligo.node.deployment.Cluster;
 import obligo.node.host.Host;
+import obligo.node.host.PartitionReplica;
 import obligo.node.subscription.LocalTap;
+import obligo.node.subscription.NoRoom;
 import obligo.node.subscription.Subscription;
 import obligo.node.subscription.Tap;
 
@@ -29,8 +29,6 @@ final class Verdicts {
 
   /** A read that follows starts without the partitions that are away, and they join it later. */
   private static final Duration HEAD_START = Duration.ofMillis(VerdictFrame.KEEP_ALIVE_MILLIS);
-
-  private static final Duration PROBE_AFTER = Duration.ofMinutes(1);
 
   private final Host host;
   private final Cluster cluster;
@@ -54,6 +52,13 @@ final class Verdicts {
     VerdictQuery query = VerdictQuery.parse(request.parameters());
     Cursor start = query.start(cluster.layout().partitions());
     var _ = query.filter(cluster.vocabulary().topology(), new Versions());
+    // Only a leader says that it has no room, since the process that asks then tries no further.
+    if (request.relayed()
+        && host.partition(query.partition().orElse(0))
+            .filter(PartitionReplica::leading)
+            .isEmpty()) {
+      throw Problem.unavailable("this process does not lead that partition");
+    }
     int partitionsRead = query.partition().isPresent() ? 1 : cluster.layout().partitions();
     long bytes = Subscription.heapBytes(partitionsRead) + Response.STREAM_BYTES;
     TokenQuota.Reservation reservation = request.reserveFrom(memory);
@@ -64,12 +69,17 @@ final class Verdicts {
     try (reservation;
         Subscription subscription = new Subscription(start.partitions())) {
       open(subscription, request, query);
-      if (request.header("Accept").orElse("").contains(VerdictFrame.CONTENT_TYPE)) {
+      if (wantsFrames(request)) {
         sendFrames(subscription, request.stream(VerdictFrame.CONTENT_TYPE));
       } else {
-        sendLines(subscription, start, request.stream(VerdictJson.CONTENT_TYPE));
+        new VerdictLines(cluster.vocabulary(), start, request.stream(VerdictJson.CONTENT_TYPE))
+            .send(subscription);
       }
     }
+  }
+
+  private static boolean wantsFrames(Request request) {
+    return request.header("Accept").orElse("").contains(VerdictFrame.CONTENT_TYPE);
   }
 
   private void open(Subscription subscription, Request request, VerdictQuery query)
@@ -86,6 +96,12 @@ final class Verdicts {
     }
     try {
       subscription.awaitOpen(query.follow() && !relayed ? HEAD_START : forever);
+      // Those who read frames take silence for failure, and learn of missing partitions from them.
+      if (!wantsFrames(request)) {
+        subscription.awaitAnyOpen(Subscription.MISSING_AFTER);
+      }
+    } catch (NoRoom e) {
+      throw Problem.busy(String.valueOf(e.getMessage()));
     } catch (IOException e) {
       throw Problem.unavailable(String.valueOf(e.getMessage()));
     }
@@ -129,41 +145,5 @@ final class Verdicts {
       }
     }
     out.write(frame.encode());
-  }
-
-  private void sendLines(Subscription subscription, Cursor start, OutputStream out)
-      throws IOException, InterruptedException {
-    Versions versions = new Versions();
-    VerdictJson lines = new VerdictJson(cluster.vocabulary(), versions, out);
-    Cursor cursor = start;
-    long wroteNanos = System.nanoTime();
-    out.flush();
-    for (var frame = subscription.next();
-        !(frame instanceof VerdictFrame.End);
-        frame = subscription.next()) {
-      if (frame instanceof VerdictFrame.Refusal refusal) {
-        // The status has gone, so the problem is the last line. The stream is then cut short.
-        Problem problem = Problem.gone(refusal.reason());
-        lines.flush();
-        out.write((problem.json().strip() + "\n").getBytes(UTF_8));
-        out.flush();
-        throw problem;
-      } else if (frame instanceof VerdictFrame.Version version) {
-        versions.add(version);
-      } else if (frame instanceof VerdictFrame.Verdicts verdicts) {
-        cursor = lines.write(verdicts, cursor);
-        wroteNanos = verdicts.block().count() > 0 ? System.nanoTime() : wroteNanos;
-      }
-      if (!subscription.hasVerdictsReady()) {
-        lines.flush();
-      }
-      if (System.nanoTime() - wroteNanos > PROBE_AFTER.toNanos()) {
-        // Only a write shows that a subscriber has gone, and JSON allows a space before a line.
-        out.write(' ');
-        out.flush();
-        wroteNanos = System.nanoTime();
-      }
-    }
-    lines.flush();
   }
 }

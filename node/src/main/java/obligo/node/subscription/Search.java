@@ -48,7 +48,7 @@ final class Search implements AutoCloseable {
       if (e.getCause() instanceof RuntimeException hopeless) {
         throw hopeless;
       }
-      throw new IOException(e.getCause());
+      throw e.getCause() instanceof IOException refusal ? refusal : new IOException(e.getCause());
     }
   }
 

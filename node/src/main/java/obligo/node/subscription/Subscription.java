@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * are never interrupted, since that would close the files that they are reading.
  */
 public final class Subscription implements AutoCloseable {
+  /** How long a followed partition may be out of reach unremarked. A failover takes less. */
+  public static final Duration MISSING_AFTER = Duration.ofSeconds(5);
+
   private static final int QUEUED_FRAMES = 4;
 
   /** A frame of a subscriber that is behind: one read of the log, and the block that ends it. */
@@ -37,13 +40,20 @@ public final class Subscription implements AutoCloseable {
   private final BlockingQueue<Queued> queue = new ArrayBlockingQueue<>(QUEUED_FRAMES);
   private final List<Tail> tails = new ArrayList<>();
   private final Versions versions = new Versions();
+  private final Silences silences;
   private volatile @Nullable Exception failure;
   private volatile boolean closed;
   private int ended;
 
   /** Of a log with that many partitions. */
   public Subscription(int partitions) {
+    this(partitions, MISSING_AFTER);
+  }
+
+  /** With another time than {@link #MISSING_AFTER}. */
+  public Subscription(int partitions, Duration missingAfter) {
     this.partitions = partitions;
+    this.silences = new Silences(missingAfter);
   }
 
   /**
@@ -63,19 +73,46 @@ public final class Subscription implements AutoCloseable {
   public void add(VerdictQuery query, List<Tap> replicas, Duration patience) {
     Tail tail = new Tail(this, query, replicas, patience);
     tails.add(tail);
+    if (query.follow()) {
+      silences.watch(tail);
+    }
     Thread.startVirtualThread(tail);
   }
 
   /** Waits until every partition has been opened, or that long; throws if one has failed. */
   public void awaitOpen(Duration atMost) throws IOException, InterruptedException {
+    var _ = await(CompletableFuture.allOf(openings()), atMost);
+  }
+
+  /** Waits until some partition has been opened; throws if none has been in that time. */
+  public void awaitAnyOpen(Duration atMost) throws IOException, InterruptedException {
+    if (!await(CompletableFuture.anyOf(openings()), atMost)) {
+      throw new IOException(tails.getFirst().missing().reason());
+    }
+  }
+
+  private CompletableFuture<?>[] openings() {
+    return tails.stream().map(Tail::opened).toArray(CompletableFuture[]::new);
+  }
+
+  private boolean await(CompletableFuture<?> opened, Duration atMost)
+      throws IOException, InterruptedException {
     try {
-      CompletableFuture.allOf(tails.stream().map(Tail::opened).toArray(CompletableFuture[]::new))
-          .get(atMost.toMillis(), TimeUnit.MILLISECONDS);
+      opened.get(atMost.toMillis(), TimeUnit.MILLISECONDS);
+      return true;
     } catch (ExecutionException e) {
       throw rethrown(e.getCause());
     } catch (TimeoutException stillTrying) {
       requireNoFailure();
+      return false;
     }
+  }
+
+  /**
+   * Whether a read that has just been told of a missing partition gets none of the others either.
+   */
+  public boolean isCutOff() {
+    return silences.areAllSilent();
   }
 
   /** The next frame: a keep-alive if none comes in time, and an end or a refusal as the last. */
@@ -85,6 +122,10 @@ public final class Subscription implements AutoCloseable {
         return new VerdictFrame.Refusal(String.valueOf(refused.getMessage()));
       }
       requireNoFailure();
+      VerdictFrame.Missing missing = silences.poll();
+      if (missing != null) {
+        return missing;
+      }
       Queued queued =
           Optional.ofNullable(queue.poll(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS))
               .orElse(KEEP_ALIVE);

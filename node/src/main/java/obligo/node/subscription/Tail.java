@@ -24,7 +24,11 @@ final class Tail implements Runnable {
   /** Has no cursor until the first verdicts come, if the subscriber gave none. */
   private VerdictQuery query;
 
-  private long heardNanos = System.nanoTime();
+  private volatile long heardNanos = System.nanoTime();
+  private volatile boolean waitsForSubscriber;
+
+  /** Why it has not been served since, if a replica has said more than that it does not lead. */
+  private volatile String refusal = "";
 
   /** Gives up when no replica has served it for as long as its patience. */
   Tail(Subscription subscription, VerdictQuery query, List<Tap> replicas, Duration patience) {
@@ -39,6 +43,17 @@ final class Tail implements Runnable {
   /** Completes once a replica has accepted the query, or fails when the tail gives up first. */
   CompletableFuture<Void> opened() {
     return opened;
+  }
+
+  /** Whether it has had nothing from its partition since that time, though it was listening. */
+  boolean isSilentSince(long nanos) {
+    return !waitsForSubscriber && heardNanos - nanos < 0;
+  }
+
+  VerdictFrame.Missing missing() {
+    return new VerdictFrame.Missing(
+        partition,
+        "partition " + partition + " of the verdict log has no leader within reach" + refusal);
   }
 
   @Override
@@ -66,10 +81,14 @@ final class Tail implements Runnable {
         copy(found.get());
       }
       return found.isPresent();
+    } catch (NoRoom e) {
+      throw e;
     } catch (IOException e) {
+      if (e instanceof UnknownToken) {
+        refusal = ": " + e.getMessage();
+      }
       if (Duration.ofNanos(System.nanoTime() - heardNanos).compareTo(patience) >= 0) {
-        throw new IOException(
-            "partition " + partition + " of the verdict log has no leader within reach", e);
+        throw new IOException(missing().reason(), e);
       }
       return false;
     }
@@ -78,6 +97,7 @@ final class Tail implements Runnable {
   private void copy(Tap.Frames frames) throws IOException, InterruptedException {
     try (frames) {
       opened.complete(null);
+      refusal = "";
       int versionTold = 0;
       while (!subscription.closed()) {
         VerdictFrame frame = frames.next();
@@ -93,9 +113,11 @@ final class Tail implements Runnable {
           versionTold = version.number();
         }
         if (!(frame instanceof VerdictFrame.KeepAlive)) {
+          waitsForSubscriber = true;
           subscription.put(frame, versionTold);
         }
         heardNanos = System.nanoTime();
+        waitsForSubscriber = false;
         if (frame instanceof VerdictFrame.End) {
           break;
         }

@@ -1,6 +1,8 @@
 // The HTTP API. The token stays in this tab, and leaves it only in the Authorization header.
 
 const TOKEN = "obligo-token";
+// A partition that is still missing is named again before this is over.
+const MISSING_MS = 8000;
 const RETRY_MS = 1000;
 const SILENCE_MS = 15_000;
 
@@ -58,6 +60,7 @@ export async function poll(path, everyMs, signal, { onAnswer, onFailure }) {
 /** Follows the verdict log, and resumes from its cursor after a failure, unless that is refused. */
 export async function follow(query, signal, { onVerdict, onState, onCursorRefused }) {
   let after = query.after;
+  let recovery;
   while (!signal.aborted) {
     try {
       const parameters = new URLSearchParams({ ...query, after, follow: true });
@@ -65,6 +68,12 @@ export async function follow(query, signal, { onVerdict, onState, onCursorRefuse
       onState("live");
       for await (const line of lines(response.body)) {
         const verdict = parse(line);
+        if (verdict.status === 503) {
+          onState(verdict.detail);
+          clearTimeout(recovery);
+          recovery = setTimeout(() => onState("live"), MISSING_MS);
+          continue;
+        }
         if (verdict.status) throw new Refused(verdict.status, verdict.detail);
         after = verdict.cursor;
         onVerdict(verdict);
@@ -72,6 +81,8 @@ export async function follow(query, signal, { onVerdict, onState, onCursorRefuse
     } catch (error) {
       if (error.status === 410) return onCursorRefused(error.message);
       if (error.status === 400) return onState(error.message);
+    } finally {
+      clearTimeout(recovery);
     }
     onState("reconnecting");
     await sleep(RETRY_MS);

@@ -167,6 +167,34 @@ class SubscriptionTest {
   }
 
   @Test
+  void aLeaderWithNoRoomEndsEvenAReadThatWouldWaitForEver() {
+    Tap full =
+        _ -> {
+          throw new NoRoom("full");
+        };
+    subscription.add(partition(0).following(), List.of(DOWN, full), Duration.ofDays(1));
+
+    assertThatThrownBy(() -> subscription.awaitOpen(LONG)).isInstanceOf(NoRoom.class);
+  }
+
+  @Test
+  void aSubscriberThatIsSlowIsToldOnlyOfThePartitionThatIsReallyAway() throws Exception {
+    try (var slow = new Subscription(2, Duration.ofMillis(500))) {
+      slow.add(partition(0).following(), List.of(replica(1_000_000, 1_000_000)), LONG);
+      Await.until("the reader waits", () -> reader.join().getState() == Thread.State.TIMED_WAITING);
+      slow.add(partition(1).following(), List.of(DOWN), LONG);
+
+      for (int notices = 0; notices < 2; ) {
+        if (slow.next() instanceof VerdictFrame.Missing missing) {
+          assertThat(missing.partition()).isOne();
+          notices++;
+        }
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  @Test
   void aCursorThatIsRefusedAfterTheReadHasBegunEndsItWithTheReason() throws Exception {
     var comesBack = new CompletableFuture<Void>();
     subscription.add(

@@ -1,0 +1,73 @@
+package obligo.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import obligo.formats.Cursor;
+import obligo.formats.VerdictFrame;
+import obligo.formats.VerdictJson;
+import obligo.formats.Versions;
+import obligo.formats.Vocabulary;
+import obligo.node.subscription.Subscription;
+
+/** Sends a subscription as lines of JSON. The status has gone, so a problem is a line too. */
+final class VerdictLines {
+  private static final Duration PROBE_AFTER = Duration.ofMinutes(1);
+
+  private final Versions versions = new Versions();
+  private final OutputStream out;
+  private final VerdictJson lines;
+  private Cursor cursor;
+  private long wroteNanos = System.nanoTime();
+
+  VerdictLines(Vocabulary vocabulary, Cursor start, OutputStream out) {
+    this.out = out;
+    this.lines = new VerdictJson(vocabulary, versions, out);
+    this.cursor = start;
+  }
+
+  /** Returns at the end of the log. If it throws, the stream is to be cut short. */
+  void send(Subscription subscription) throws IOException, InterruptedException {
+    out.flush();
+    for (var frame = subscription.next();
+        !(frame instanceof VerdictFrame.End);
+        frame = subscription.next()) {
+      if (frame instanceof VerdictFrame.Refusal(String reason)) {
+        write(Problem.gone(reason));
+        throw Problem.gone(reason);
+      } else if (frame instanceof VerdictFrame.Missing missing) {
+        if (subscription.isCutOff()) {
+          throw Problem.unavailable(missing.reason());
+        }
+        write(Problem.unavailable(missing.reason()));
+      } else if (frame instanceof VerdictFrame.Version version) {
+        versions.add(version);
+      } else if (frame instanceof VerdictFrame.Verdicts verdicts) {
+        cursor = lines.write(verdicts, cursor);
+        wroteNanos = verdicts.block().count() > 0 ? System.nanoTime() : wroteNanos;
+      }
+      if (!subscription.hasVerdictsReady()) {
+        lines.flush();
+      }
+      probeIfIdle();
+    }
+    lines.flush();
+  }
+
+  private void write(Problem problem) throws IOException {
+    lines.flush();
+    out.write((problem.json().strip() + "\n").getBytes(UTF_8));
+    out.flush();
+  }
+
+  /** Only a write shows that a subscriber has gone, and JSON allows a space before a line. */
+  private void probeIfIdle() throws IOException {
+    if (System.nanoTime() - wroteNanos > PROBE_AFTER.toNanos()) {
+      out.write(' ');
+      out.flush();
+      wroteNanos = System.nanoTime();
+    }
+  }
+}
