@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import obligo.node.net.ConnectionLimit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +74,7 @@ final class HttpConnection extends ChannelDuplexHandler {
   private boolean inputEnded;
   private boolean outputEnded;
   private int pendingWrites;
+  private boolean closesByReset;
 
   /** When the wait for the present request's headers, or else for its body, began. */
   private long readingSinceNanos = System.nanoTime();
@@ -231,10 +234,31 @@ final class HttpConnection extends ChannelDuplexHandler {
     if (!exchange.keepAlive) {
       head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     }
-    if (!HttpUtil.isContentLengthSet(head) && exchange.isHttp11()) {
-      HttpUtil.setTransferEncodingChunked(head, true);
+    if (!HttpUtil.isContentLengthSet(head)) {
+      HttpUtil.setTransferEncodingChunked(head, exchange.isHttp11());
+      closeByReset(!exchange.isHttp11());
     }
     updateReading();
+  }
+
+  /**
+   * A stream without chunks ends with its connection, so only a reset can show that it is not
+   * whole. With this option the kernel sends one even if the process is killed.
+   */
+  private void closeByReset(boolean reset) {
+    if (reset != closesByReset && channel.isOpen()) {
+      closesByReset = reset;
+      channel.config().setOption(ChannelOption.SO_LINGER, reset ? 0 : -1);
+    }
+  }
+
+  @Override
+  public void close(ChannelHandlerContext context, ChannelPromise promise) {
+    if (closesByReset) {
+      // The farewell of TLS would say that all has been sent.
+      ConnectionLimit.closeAtOnce(channel);
+    }
+    var _ = context.close(promise);
   }
 
   private void written(Exchange exchange, boolean last, boolean success) {
@@ -244,6 +268,7 @@ final class HttpConnection extends ChannelDuplexHandler {
       close();
     } else if (last) {
       exchange.answered = true;
+      closeByReset(false);
       advance();
     }
   }

@@ -189,7 +189,8 @@ public final class HttpPort implements AutoCloseable {
       LOG.debug("The answer to {} {} was cut short", request.method(), request.path(), e);
     } finally {
       if (!complete) {
-        // Without its last chunk, a stream that has failed cannot be taken for a whole one.
+        // Without its last chunk, or with a reset, a stream that has failed cannot be taken for a
+        // whole one.
         var _ = channel.close();
       }
     }

@@ -250,6 +250,19 @@ class HttpPortTest {
   }
 
   @Test
+  void anOldClientsStreamThatFailsEndsInAReset() throws IOException {
+    listen(LONG, LONG);
+
+    try (var client = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      client
+          .getOutputStream()
+          .write(head("GET /failing", token).replace("1.1", "1.0").getBytes(UTF_8));
+
+      assertThatIOException().isThrownBy(client.getInputStream()::readAllBytes);
+    }
+  }
+
+  @Test
   void aTokenWhoseBodiesFillItsShareLeavesRoomForAnother() throws Exception {
     listen(LONG, LONG);
     String announced = head("POST /hold", token, "Content-Length: " + (2 << 20));
