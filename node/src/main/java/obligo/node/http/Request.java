@@ -9,7 +9,6 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLDecoder;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Request implements AutoCloseable {
   private static final String BEARER = "Bearer ";
-  private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(1);
 
   /** A larger answer counts as memory of its request until the client has read it. */
   private static final int SMALL_ANSWER_BYTES = 64 << 10;
@@ -229,19 +227,15 @@ final class Request implements AutoCloseable {
     }
   }
 
+  /** Checks the token at every write, even an empty one, as an idle subscription makes. */
   private final class WhileGranted extends FilterOutputStream {
-    private long checkedNanos = System.nanoTime();
-
     WhileGranted(OutputStream out) {
       super(out);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      if (System.nanoTime() - checkedNanos > BETWEEN_CHECKS.toNanos()) {
-        var _ = lookUp(token()).orElseThrow(Request.this::unauthorized);
-        checkedNanos = System.nanoTime();
-      }
+      var _ = lookUp(token()).orElseThrow(Request.this::unauthorized);
       out.write(bytes, offset, length);
     }
 

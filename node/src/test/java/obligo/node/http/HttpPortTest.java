@@ -263,6 +263,15 @@ class HttpPortTest {
   }
 
   @Test
+  void aStreamSendsNothingOnceItsTokenIsRevoked() throws IOException {
+    listen(LONG, LONG);
+
+    String sent = connect().send(head("GET /revoking", token)).rest();
+
+    assertThat(sent).doesNotContain("secret").doesNotEndWith("0\r\n\r\n");
+  }
+
+  @Test
   void aTokenWhoseBodiesFillItsShareLeavesRoomForAnother() throws Exception {
     listen(LONG, LONG);
     String announced = head("POST /hold", token, "Content-Length: " + (2 << 20));
@@ -349,6 +358,11 @@ class HttpPortTest {
         case "/large" -> text(request, "x".repeat(20 << 20));
         case "/short" -> request.stream("text/plain").write("all".getBytes(UTF_8));
         case "/endless" -> streamForEver(request.stream("text/plain"));
+        case "/revoking" -> {
+          OutputStream out = request.stream("text/plain");
+          var _ = tokens.revoke(new Grant.Reader());
+          out.write("secret".getBytes(UTF_8));
+        }
         case "/failing" -> {
           request.stream("text/plain").write(new byte[100_000]);
           throw new IOException("planted by a test");
@@ -356,6 +370,9 @@ class HttpPortTest {
         default -> text(request, "ok");
       }
     } catch (Problem problem) {
+      if (request.answered()) {
+        throw new IOException(problem);
+      }
       request.problem(problem);
     }
   }
