@@ -135,7 +135,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
       for (;
           versionsSent < known.size() && isDue(known.get(versionsSent), blocks);
           versionsSent++) {
-        VerdictFrame.Version version = frameOf(known.get(versionsSent));
+        VerdictFrame.Version version = SharedVersions.of(frameOf(known.get(versionsSent)));
         versions.add(version);
         ready.add(version);
       }

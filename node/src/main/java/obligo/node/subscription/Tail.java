@@ -111,6 +111,7 @@ final class Tail implements Runnable {
           advance(verdicts);
         } else if (frame instanceof VerdictFrame.Version version) {
           versionTold = version.number();
+          frame = SharedVersions.of(version);
         }
         if (!(frame instanceof VerdictFrame.KeepAlive)) {
           waitsForSubscriber = true;

@@ -3,6 +3,7 @@ package obligo.node.subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,6 +191,30 @@ class SubscriptionTest {
           notices++;
         }
         Thread.sleep(200);
+      }
+    }
+  }
+
+  @Test
+  void readsShareOneCopyOfEachVersionAndVersionsShareTheirNames() throws Exception {
+    VerdictFrame.Version kept = versionAsRead(1);
+
+    assertThat(versionAsRead(1)).isSameAs(kept);
+    assertThat(versionAsRead(2).rules().getFirst()).isSameAs(kept.rules().getFirst());
+  }
+
+  /** What a read of its own passes on, of a version that comes from another process. */
+  private static VerdictFrame.Version versionAsRead(int number) throws Exception {
+    byte[] sent = new VerdictFrame.Version(number, 0, List.of("r"), new Schema(List.of())).encode();
+    try (var read = new Subscription(2)) {
+      read.add(
+          partition(0),
+          List.of(_ -> () -> VerdictFrame.read(new ByteArrayInputStream(sent))),
+          LONG);
+      while (true) {
+        if (read.next() instanceof VerdictFrame.Version version) {
+          return version;
+        }
       }
     }
   }
