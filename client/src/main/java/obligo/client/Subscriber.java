@@ -218,9 +218,12 @@ public final class Subscriber implements AutoCloseable {
 
   private boolean take(Verdicts frame, Consumer<Verdicts> consumer) {
     Cursor before = cursor().orElseThrow(() -> new BadInput("the verdict stream has no start"));
+    if (!before.position(frame.partition()).hasBegun()) {
+      before = before.with(frame.partition(), frame.after(0));
+      cursor = before;
+    }
     long next = before.count(frame.partition());
-    // A log that keeps only its newer verdicts begins above 0, which is no loss to a new reader.
-    if (frame.first() > next && (next > 0 || query.after().isPresent())) {
+    if (frame.first() > next) {
       throw new CursorRefused(
           "verdicts %d to %d of partition %d are no longer in the log"
               .formatted(next, frame.first() - 1, frame.partition()));

@@ -109,6 +109,22 @@ class SubscriberTest {
   }
 
   @Test
+  void withNoCursorItStillBeginsAtTheOldestKeptAfterAProcessThatGaveItNothing() {
+    first.behave(
+        exchange -> send(exchange, new VerdictFrame.Start(2, StubJournal.VOCABULARY).encode()));
+    second.behave(
+        exchange -> {
+          if (exchange.getRequestURI().getQuery().contains("after=" + Cursor.start(2))) {
+            StubProcess.answer(exchange, 410, "{}");
+          } else {
+            send(exchange, stream(VerdictQuery.ALL.after(cursor(10, 10))));
+          }
+        });
+
+    assertThat(epochs(VerdictQuery.ALL)).hasSize(EVERY_EPOCH.size() - 20);
+  }
+
+  @Test
   void resumesFromTheCursorOfAnyFilteredVerdict() {
     VerdictQuery broken = VerdictQuery.ALL.withOnly(Verdict.BROKEN);
     List<LoggedVerdict> all = new ArrayList<>();

@@ -14,15 +14,16 @@ import obligo.model.BadInput;
  *
  * <pre>
  * cursor   = "c" version "-" (position "_")+
- * position = "0" | count "." history            in base 36
+ * position = "0" | count "." history | "x"      in base 36; "x" has not begun
  * </pre>
  */
 public final class Cursor {
   static final int RADIX = 36;
+  private static final String NOT_BEGUN = "x";
 
   /** Each position is terminated, so that a cursor cut short is not taken for an earlier one. */
   private static final Pattern TEXT =
-      Pattern.compile("(?:0_|[1-9a-z][0-9a-z]{0,11}+\\.[0-9a-z]{1,6}+_)++");
+      Pattern.compile("(?:[0x]_|[1-9a-z][0-9a-z]{0,11}+\\.[0-9a-z]{1,6}+_)++");
 
   private static final Pattern VERSIONED = Pattern.compile("c([0-9]{1,9})-(.*)");
   private static final Pattern VERSION_1 = Pattern.compile("c(?:[0-9a-z]{1,12}+_)++");
@@ -36,6 +37,11 @@ public final class Cursor {
   /** Before every verdict. */
   public static Cursor start(int partitions) {
     return new Cursor(Collections.nCopies(partitions, LogPosition.START));
+  }
+
+  /** Where a read with no cursor is, before it has reached any partition. */
+  public static Cursor notBegun(int partitions) {
+    return new Cursor(Collections.nCopies(partitions, LogPosition.NOT_BEGUN));
   }
 
   public static Cursor of(LogPosition... positions) {
@@ -59,6 +65,9 @@ public final class Cursor {
   }
 
   private static LogPosition parsePosition(String text) {
+    if (text.equals(NOT_BEGUN)) {
+      return LogPosition.NOT_BEGUN;
+    }
     int dot = text.indexOf('.');
     return dot < 0
         ? LogPosition.START
@@ -104,7 +113,7 @@ public final class Cursor {
   private String text(int from, int to) {
     StringBuilder text = new StringBuilder();
     for (LogPosition position : positions.subList(from, to)) {
-      text.append(Long.toString(position.count(), RADIX));
+      text.append(position.hasBegun() ? Long.toString(position.count(), RADIX) : NOT_BEGUN);
       text.append(position.count() == 0 ? "" : textOf(position.history())).append('_');
     }
     return text.toString();

@@ -14,12 +14,26 @@ public record LogPosition(long count, int history) {
   /** Before the first verdict, which is the same place in every history. */
   public static final LogPosition START = new LogPosition(0, 0);
 
+  /** No history has this id. */
+  private static final int NOWHERE = -1;
+
+  /**
+   * Where a reader with no cursor is until it has reached the partition. It then begins at the
+   * oldest verdict that is kept, whereas one at {@link #START} is refused once any has been
+   * dropped.
+   */
+  public static final LogPosition NOT_BEGUN = new LogPosition(0, NOWHERE);
+
   public LogPosition {
-    history = count == 0 ? 0 : history;
+    history = count == 0 && history != NOWHERE ? 0 : history;
+  }
+
+  public boolean hasBegun() {
+    return !equals(NOT_BEGUN);
   }
 
   /** The further of two positions in the same log. */
   public LogPosition orLater(LogPosition other) {
-    return other.count > count ? other : this;
+    return other.count > count || !hasBegun() ? other : this;
   }
 }

@@ -40,12 +40,17 @@ public sealed interface VerdictFrame {
 
   /**
    * A partition's verdicts from the one numbered {@code first}. The partition's next frame begins
-   * at {@link #next}, so a block of which a filter left nothing is still sent.
+   * at {@link #next}, so a block of which a filter left nothing is still sent. A read that has not
+   * begun in a partition is first sent an empty one, which says where it begins.
    *
    * @param history the {@linkplain LogPosition history id} of all of them
    */
   record Verdicts(int partition, long first, int history, VerdictBlock block)
       implements VerdictFrame {
+    public static Verdicts beginning(int partition, LogPosition at) {
+      return new Verdicts(partition, at.count(), at.history(), new VerdictBlock.Builder().build());
+    }
+
     /** The place after so many of its verdicts, counting those that a filter has left out. */
     public LogPosition after(int covered) {
       return new LogPosition(first + covered, history);

@@ -111,7 +111,7 @@ public record VerdictQuery(
 
   /** Where to begin in a log of that many partitions, which the query must fit. */
   public Cursor start(int partitions) {
-    Cursor start = after.orElse(Cursor.start(partitions));
+    Cursor start = after.orElse(Cursor.notBegun(partitions));
     if (start.partitions() != partitions) {
       throw new CursorRefused(
           "the cursor is not from this log, which has "
@@ -122,6 +122,11 @@ public record VerdictQuery(
       throw new BadInput("partitions are numbered from 0 to " + (partitions - 1));
     }
     return start;
+  }
+
+  /** Where it asks to begin in one partition. */
+  public LogPosition startIn(int number) {
+    return after.map(cursor -> cursor.position(number)).orElse(LogPosition.NOT_BEGUN);
   }
 
   /** The filter of {@code only}, {@code rule} and {@code node}. It sees versions added later. */

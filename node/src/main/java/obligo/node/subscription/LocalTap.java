@@ -37,11 +37,8 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
   public Frames open(VerdictQuery query) throws IOException {
     requireLead();
     LogPartition log = replica.log();
-    LogPosition from =
-        query
-            .after()
-            .map(cursor -> cursor.position(replica.number()))
-            .orElseGet(() -> log.beforeEnd(Long.MAX_VALUE));
+    LogPosition asked = query.startIn(replica.number());
+    LogPosition from = asked.hasBegun() ? asked : log.beforeEnd(Long.MAX_VALUE);
     if (from.count() < log.first()) {
       throw CursorRefused.olderThan(log.first());
     }
@@ -86,6 +83,9 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
       this.filter = query.filter(cluster.vocabulary().topology(), versions);
       this.position = from;
       this.end = end;
+      if (!query.startIn(replica.number()).hasBegun()) {
+        ready.add(VerdictFrame.Verdicts.beginning(replica.number(), from));
+      }
     }
 
     /** Blocks of which the filter leaves nothing go with the next frame, or for a keep-alive. */

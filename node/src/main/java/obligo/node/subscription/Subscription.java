@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -38,6 +40,7 @@ public final class Subscription implements AutoCloseable {
 
   private final int partitions;
   private final BlockingQueue<Queued> queue = new ArrayBlockingQueue<>(QUEUED_FRAMES);
+  private final Queue<VerdictFrame.Verdicts> beginnings = new ConcurrentLinkedQueue<>();
   private final List<Tail> tails = new ArrayList<>();
   private final Versions versions = new Versions();
   private final Silences silences;
@@ -122,14 +125,18 @@ public final class Subscription implements AutoCloseable {
         return new VerdictFrame.Refusal(String.valueOf(refused.getMessage()));
       }
       requireNoFailure();
-      VerdictFrame.Missing missing = silences.poll();
-      if (missing != null) {
-        return missing;
+      VerdictFrame news = beginnings.isEmpty() ? silences.poll() : beginnings.remove();
+      if (news != null) {
+        return news;
       }
       Queued queued =
           Optional.ofNullable(queue.poll(VerdictFrame.KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS))
               .orElse(KEEP_ALIVE);
       VerdictFrame frame = queued.frame();
+      if (frame instanceof VerdictFrame.Verdicts verdicts && !beginnings.isEmpty()) {
+        // Its partition may have joined during the wait, and a beginning must not come second.
+        beginnings.removeIf(beginning -> beginning.partition() == verdicts.partition());
+      }
       if (undoesAVersion(queued)) {
         // The stream cannot take a version back. The subscriber's cursor is good for a new one.
         throw new IOException(
@@ -178,6 +185,11 @@ public final class Subscription implements AutoCloseable {
     while (!closed && !queue.offer(new Queued(frame, versionTold), 1, TimeUnit.SECONDS)) {
       // The subscriber is slow, and this is its backpressure.
     }
+  }
+
+  /** Says where a partition begins, ahead of the others' verdicts, whose cursors need that. */
+  void putFirst(VerdictFrame.Verdicts beginning) {
+    beginnings.add(beginning);
   }
 
   void fail(Exception cause) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.Cursor;
 import obligo.formats.CursorRefused;
+import obligo.formats.LogPosition;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
 
@@ -21,7 +22,7 @@ final class Tail implements Runnable {
   private final Cursor start;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
-  /** Has no cursor until the first verdicts come, if the subscriber gave none. */
+  /** Its cursor moves on with each frame. */
   private VerdictQuery query;
 
   private volatile long heardNanos = System.nanoTime();
@@ -40,7 +41,10 @@ final class Tail implements Runnable {
     this.patience = patience;
   }
 
-  /** Completes once a replica has accepted the query, or fails when the tail gives up first. */
+  /**
+   * Completes once a replica has accepted the query and it is known where that begins, or fails
+   * when the tail gives up first.
+   */
   CompletableFuture<Void> opened() {
     return opened;
   }
@@ -96,16 +100,18 @@ final class Tail implements Runnable {
 
   private void copy(Tap.Frames frames) throws IOException, InterruptedException {
     try (frames) {
-      opened.complete(null);
       refusal = "";
+      if (query.startIn(partition).hasBegun()) {
+        opened.complete(null);
+      }
       int versionTold = 0;
       while (!subscription.closed()) {
         VerdictFrame frame = frames.next();
         if (frame instanceof VerdictFrame.Start) {
           continue;
         }
-        if (frame instanceof VerdictFrame.Refusal refusal) {
-          throw new CursorRefused(refusal.reason());
+        if (frame instanceof VerdictFrame.Refusal(String reason)) {
+          throw new CursorRefused(reason);
         }
         if (frame instanceof VerdictFrame.Verdicts verdicts) {
           advance(verdicts);
@@ -113,12 +119,7 @@ final class Tail implements Runnable {
           versionTold = version.number();
           frame = SharedVersions.of(version);
         }
-        if (!(frame instanceof VerdictFrame.KeepAlive)) {
-          waitsForSubscriber = true;
-          subscription.put(frame, versionTold);
-        }
-        heardNanos = System.nanoTime();
-        waitsForSubscriber = false;
+        pass(frame, versionTold);
         if (frame instanceof VerdictFrame.End) {
           break;
         }
@@ -126,9 +127,23 @@ final class Tail implements Runnable {
     }
   }
 
+  private void pass(VerdictFrame frame, int versionTold) throws InterruptedException {
+    boolean isBeginning = frame instanceof VerdictFrame.Verdicts it && it.block().span() == 0;
+    if (isBeginning) {
+      subscription.putFirst((VerdictFrame.Verdicts) frame);
+    }
+    opened.complete(null);
+    if (!isBeginning && !(frame instanceof VerdictFrame.KeepAlive)) {
+      waitsForSubscriber = true;
+      subscription.put(frame, versionTold);
+    }
+    heardNanos = System.nanoTime();
+    waitsForSubscriber = false;
+  }
+
   private void advance(VerdictFrame.Verdicts verdicts) {
-    long expected = query.after().map(cursor -> cursor.count(partition)).orElse(verdicts.first());
-    if (verdicts.partition() != partition || verdicts.first() != expected) {
+    LogPosition at = query.startIn(partition);
+    if (verdicts.partition() != partition || (at.hasBegun() && verdicts.first() != at.count())) {
       throw new IllegalStateException(
           "a replica of partition " + partition + " skipped or repeated verdicts");
     }

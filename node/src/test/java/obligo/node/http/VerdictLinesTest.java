@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import obligo.formats.Cursor;
+import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictQuery;
@@ -77,6 +78,29 @@ class VerdictLinesTest {
 
     assertThatThrownBy(this::send).hasMessageContaining("no leader within reach");
     assertThat(out.size()).isZero();
+  }
+
+  @Test
+  void theFirstCursorOfAReadWithNoneSaysWhereEveryPartitionBegins() throws Exception {
+    for (int partition : List.of(0, 1)) {
+      var block = new VerdictBlock.Builder();
+      block.accept(0, 0, 7, partition, Verdict.MET, null);
+      var frames =
+          List.of(
+                  VerdictFrame.Verdicts.beginning(partition, new LogPosition(30, 1)),
+                  new VerdictFrame.Version(1, 0, List.of("r"), VOCABULARY.schema()),
+                  new VerdictFrame.Verdicts(partition, 30, 1, block.build()),
+                  new VerdictFrame.End())
+              .iterator();
+      subscription.add(
+          VerdictQuery.ALL.withPartition(partition), List.of(_ -> frames::next), Duration.ZERO);
+      subscription.awaitOpen(Duration.ofDays(1));
+    }
+
+    new VerdictLines(VOCABULARY, VerdictQuery.ALL.start(2), out).send(subscription);
+
+    assertThat(out.toString(UTF_8).lines().findFirst().orElseThrow())
+        .containsAnyOf("c2-v.1_u.1_", "c2-u.1_v.1_");
   }
 
   private void follow(int partition, Tap replica) {
