@@ -603,7 +603,7 @@ components:
             required: [rule]
             properties:
               rule: {type: string}
-              verdict: {enum: [met, broken, undecided, null], description: Null if the log has none near its epoch.}
+              verdict: {enum: [met, broken, undecided, unknown, null], description: Null if the log has none. Unknown if only part of the log could be searched.}
               reason: {type: [string, "null"]}
 
     Batch:

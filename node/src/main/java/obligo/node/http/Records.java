@@ -20,7 +20,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import obligo.formats.EventJson;
 import obligo.formats.Json;
-import obligo.formats.VerdictJson;
 import obligo.formats.Vocabulary;
 import obligo.language.Rule;
 import obligo.language.RuleSet;
@@ -40,7 +39,6 @@ import obligo.node.inquiry.Inquiry;
 import obligo.node.inquiry.LogSearch;
 import obligo.node.report.ReportJson;
 import obligo.storage.LogPartition;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -145,13 +143,18 @@ final class Records {
             .filter(rule -> Search.hitTriggers(event, node, rules.get(rule)))
             .boxed()
             .toList();
-    Map<Integer, LogSearch.Entry> logged =
-        read(
-            mayGoOn ->
-                new LogSearch(log, node, hit.epoch(), hit.index(), mayGoOn)
-                    .find(Set.copyOf(triggered), hit.epoch()));
     List<Findings.Instance> instances =
-        triggered.stream().map(rule -> instance(rules.get(rule), logged.get(rule))).toList();
+        read(
+            mayGoOn -> {
+              var search = new LogSearch(log, node, hit.epoch(), hit.index(), mayGoOn);
+              Map<Integer, LogSearch.Entry> logged =
+                  search.find(Set.copyOf(triggered), hit.epoch());
+              return triggered.stream()
+                  .map(
+                      rule ->
+                          Findings.Instance.of(rules.get(rule).name(), logged.get(rule), search))
+                  .toList();
+            });
     return new Findings.Event(
         cluster.nameOf(node), hit.epoch(), hit.index(), hit.event(), instances);
   }
@@ -205,13 +208,6 @@ final class Records {
 
   Vocabulary vocabulary() {
     return cluster.vocabulary().widened(host.newestRules().schema());
-  }
-
-  private static Findings.Instance instance(Rule rule, LogSearch.@Nullable Entry logged) {
-    return new Findings.Instance(
-        rule.name(),
-        logged == null ? null : VerdictJson.word(logged.verdict()),
-        logged == null || logged.evidence() == null ? null : logged.evidence().reason());
   }
 
   private static <I extends Record & Inquiry> I parse(Request request, Class<I> type)

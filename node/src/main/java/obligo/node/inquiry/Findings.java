@@ -2,6 +2,8 @@ package obligo.node.inquiry;
 
 import java.util.List;
 import java.util.Map;
+import obligo.formats.VerdictJson;
+import obligo.model.Evidence;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,21 @@ public record Findings(String key, List<Event> events, List<String> notes) {
   public record Event(
       String node, long epoch, int index, Map<String, Object> event, List<Instance> instances) {}
 
-  /** The verdict is null if the log has none near the instance's epoch. */
-  public record Instance(String rule, @Nullable String verdict, @Nullable String reason) {}
+  /**
+   * The verdict is null if the log has none, and "unknown" if it has none where it was searched.
+   */
+  public record Instance(String rule, @Nullable String verdict, @Nullable String reason) {
+    /** What a finished search has learnt of one rule's instance. */
+    public static Instance of(String rule, LogSearch.@Nullable Entry logged, LogSearch search) {
+      if (logged != null) {
+        Evidence evidence = logged.evidence();
+        return new Instance(
+            rule, VerdictJson.word(logged.verdict()), evidence == null ? null : evidence.reason());
+      }
+      return search.hasReadAll()
+          ? new Instance(rule, null, null)
+          : new Instance(
+              rule, "unknown", "not in the part of the log that was searched; try explain");
+    }
+  }
 }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the verdicts of one event's instances, or of one epoch's, in a partition. The log has no
  * index, but it is nearly in the order of the epochs at which its verdicts were decided. So this
- * bisects for an epoch, and reads on from somewhat before. It may miss a verdict that came late.
+ * bisects for an epoch, and reads on from somewhat before. It may miss a verdict that came late,
+ * and then says that it has not read all.
  */
 public final class LogSearch {
   private static final int READ_BYTES = 128 << 10;
@@ -34,6 +35,7 @@ public final class LogSearch {
   private final int index;
   private final BooleanSupplier mayGoOn;
   private final Map<Integer, Entry> found = new HashMap<>();
+  private boolean hasReadAll;
 
   /** The node and the index are as a {@link VerdictSink} has them. */
   public LogSearch(LogPartition log, int node, long epoch, int index, BooleanSupplier mayGoOn) {
@@ -48,22 +50,32 @@ public final class LogSearch {
   public Map<Integer, Entry> find(Set<Integer> rules, long decidedFrom) {
     if (!rules.isEmpty()) {
       long start = Math.max(log.first(), firstReaching(decidedFrom) - MARGIN_VERDICTS);
-      scan(rules, start, Math.min(log.end(), start + MOST_VERDICTS));
-      scan(rules, Math.max(log.first(), start - MOST_VERDICTS / 4), start);
+      long end = log.end();
+      long earlier = Math.max(log.first(), start - MOST_VERDICTS / 4);
+      long reached = scan(rules, start, Math.min(end, start + MOST_VERDICTS));
+      hasReadAll = scan(rules, earlier, start) >= start && earlier == 0 && reached >= end;
     }
     return found;
   }
 
-  private void scan(Set<Integer> rules, long from, long end) {
+  /** Whether the search has met every verdict ever logged, so that what it lacks does not exist. */
+  public boolean hasReadAll() {
+    return hasReadAll;
+  }
+
+  /** Returns how far it has come. */
+  private long scan(Set<Integer> rules, long from, long end) {
     VerdictSink keep =
         (rule, itsNode, itsEpoch, itsIndex, verdict, evidence) -> {
           if (itsIndex == index && itsEpoch == epoch && itsNode == node && rules.contains(rule)) {
             found.put(rule, new Entry(verdict, evidence));
           }
         };
-    for (long next = from; next < end && found.size() < rules.size() && mayGoOn.getAsBoolean(); ) {
+    long next = from;
+    while (next < end && found.size() < rules.size() && mayGoOn.getAsBoolean()) {
       next = read(next, keep);
     }
+    return next;
   }
 
   private long firstReaching(long wanted) {

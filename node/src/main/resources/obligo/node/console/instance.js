@@ -51,7 +51,7 @@ function facts(story) {
     (story.subformulas ?? []).map(({ formula, to, through }) =>
       fact(`sent to ${to}`, html("code", formula), through && ` through ${through}`),
     ),
-    fact("in the log", story.logged ? [html("b", story.logged.verdict), " ", story.logged.reason] : "no verdict"),
+    fact("in the log", story.logged ? [html("b", story.logged.verdict), " ", story.logged.reason] : "no verdict found"),
   );
 }
 

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import obligo.formats.VerdictBlock;
 import obligo.model.Verdict;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A log of a billion verdicts. In each block, two nodes log one epoch; node 1 is far behind. */
@@ -18,6 +20,8 @@ class LogSearchTest {
   private static final long BLOCKS = 100_000;
   private static final long BEHIND = 20_000;
 
+  private long first;
+  private long blocks = BLOCKS;
   private int reads;
   private final LogPartition log =
       (LogPartition)
@@ -26,8 +30,8 @@ class LogSearchTest {
               new Class<?>[] {LogPartition.class},
               (_, method, arguments) ->
                   switch (method.getName()) {
-                    case "first" -> 0L;
-                    case "end" -> BLOCKS * BLOCK;
+                    case "first" -> first;
+                    case "end" -> blocks * BLOCK;
                     case "read" -> List.of(block((long) arguments[0] / BLOCK));
                     default -> throw new AssertionError(method);
                   });
@@ -46,6 +50,21 @@ class LogSearchTest {
   void theSearchForAVerdictThatIsNotThereIsBounded() {
     assertThat(new LogSearch(log, 0, 54_321, 7, () -> true).find(Set.of(1), 54_321)).isEmpty();
     assertThat(reads).isLessThan(1500);
+  }
+
+  @Test
+  void onlyASearchOfTheWholeLogSaysThatAnInstanceHasNoVerdict() {
+    assertThat(verdictOfAbsentRule(() -> true)).as("in a long log").isEqualTo("unknown");
+    blocks = 3;
+    assertThat(verdictOfAbsentRule(() -> true)).isNull();
+    assertThat(verdictOfAbsentRule(() -> false)).as("out of time").isEqualTo("unknown");
+    first = BLOCK;
+    assertThat(verdictOfAbsentRule(() -> true)).as("with retention").isEqualTo("unknown");
+  }
+
+  private @Nullable String verdictOfAbsentRule(BooleanSupplier mayGoOn) {
+    var search = new LogSearch(log, 1, 1, 7, mayGoOn);
+    return Findings.Instance.of("r", search.find(Set.of(1), 1).get(1), search).verdict();
   }
 
   private StoredBlock block(long number) {
