@@ -23,7 +23,7 @@ public enum Format {
   RAFT_LOG(Scope.STORED, 'E', 1),
 
   /** A journal's commands, the batches in them, and its state in a snapshot. */
-  JOURNAL(Scope.STORED, 'J', 1),
+  JOURNAL(Scope.STORED, 'J', 2),
 
   /**
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer

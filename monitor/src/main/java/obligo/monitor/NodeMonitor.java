@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import obligo.formats.AddedTypes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -16,6 +17,7 @@ import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
+import obligo.model.TranslatedEpochs;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.IncomingObligation;
@@ -92,13 +94,12 @@ public final class NodeMonitor implements Monitor {
   private ObligationRoom.Crowded crowded;
   private volatile Pressure pressure;
 
-  public NodeMonitor(MonitorContext context, SavedEpochs journal, Wire wire) {
+  public NodeMonitor(MonitorContext context, SavedEpochs stored, Wire wire) {
     Tuning tuning = context.tuning();
     Layout layout = context.layout();
     int self = context.self().participant();
     var gaps = new GapTable();
     this.context = context;
-    this.journal = journal;
     budget = context.budget();
     pressure =
         new Pressure(
@@ -117,6 +118,8 @@ public final class NodeMonitor implements Monitor {
     spillStoreBytes = budget.spilledBytes(layout.nodesOf(hub).length);
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
     plans = new Plans(context.rulebook(), context.planCache(), context.spare());
+    var types = new AddedTypes(() -> plans.rulebook().versions().getLast().ruleSet().schema());
+    journal = new TranslatedEpochs(stored, types::numbered);
     producer = Reports.open(context);
     settler = new Settler(self, journal, plans, tuning, budget, this::judge);
     settled = new SettledEpochs(journal, budget.bytesFor(HeapShare.SETTLED_EPOCHS));
@@ -618,6 +621,9 @@ public final class NodeMonitor implements Monitor {
     public void logMessage(Address from, byte[] message) {
       if (from.participant() == hub) {
         producer.receive(message, policy.nowMs());
+        if (producer.rulebook().version() > plans.latestVersion()) {
+          settled.clear(); // They may hold events that only the new version declares.
+        }
         plans.follow(producer.rulebook());
       }
     }

@@ -45,6 +45,12 @@ final class SettledEpochs {
     return read;
   }
 
+  /** Has them all read from the journal again. */
+  void clear() {
+    kept.clear();
+    events = 0;
+  }
+
   /** A running count. */
   long eventsReadAgain() {
     return eventsReadAgain;

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
@@ -100,6 +101,29 @@ final class LocalServers implements AutoCloseable {
 
   void stop(String process) {
     Objects.requireNonNull(running.remove(process)).close();
+  }
+
+  interface Change {
+    void make(Path folder) throws IOException;
+  }
+
+  /** Changes the data folder of each of the log's processes. */
+  void whileTheLogIsStopped(Change change) throws IOException {
+    Deployment deployment = deployment();
+    List<String> processes = deployment.seats(deployment.layout().hub(0));
+    processes.parallelStream().forEach(this::stop);
+    for (String process : processes) {
+      change.make(Path.of(deployment.process(process).data()));
+    }
+    processes.forEach(this::start);
+  }
+
+  static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
   }
 
   ClusterStatus status(String process) {

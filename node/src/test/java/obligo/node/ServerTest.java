@@ -116,7 +116,8 @@ class ServerTest {
       throws Exception {
     cluster.startAll();
     String beforeCopy = cursor(breakRuleAt(0));
-    whileTheLogIsStopped(partition -> copy(partition, partition.resolveSibling("copy")));
+    whileTheLogIsStopped(
+        partition -> LocalServers.copy(partition, partition.resolveSibling("copy")));
     String undone = cursor(breakRuleAt(3));
     var request =
         cluster.request("c", "/v1/verdicts?follow=true&after=" + beforeCopy, cluster.token).build();
@@ -159,27 +160,10 @@ class ServerTest {
     return lines.getLast();
   }
 
-  private interface Change {
-    void make(Path partition) throws IOException;
-  }
-
   /** Changes each replica's folder of partition 0. */
-  private void whileTheLogIsStopped(Change change) throws IOException {
-    Deployment deployment = cluster.deployment();
-    int hub = deployment.layout().hub(0);
-    deployment.seats(hub).parallelStream().forEach(cluster::stop);
-    for (String process : deployment.seats(hub)) {
-      change.make(Path.of(deployment.process(process).data(), "partition-" + hub));
-    }
-    deployment.seats(hub).forEach(cluster::start);
-  }
-
-  private static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, to.resolve(from.relativize(file)));
-      }
-    }
+  private void whileTheLogIsStopped(LocalServers.Change change) throws IOException {
+    int hub = cluster.deployment().layout().hub(0);
+    cluster.whileTheLogIsStopped(data -> change.make(data.resolve("partition-" + hub)));
   }
 
   /** Has a ask in vain, and gives the line of that verdict. */

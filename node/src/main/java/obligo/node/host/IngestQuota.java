@@ -86,16 +86,16 @@ public final class IngestQuota implements Quota {
   }
 
   private Usage add(Usage usage, Batch batch) {
-    List<Event> events = batch.events();
-    if (events.isEmpty()) {
+    if (batch.events().isEmpty()) {
       return usage;
     }
     long bytes = usage.bytes;
-    for (Event event : events) {
+    for (Event event : batch.events()) {
       bytes += bytesOf(event, Integer.MAX_VALUE);
     }
     long instances = usage.instances;
     Triggers triggers = triggersAt.apply(batch.epoch());
+    List<Event> events = triggers.addedTypes().numbered(batch).events();
     int[] places = triggers.placesWithRules(events);
     int[] classIds = triggers.classIdsOf(events, places);
     for (int i = 0; i < places.length; i++) {

@@ -8,10 +8,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import obligo.formats.AddedTypes;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
+import obligo.model.Epochs;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
+import obligo.model.Schema;
 import obligo.monitor.Address;
 import obligo.monitor.IngestGate;
 import obligo.monitor.Monitor;
@@ -89,7 +92,7 @@ public final class JournalReplica extends Replica {
   }
 
   /** Saves all of the batches or none, unless the monitor has too much to do already. */
-  public CompletableFuture<Outcome> append(List<Batch> more) {
+  public CompletableFuture<Outcome> append(List<Batch> more, Schema schema) {
     if (monitors.monitor().orElse(null) instanceof NodeMonitor monitor) {
       NodeMonitor.Pressure pressure = monitor.pressure();
       Optional<IngestGate.Shortage> shortage =
@@ -105,8 +108,9 @@ public final class JournalReplica extends Replica {
       }
     }
     long arrivedMs = System.currentTimeMillis();
+    Schema first = cluster.vocabulary().schema();
     return journal
-        .append(more)
+        .append(more.stream().map(batch -> AddedTypes.coded(batch, first, schema)).toList())
         .thenApply(
             outcome -> {
               if (outcome instanceof Outcome.Saved(Position next)) {
@@ -231,6 +235,12 @@ public final class JournalReplica extends Replica {
     return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
         ? monitor.pressure().rulebook()
         : cluster.rulebook();
+  }
+
+  @Override
+  boolean hasHeardFromTheLog() {
+    return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
+        && monitor.pressure().nextEpoch() != Epochs.FOREVER;
   }
 
   @Override

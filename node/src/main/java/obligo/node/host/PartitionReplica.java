@@ -140,6 +140,11 @@ public final class PartitionReplica extends Replica {
   }
 
   @Override
+  boolean hasHeardFromTheLog() {
+    return status().serving();
+  }
+
+  @Override
   ReplicaStatus status() {
     return log.status();
   }

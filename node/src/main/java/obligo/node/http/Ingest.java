@@ -8,6 +8,7 @@ import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
 import obligo.model.Position;
+import obligo.model.Schema;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Host;
 import obligo.node.host.JournalReplica;
@@ -24,6 +25,9 @@ final class Ingest {
 
   /** How much of a body is searched for its node before the rest is read. */
   private static final int PREFIX_BYTES = 4096;
+
+  /** A request's batches, and the schema that numbers their events. */
+  private record Parsed(List<NodeBatch> batches, Schema schema) {}
 
   private final Host host;
   private final Directory directory;
@@ -48,9 +52,11 @@ final class Ingest {
     try {
       JournalReplica journal = destination(request, grant);
       byte[] bytes = request.body(MAX_BODY_BYTES, TOO_LARGE);
-      List<NodeBatch> batches = parse(request, bytes);
+      Parsed parsed = parse(request, bytes);
+      List<NodeBatch> batches = parsed.batches();
       requireOneNode(batches, grant);
-      Outcome outcome = journal.append(batches.stream().map(NodeBatch::batch).toList()).join();
+      Outcome outcome =
+          journal.append(batches.stream().map(NodeBatch::batch).toList(), parsed.schema()).join();
       if (outcome instanceof Outcome.Saved && !isBinary(request) && hasEvents(batches)) {
         journal.sample(bytes);
       }
@@ -118,7 +124,7 @@ final class Ingest {
     return journal;
   }
 
-  private List<NodeBatch> parse(Request request, byte[] body) {
+  private Parsed parse(Request request, byte[] body) {
     RequestMemory memory = request.memory();
     long undecoded = memory.reserved();
     return schemas.read(
@@ -126,9 +132,11 @@ final class Ingest {
         readers -> {
           // An attempt under an older schema may have come first.
           memory.shrinkTo(undecoded);
-          return isBinary(request)
-              ? readers.binary().read(body, memory::reserve)
-              : readers.json().read(body, memory::reserve);
+          return new Parsed(
+              isBinary(request)
+                  ? readers.binary().read(body, memory::reserve)
+                  : readers.json().read(body, memory::reserve),
+              readers.vocabulary().schema());
         });
   }
 

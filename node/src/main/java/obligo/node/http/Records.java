@@ -18,6 +18,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import obligo.formats.AddedTypes;
 import obligo.formats.EventJson;
 import obligo.formats.Json;
 import obligo.formats.Vocabulary;
@@ -25,6 +26,7 @@ import obligo.language.Rule;
 import obligo.language.RuleSet;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
+import obligo.model.TranslatedEpochs;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.explain.JournalAnswer.Span;
 import obligo.monitor.explain.JournalQuery;
@@ -200,7 +202,9 @@ final class Records {
     Optional<SavedEpochs> journal =
         host.journal(node).filter(JournalReplica::confirmLead).flatMap(JournalReplica::saved);
     if (journal.isPresent()) {
-      request.json(ReportJson.write(read(mayGoOn -> answer.apply(journal.get(), mayGoOn))));
+      var types = new AddedTypes(() -> vocabulary().schema());
+      var numbered = new TranslatedEpochs(journal.get(), types::numbered);
+      request.json(ReportJson.write(read(mayGoOn -> answer.apply(numbered, mayGoOn))));
     } else {
       leaders.passOn(request, node, ReportJson.write(asked), Leaders.INQUIRY_MS);
     }

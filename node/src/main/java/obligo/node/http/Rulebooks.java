@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import obligo.formats.AddedTypes;
 import obligo.formats.Json;
 import obligo.language.Amendment;
 import obligo.language.Difference;
@@ -129,6 +130,9 @@ final class Rulebooks {
               + difference.declared().getFirst()
               + "' is new, but this cluster takes undeclared types, so a node that had not heard of"
               + " the change would save such events as payload; start another cluster for that");
+    }
+    if (!difference.declared().isEmpty()) {
+      AddedTypes.requireDistinct(amendment.next().schema());
     }
     Proposal proposal = Plans.propose(base, amendment);
     if (difference.changesNothing() || body.find("dry_run").map(Json::bool).orElse(false)) {

@@ -8,6 +8,7 @@ import obligo.formats.BatchRequest;
 import obligo.formats.NotDeclared;
 import obligo.formats.SchemaJson;
 import obligo.formats.Vocabulary;
+import obligo.language.Rulebook;
 import obligo.model.Schema;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
@@ -15,7 +16,7 @@ import obligo.node.host.PartitionReplica;
 /**
  * The declared events, as far as this process knows. Each version of the rules can only add to
  * them, so what it has learnt stays true, and it asks the log only about a type that it has not
- * heard of.
+ * heard of. Only a restore takes events back, and then it goes by what its replicas have now.
  */
 final class Schemas {
   private static final String CONFIRMED = "/v1/schema?confirm=true";
@@ -31,6 +32,9 @@ final class Schemas {
   private final Leaders leaders;
   private volatile Readers known;
 
+  /** The id of the last version that {@link #known} was set by. */
+  private volatile long followed;
+
   Schemas(Host host, Leaders leaders) {
     this.host = host;
     this.leaders = leaders;
@@ -45,6 +49,7 @@ final class Schemas {
 
   /** Throws {@link NotDeclared} only if the log says so. */
   <T> T read(Request request, Function<Readers, T> reading) {
+    forgetWhatIsUndone();
     try {
       return reading.apply(known);
     } catch (NotDeclared _) {
@@ -57,7 +62,29 @@ final class Schemas {
     }
   }
 
+  /** It waits for no compilation, since that would hold up batches at every change of rules. */
+  private void forgetWhatIsUndone() {
+    if (known.vocabulary().schema().types().size()
+        > host.cluster().vocabulary().schema().types().size()) {
+      host.loggedVersion()
+          .filter(version -> version.id() != followed && version.compilation().isReady())
+          .ifPresent(this::follow);
+    }
+  }
+
+  private synchronized void follow(Rulebook.Version version) {
+    followed = version.id();
+    if (!version.ruleSet().schema().equals(known.vocabulary().schema())) {
+      known = readersOf(version.ruleSet().schema());
+    }
+  }
+
+  private Readers readersOf(Schema schema) {
+    return new Readers(host.cluster().vocabulary().widened(schema));
+  }
+
   private Readers heardOf() {
+    forgetWhatIsUndone();
     return learn(host.newestRules().schema());
   }
 
@@ -79,9 +106,9 @@ final class Schemas {
   }
 
   private synchronized Readers learn(Schema schema) {
-    Vocabulary wider = known.vocabulary().widened(schema);
-    if (wider.schema().types().size() > known.vocabulary().schema().types().size()) {
-      known = new Readers(wider);
+    Schema before = known.vocabulary().schema();
+    if (schema.types().size() > before.types().size() || !schema.agreesWith(before)) {
+      known = readersOf(schema);
     }
     return known;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import obligo.formats.AddedTypes;
 import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
@@ -17,6 +18,7 @@ public final class Triggers {
   private static final int FEW = 24;
 
   private final Rulebook.Version version;
+  private final AddedTypes addedTypes;
   private final TriggerCache triggerCache;
   private final PredicateClasses[][] dimensions;
   private final ConditionTree[][] trees;
@@ -30,6 +32,7 @@ public final class Triggers {
 
   public Triggers(Layout layout, int owner, Rulebook rulebook, Rulebook.Version version) {
     this.version = version;
+    addedTypes = new AddedTypes(() -> version.ruleSet().schema());
     triggerCache = TriggerCache.of(version.ruleSet());
     dimensions =
         triggerCache.indexes().stream()
@@ -101,6 +104,11 @@ public final class Triggers {
     int[] places = placesWithRules(alone);
     int count = places.length == 0 ? 0 : find(event.type(), classIdsOf(alone, places), 0);
     return Arrays.copyOf(found, count);
+  }
+
+  /** Gives a journal's events the numbers that they have in this version. */
+  public AddedTypes addedTypes() {
+    return addedTypes;
   }
 
   /** Where those events are whose types have rules at this owner. */

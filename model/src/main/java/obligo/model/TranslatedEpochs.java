@@ -1,0 +1,54 @@
+package obligo.model;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** A journal whose epochs are translated as they are read. */
+public record TranslatedEpochs(SavedEpochs journal, UnaryOperator<Batch> translation)
+    implements SavedEpochs {
+  @Override
+  public long first() {
+    return journal.first();
+  }
+
+  @Override
+  public long released() {
+    return journal.released();
+  }
+
+  @Override
+  public long next() {
+    return journal.next();
+  }
+
+  @Override
+  public boolean closed() {
+    return journal.closed();
+  }
+
+  @Override
+  public Batch read(long epoch) {
+    return translation.apply(journal.read(epoch));
+  }
+
+  @Override
+  public boolean mayHold(long epoch, Predicate<byte[]> stored) {
+    return journal.mayHold(epoch, stored);
+  }
+
+  @Override
+  public Optional<byte[]> checkpoint() {
+    return journal.checkpoint();
+  }
+
+  @Override
+  public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
+    journal.saveCheckpoint(checkpoint, whenSaved);
+  }
+
+  @Override
+  public void releaseBefore(long epoch) {
+    journal.releaseBefore(epoch);
+  }
+}
