@@ -223,6 +223,7 @@ public final class Asker extends ObligationSource {
       epochEndMs = in.codeOrigin(Field.EPOCH_AGE, 0, policy);
       density = in.watermarks.code(density);
     }
+    policy.setOrigin(answerOriginMs); // A restate wakes instances, and is as old as its watermark.
     in.watermarks.readGaps(gaps::add);
     long now = in.codeNow(next, 0);
     policy.setOrigin(askOriginMs);

@@ -197,6 +197,12 @@ class SimulatorTest {
     assertThat(Simulation.run(941_191, Mode.RENDEZVOUS_HEALTHY).violations()).isEmpty();
   }
 
+  /** In this run a restate decided an instance, and its verdict waited like fresh news. */
+  @Test
+  void whatARestateDecidesIsOnTime() {
+    assertThat(Simulation.run(8_107_256, Mode.HEALTHY).violations()).isEmpty();
+  }
+
   @Test
   void aSeedFixesTheWholeRun() {
     for (long seed = firstSeed; seed < firstSeed + 10; seed++) {
