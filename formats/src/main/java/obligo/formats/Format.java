@@ -32,7 +32,7 @@ public enum Format {
   VERDICT_RECORDS(Scope.STORED, 'R', 5),
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
-  VERDICT_LOG(Scope.STORED, 'V', 1),
+  VERDICT_LOG(Scope.STORED, 'V', 2),
 
   /** What a monitor saves for its successor. */
   CHECKPOINT(Scope.STORED, 'C', 9),

@@ -4,8 +4,9 @@ package obligo.formats;
  * A place in one partition of the verdict log.
  *
  * <p>A count alone would also fit another cluster's log, or one that was restored from a copy and
- * has grown again. So each leader of a partition draws a random <b>history id</b> for the verdicts
- * that it logs. Two logs that have the same id at a place hold the same verdicts before it.
+ * has grown again. So each block of verdicts has a <b>history id</b>: a digest of the block, of a
+ * random number that its leader drew, and of the id before it. Two logs that have the same id at a
+ * place hold the same verdicts before it.
  *
  * @param count how many of the partition's verdicts lie before it
  * @param history the id of the verdict just before it, or just after it; 0 at the start

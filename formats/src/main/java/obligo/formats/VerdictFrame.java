@@ -43,7 +43,8 @@ public sealed interface VerdictFrame {
    * at {@link #next}, so a block of which a filter left nothing is still sent. A read that has not
    * begun in a partition is first sent an empty one, which says where it begins.
    *
-   * @param history the {@linkplain LogPosition history id} of all of them
+   * @param history the {@linkplain LogPosition history id} of the last, and of all that no filter
+   *     has left out
    */
   record Verdicts(int partition, long first, int history, VerdictBlock block)
       implements VerdictFrame {

@@ -74,7 +74,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
     private final long end;
     private final VerdictBlock.Builder unsent = new VerdictBlock.Builder();
 
-    /** After all that has been read. What is unsent is of the same history. */
+    /** After all that has been read. Of what is unsent, only the last block has verdicts left. */
     private LogPosition position;
 
     private int versionsSent;
@@ -140,7 +140,7 @@ public record LocalTap(Cluster cluster, PartitionReplica replica) implements Tap
         ready.add(version);
       }
       for (StoredBlock block : blocks) {
-        if (block.history() != position.history() && unsent.span() > 0) {
+        if (unsent.count() > 0) {
           ready.add(takeUnsent());
         }
         unsent.add(

@@ -1,5 +1,6 @@
 package obligo.storage.disk;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -29,11 +30,11 @@ import obligo.storage.StoredBlock;
  * log can rebuild it, and readers who follow the stream find it in the page cache.
  *
  * <pre>
- * chunk = header (length count checksum block)*     4 bytes each; the checksum covers the first number too
+ * chunk = header (length count history checksum block)*     4 bytes each; the checksum covers the first number too
  * </pre>
  */
 public final class Archive implements AutoCloseable {
-  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+  private static final int HEADER_BYTES = 4 * Integer.BYTES;
   private static final int CACHED_INDEXES = 4;
   private static final byte[] FILE_HEADER = fileHeader();
 
@@ -95,6 +96,7 @@ public final class Archive implements AutoCloseable {
   private final SequencedMap<Chunk, Index> indexes = new LinkedHashMap<>();
   private final CRC32C checksum = new CRC32C();
   private Index growing;
+  private LogPosition last;
   private OutputStream out;
 
   public Archive(Disk disk, List<Chunk> chunks, Histories histories, Repairs repairs)
@@ -104,6 +106,7 @@ public final class Archive implements AutoCloseable {
     this.histories = histories;
     chunks.forEach(chunk -> sealed.put(chunk.first(), chunk));
     this.growing = new Index(chunks.isEmpty() ? 0 : chunks.getLast().end());
+    this.last = histories.startOfChunk(growing.first());
     this.out = new FileOutputStream(disk.chunkFile(growing.first()).toFile());
   }
 
@@ -122,31 +125,55 @@ public final class Archive implements AutoCloseable {
   }
 
   /** Whether the verdicts that this replica has archived so far pass through that position. */
-  public synchronized boolean contains(LogPosition position) {
+  public boolean contains(LogPosition position) throws IOException {
     long count = position.count();
     return count == 0
-        || (count <= end()
-            && (histories.has(count - 1, position.history())
-                || histories.has(count, position.history())));
+        || (count >= first()
+            && count <= end()
+            && (positionAt(count).equals(position)
+                || (count < end() && positionAt(count + 1).history() == position.history())));
   }
 
   /** As {@link LogPartition#beforeEnd}. */
-  public synchronized LogPosition beforeEnd(long verdicts) {
+  public LogPosition beforeEnd(long verdicts) {
     long count = Math.max(first(), end() - verdicts);
-    return count == 0 ? LogPosition.START : new LogPosition(count, histories.of(count - 1));
+    try {
+      return positionAt(count);
+    } catch (IOException | CursorRefused _) {
+      // The chunk is being mended, or has just been dropped. A little earlier or later will do.
+      return histories.startOfChunk(Math.max(first(), count));
+    }
+  }
+
+  private LogPosition positionAt(long count) throws IOException {
+    synchronized (this) {
+      if (count == last.count()) {
+        return last;
+      }
+    }
+    LogPosition start = histories.startOfChunk(count);
+    return start.count() == count
+        ? start
+        : new LogPosition(count, read(count - 1, 0).getFirst().history());
   }
 
   public synchronized long unsealedBytes() {
     return growing.bytes();
   }
 
-  /** Only the thread that applies commands may call this, and {@link #seal}. */
-  public void append(VerdictBlock block, int history) throws IOException {
+  /**
+   * Only the thread that applies commands may call this, and {@link #seal}.
+   *
+   * @param leader the random id of the leader that logged it
+   */
+  public void append(VerdictBlock block, int leader) throws IOException {
     byte[] bytes = block.bytes();
+    int history = historyAfter(last, leader, bytes);
     byte[] frame =
         ByteBuffer.allocate(HEADER_BYTES + bytes.length)
             .putInt(bytes.length)
             .putInt(block.count())
+            .putInt(history)
             .putInt(checksumOf(new StoredBlock(end(), block.count(), history, bytes)))
             .put(bytes)
             .array();
@@ -157,8 +184,8 @@ public final class Archive implements AutoCloseable {
     out.write(frame);
     checksum.update(frame);
     synchronized (this) {
-      histories.note(end(), history);
       growing.add(block.count(), bytes.length);
+      last = new LogPosition(end(), history);
     }
   }
 
@@ -168,6 +195,7 @@ public final class Archive implements AutoCloseable {
       out.close();
       Chunk chunk = new Chunk(growing.first(), growing.end(), growing.bytes(), checksum.getValue());
       sealed.put(chunk.first(), chunk);
+      histories.note(last);
       remember(chunk, growing);
       checksum.reset();
       growing = new Index(chunk.end());
@@ -177,7 +205,7 @@ public final class Archive implements AutoCloseable {
     while (sealed.size() > 1 && bytes - sealed.firstEntry().getValue().bytes() >= keepBytes) {
       bytes -= sealed.pollFirstEntry().getValue().bytes();
     }
-    histories.forgetBefore(first() - 1);
+    histories.forgetBefore(first());
     return List.copyOf(sealed.values());
   }
 
@@ -224,22 +252,15 @@ public final class Archive implements AutoCloseable {
     List<StoredBlock> blocks = new ArrayList<>();
     for (long number = run.first(); frames.hasRemaining(); number = blocks.getLast().end()) {
       int length = frames.remaining() < HEADER_BYTES ? -1 : frames.getInt();
-      check(length >= 0 && length <= frames.remaining() - 2 * Integer.BYTES, run.chunk());
+      check(length >= 0 && length <= frames.remaining() - 3 * Integer.BYTES, run.chunk());
       StoredBlock block =
-          new StoredBlock(number, frames.getInt(), historyOf(number), new byte[length]);
+          new StoredBlock(number, frames.getInt(), frames.getInt(), new byte[length]);
       int expected = frames.getInt();
       frames.get(block.bytes());
       check(checksumOf(block) == expected, run.chunk());
       blocks.add(block);
     }
     return blocks;
-  }
-
-  private synchronized int historyOf(long number) {
-    if (number < first()) {
-      throw CursorRefused.olderThan(first());
-    }
-    return histories.of(number);
   }
 
   private Index indexOf(Chunk chunk) throws IOException {
@@ -259,7 +280,7 @@ public final class Archive implements AutoCloseable {
         int length = in.readInt();
         check(length >= 0, chunk.first());
         index.add(in.readInt(), length);
-        in.skipNBytes(Integer.BYTES + (long) length);
+        in.skipNBytes(2 * Integer.BYTES + (long) length);
       }
     }
     check(index.end() == chunk.end() && index.bytes() == chunk.bytes(), chunk.first());
@@ -280,9 +301,21 @@ public final class Archive implements AutoCloseable {
     }
   }
 
+  private static int historyAfter(LogPosition before, int leader, byte[] block) {
+    CRC32C crc = new CRC32C();
+    crc.update(block);
+    long origin = HashCommon.murmurHash3((long) before.history() << Integer.SIZE | leader);
+    return (int) HashCommon.murmurHash3(origin + crc.getValue()) >>> 1;
+  }
+
   private static int checksumOf(StoredBlock block) {
     CRC32C crc = new CRC32C();
-    crc.update(ByteBuffer.allocate(12).putLong(block.first()).putInt(block.count()).flip());
+    crc.update(
+        ByteBuffer.allocate(16)
+            .putLong(block.first())
+            .putInt(block.count())
+            .putInt(block.history())
+            .flip());
     crc.update(block.bytes());
     return (int) crc.getValue();
   }

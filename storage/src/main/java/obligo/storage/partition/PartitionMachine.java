@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * are taken, at places that depend on the log alone, so all replicas write the same chunks.
  *
  * <pre>
- * command  = header history leader's-checksum (length proposal)*
+ * command  = header leader's-id leader's-checksum (length proposal)*
  * snapshot = header histories checksum length state
  * </pre>
  */
@@ -51,8 +51,8 @@ final class PartitionMachine implements Machine {
   private long snapshotIndex;
   private long commandBytes;
 
-  /** Of the command that is being applied. */
-  private int history;
+  /** The random id of the leader that wrote the command that is being applied. */
+  private int leader;
 
   PartitionMachine(
       Settings settings,
@@ -80,10 +80,10 @@ final class PartitionMachine implements Machine {
   }
 
   /** A command for these proposals, each of which follows its length. */
-  static byte[] command(int history, OutputChecksum.Mark checksum, ByteWriter proposals) {
+  static byte[] command(int leader, OutputChecksum.Mark checksum, ByteWriter proposals) {
     ByteWriter out = new ByteWriter(proposals.size() + 32);
     Format.VERDICT_LOG.writeHeader(out);
-    out.writeVarint(history);
+    out.writeVarint(leader);
     checksum.write(out);
     out.writeRaw(proposals);
     return out.toByteArray();
@@ -101,7 +101,7 @@ final class PartitionMachine implements Machine {
   public List<byte[]> apply(Pieces.Command command) throws IOException {
     ByteReader in = new ByteReader(command.bytes());
     Format.VERDICT_LOG.readHeader(in);
-    history = in.readInt();
+    leader = in.readInt();
     output.verify(OutputChecksum.Mark.read(in));
     List<byte[]> replies = new ArrayList<>();
     List<String> rejected = new ArrayList<>();
@@ -147,7 +147,7 @@ final class PartitionMachine implements Machine {
   private void archiveBlock() throws IOException {
     VerdictBlock full = block.build();
     output.add(full);
-    archive.append(full, history);
+    archive.append(full, leader);
   }
 
   /** After a restart nobody leads until all the log since the snapshot has been applied again. */

@@ -30,7 +30,7 @@ final class Proposer implements Partition {
   private final Supplier<OutputChecksum.Mark> checksum;
 
   /** Not the Raft term, which comes again once the replicas are restored from a copy. */
-  private final int history = new SecureRandom().nextInt(Integer.MAX_VALUE);
+  private final int leader = new SecureRandom().nextInt(Integer.MAX_VALUE);
 
   private OutputChecksum.Mark logged = OutputChecksum.Mark.START;
   private ByteWriter gathered = new ByteWriter();
@@ -78,7 +78,7 @@ final class Proposer implements Partition {
     int proposalBytes;
     synchronized (this) {
       logged = checksum.get();
-      command = PartitionMachine.command(history, logged, gathered);
+      command = PartitionMachine.command(leader, logged, gathered);
       proposalBytes = gathered.size();
       waiting = callbacks;
       gathered = new ByteWriter();

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import obligo.formats.CursorRefused;
 import obligo.formats.LogPosition;
 import obligo.language.Rulebook;
 import obligo.storage.LogPartition;
@@ -88,9 +89,23 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
 
   @Override
   public CompletableFuture<Boolean> contains(LogPosition position) {
-    return archive().filter(held -> held.contains(position)).isPresent()
-        ? CompletableFuture.completedFuture(true)
-        : caughtUp().thenApply(held -> held.contains(position));
+    return archive()
+        .map(held -> lookUp(held, position))
+        .orElseGet(() -> CompletableFuture.completedFuture(false))
+        .thenCompose(
+            found ->
+                found
+                    ? CompletableFuture.completedFuture(true)
+                    : caughtUp().thenCompose(held -> lookUp(held, position)));
+  }
+
+  private static CompletableFuture<Boolean> lookUp(Archive archive, LogPosition position) {
+    try {
+      return CompletableFuture.completedFuture(archive.contains(position));
+    } catch (IOException | CursorRefused e) {
+      // A reader that tries again finds the chunk mended, or hears that it has been dropped.
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   @Override

@@ -87,10 +87,13 @@ class GoldenPartitionTest {
 
     try (var restored =
         new PartitionMachine(settings, snapshot, CLERK, disk, replica.keeper(), () -> {})) {
-      assertThat(restored.archive().read(0, 1000))
-          .map(block -> new LogPosition(block.end(), block.history()))
-          .containsExactly(
-              new LogPosition(3, 1000), new LogPosition(6, 1000), new LogPosition(9, 1001));
+      List<LogPosition> ends =
+          restored.archive().read(0, 1000).stream()
+              .map(block -> new LogPosition(block.end(), block.history()))
+              .toList();
+      assertThat(ends).map(LogPosition::count).containsExactly(3L, 6L, 9L);
+      assertThat(restored.archive().beforeEnd(0)).isEqualTo(ends.getLast());
+      GOLDEN.pin("positions.txt", ends + "\n");
     }
   }
 }
