@@ -225,7 +225,7 @@ class RestoreTest {
       strings = {
         "rule r on s: sale(id < 20) at tills expect eventually[0,2] paid(id == s.id) at bank",
         "rule r on s: sale(id < 20) at tills expect count[0,20](paid at bank) >= 9",
-        "rule r on epoch expect paid at bank"
+        "rule t on epoch expect paid at bank"
       })
   void anOwnerStopsIfAnotherJournalHasDroppedWhatItMustReadAgain(String rule) {
     var cluster = started(rule);
@@ -240,15 +240,16 @@ class RestoreTest {
         started(paidWithin(2).replace("eventually[0,2] paid", "always[0,600] not refund"));
     cluster.trade(500);
     cluster.rest();
-    cluster.virtual.journal(0).retain(1_300);
+    cluster.virtual.journal(1).retain(1_300);
 
     assertStopsAfterARestore(cluster);
   }
 
+  /** Puts back the partition of the second till, and of the rule "t". The bank's stays. */
   private static void assertStopsAfterARestore(RestorableCluster cluster) {
-    Copy[] log = cluster.copyTheLog();
+    Copy copy = cluster.copy(1);
     cluster.trade(1_200);
-    cluster.restore(log);
+    cluster.restore(copy);
 
     assertThatThrownBy(cluster::rest)
         .hasCauseInstanceOf(CannotResume.class)
