@@ -18,6 +18,7 @@ import obligo.model.Layout;
 import obligo.model.VerdictSink;
 import obligo.monitor.Address;
 import obligo.monitor.Fenced;
+import obligo.monitor.HeapShare;
 import obligo.monitor.HubMonitor;
 import obligo.monitor.Monitor;
 import obligo.monitor.MonitorContext;
@@ -87,7 +88,12 @@ public final class VirtualCluster {
       partitions.add(
           new MemoryPartition(
               time,
-              () -> new VerdictStateMachine(layout, partition, first),
+              () ->
+                  new VerdictStateMachine(
+                      layout,
+                      partition,
+                      first,
+                      conditions.budget().bytesFor(HeapShare.PENDING_SETS)),
               offset.feeding(sink),
               conditions.nanosPerFailure()));
     }

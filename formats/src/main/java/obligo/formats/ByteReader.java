@@ -90,6 +90,13 @@ public final class ByteReader {
     return readRaw(readCount());
   }
 
+  /** The same, without copying them. */
+  public ByteRope readRope() {
+    int length = readCount();
+    skip(length);
+    return ByteRope.of(bytes, position - length, length);
+  }
+
   public void skip(int length) {
     need(length);
     position += length;

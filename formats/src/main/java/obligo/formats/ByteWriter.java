@@ -99,6 +99,11 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** Its own array, which may be longer than what has been written. */
+  byte[] array() {
+    return bytes;
+  }
+
   public void writeTo(OutputStream out) throws IOException {
     out.write(bytes, 0, size);
   }

@@ -2,6 +2,7 @@ package obligo.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -18,6 +19,10 @@ public final class DurableFiles {
 
   /** For a file with one writer at a time. */
   public static void replace(Path file, byte[] content) throws IOException {
+    replace(file, ByteRope.of(content));
+  }
+
+  public static void replace(Path file, ByteRope content) throws IOException {
     replace(file, file.resolveSibling(file.getFileName() + ".next"), content);
   }
 
@@ -25,9 +30,11 @@ public final class DurableFiles {
     replace(file, text.getBytes(UTF_8));
   }
 
-  private static void replace(Path file, Path draft, byte[] content) throws IOException {
+  private static void replace(Path file, Path draft, ByteRope content) throws IOException {
     PrivateFiles.open(draft).close();
-    Files.write(draft, content);
+    try (var out = new BufferedOutputStream(Files.newOutputStream(draft))) {
+      content.writeTo(out);
+    }
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(folderOf(file));
@@ -37,7 +44,7 @@ public final class DurableFiles {
   public static void replaceSecret(Path file, String text) throws IOException {
     // A temporary file is born with mode 0600.
     Path draft = Files.createTempFile(PrivateFiles.createFolders(folderOf(file)), ".", ".next");
-    replace(file, draft, text.getBytes(UTF_8));
+    replace(file, draft, ByteRope.of(text.getBytes(UTF_8)));
   }
 
   /** Replaces a user's own file, which keeps its mode and any symbolic links to it. */

@@ -25,9 +25,6 @@ public record Budget(
   /** However many nodes share a partition, each may have this part of its failures in flight. */
   private static final int LEAST_SHARE_OF_FAILURES = 4;
 
-  /** However many nodes share a partition of the log, each may fill this part of its room. */
-  private static final int LEAST_SHARE_OF_THE_LOG = 32;
-
   /** What is above one share is taken from instances, once several of those seats lead. */
   private static final int STATE_SHARES_OF_ALL_SEATS = 2;
 
@@ -65,11 +62,6 @@ public record Budget(
   /** Tells the process's other monitors how much of a pooled share it holds now, in all. */
   public void charge(HeapShare share, long bytes) {
     heap.charge(share, bytes);
-  }
-
-  /** What the spilled instances of one of so many nodes may take at their hub. */
-  long spilledBytes(int nodes) {
-    return HeapShare.PENDING_SETS.of(heapBytes()) / Math.clamp(nodes, 2, LEAST_SHARE_OF_THE_LOG);
   }
 
   /** What one of so many nodes of a partition may have in flight. */

@@ -65,7 +65,6 @@ public final class NodeMonitor implements Monitor {
 
   private final MonitorContext context;
   private final Budget budget;
-  private final long spillStoreBytes;
   private final SavedEpochs journal;
   private final int hub;
   private final FlushPolicy policy;
@@ -115,7 +114,6 @@ public final class NodeMonitor implements Monitor {
             FOREVER,
             context.rulebook());
     hub = layout.hubOf(self);
-    spillStoreBytes = budget.spilledBytes(layout.nodesOf(hub).length);
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
     plans = new Plans(context.rulebook(), context.planCache(), context.spare());
     var types = new AddedTypes(() -> plans.rulebook().versions().getLast().ruleSet().schema());
@@ -333,7 +331,7 @@ public final class NodeMonitor implements Monitor {
     report(owner);
     sessions.setOwnerLag(ownerLag());
     long openBytes = evaluator.bytes();
-    budget.charge(HeapShare.INSTANCES, openBytes);
+    budget.charge(HeapShare.INSTANCES, openBytes + borrowedBytes());
     budget.charge(HeapShare.STATES, settler.stateBytes());
     boolean full =
         openBytes > budget.ingestLimitBytes(settler.stateBytes()) && !evaluator.awaitsALateNode();
@@ -394,7 +392,7 @@ public final class NodeMonitor implements Monitor {
   private long takeEpoch(EventOwner owner) {
     long next = producer.pending().next();
     long end = context.throttle().allow(next, journal.next());
-    boolean mayDeclare = next < Math.min(end, settler.next()) && mayDeclare(owner);
+    boolean mayDeclare = next < Math.min(end, settler.next()) && mayDeclare();
     long work = mayDeclare && isSettlerFarAhead() ? 0 : settleNext();
     boolean wasFull = pressure.openBytes() > pressure.openRoomBytes();
     if (work == 0 && mayDeclare && wasFull && mayAskAboutThePast()) {
@@ -415,15 +413,19 @@ public final class NodeMonitor implements Monitor {
     return work;
   }
 
-  private boolean mayDeclare(EventOwner owner) {
+  private boolean mayDeclare() {
     boolean isLive = journal.next() - producer.pending().next() <= context.tuning().lagEpochs();
-    long borrowed = owner.spilledBytes() - budget.bytesFor(HeapShare.SPILLED_INSTANCES);
-    return owner.spilledBytes() <= spillStoreBytes
-        && evaluator.bytes() + borrowed < budget.instanceBytes(settler.stateBytes())
+    return producer.logHasRoom()
+        && evaluator.bytes() + borrowedBytes() < budget.instanceBytes(settler.stateBytes())
         && hasRoom()
         && crowded.crowding() != Crowding.FULL
         && (isLive || mayAskAboutThePast())
         && routes.backpressure().allowsAnEpoch();
+  }
+
+  /** What the pending set takes of the share of open instances, once its own is full. */
+  private long borrowedBytes() {
+    return Math.max(0, producer.pending().bytes() - budget.bytesFor(HeapShare.SPILLED_INSTANCES));
   }
 
   /** Whether the past that the owner needs would leave memory if the settler went on. */

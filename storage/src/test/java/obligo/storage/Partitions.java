@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import obligo.formats.ByteRope;
 import obligo.formats.VerdictBlock;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
@@ -38,23 +39,23 @@ final class Partitions {
     public byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected) {
       if (number(command) == unreadable.getAsLong()) {
         onRejected.accept("command " + number(command));
-        return save();
+        return bytes(next);
       }
       for (long end = number(command); next < end; next++) {
         beforeVerdict.accept(next);
         sink.accept(0, 0, next, 0, Verdict.MET, null);
       }
-      return save();
-    }
-
-    @Override
-    public byte[] save() {
       return bytes(next);
     }
 
     @Override
-    public void load(byte[] state) {
-      next = number(state);
+    public ByteRope save() {
+      return ByteRope.of(bytes(next));
+    }
+
+    @Override
+    public void load(ByteRope state) {
+      next = number(state.toByteArray());
     }
   }
 

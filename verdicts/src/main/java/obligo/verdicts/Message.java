@@ -53,8 +53,12 @@ sealed interface Message {
   /** The owner is waiting for its acknowledgements, so for a while none should be held back. */
   record AckRequest() implements FromOwner {}
 
-  /** The stream is committed up to here. */
-  record Ack(int fencingToken, long offset) implements Message {}
+  /**
+   * The stream is committed up to here.
+   *
+   * @param windowBytes how much the records after that may add to the pending set
+   */
+  record Ack(int fencingToken, long offset, long windowBytes) implements Message {}
 
   /** The leases up to this fencing token have ended. */
   record Fenced(int fencingToken, String reason) implements Message {}
@@ -203,11 +207,8 @@ sealed interface Message {
         out.writeVarint(offset);
         out.writeBytes(bytes);
       }
-      case Ack(int fencingToken, long offset) -> {
-        out.writeByte(3);
-        out.writeVarint(fencingToken);
-        out.writeVarint(offset);
-      }
+      case Ack(int fencingToken, long offset, long windowBytes) ->
+          write(out, 3, fencingToken, offset, windowBytes);
       case Fenced(int fencingToken, String reason) -> {
         out.writeByte(4);
         out.writeVarint(fencingToken);
@@ -328,7 +329,8 @@ sealed interface Message {
               in.readInt(),
               in.readInt(),
               in.readBytes());
-      case 3 -> new Ack(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2));
+      case 3 ->
+          new Ack(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2), in.readAtMost(Long.MAX_VALUE));
       case 4 -> new Fenced(in.readInt(), in.readText());
       case 5 -> new Denied(in.readLong());
       case 6 -> new Refused(in.readLong(), in.readText());

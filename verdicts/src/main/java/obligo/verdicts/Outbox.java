@@ -38,10 +38,12 @@ final class Outbox {
   private long probeEnd;
   private long resendAtMs = Long.MAX_VALUE;
 
-  void add(byte[] records) {
+  /** Returns where they end in the stream. */
+  long add(byte[] records) {
     waiting.add(new RecordBatch(end, records));
     end += records.length;
     batches++;
+    return end;
   }
 
   long batches() {

@@ -2,7 +2,9 @@ package obligo.verdicts;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import obligo.formats.ByteReader;
+import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Message.Envelope;
@@ -27,6 +29,7 @@ final class OwnerState {
   private final int owner;
   private final PendingInstances pending;
   private final RuleVersionLog versionLog;
+  private final ToLongFunction<PendingInstances> windows;
   private byte @Nullable [] checkpoint;
 
   private int fencingToken;
@@ -54,7 +57,13 @@ final class OwnerState {
   /** Whether the first record in {@link #partial} waits for a change of rules to be settled. */
   private boolean held;
 
-  OwnerState(int owner, PendingInstances pending, RuleVersionLog versionLog) {
+  /** {@code windows} says how much a pending set may grow now. */
+  OwnerState(
+      int owner,
+      PendingInstances pending,
+      RuleVersionLog versionLog,
+      ToLongFunction<PendingInstances> windows) {
+    this.windows = windows;
     this.owner = owner;
     this.pending = pending;
     this.versionLog = versionLog;
@@ -63,6 +72,10 @@ final class OwnerState {
 
   long next() {
     return pending.next();
+  }
+
+  PendingInstances pending() {
+    return pending;
   }
 
   Envelope holder() {
@@ -84,16 +97,10 @@ final class OwnerState {
     }
     // Once the holder has sent anything, it has the pending set, and this is an old request.
     if (offset == 0) {
-      var out = new ByteWriter();
-      writePending(out);
+      byte[] image = pendingImage().toByteArray();
       var grant =
           new Message.Grant(
-              request.nonce(),
-              fencingToken,
-              pending.rulebook().version(),
-              out.size(),
-              0,
-              out.toByteArray());
+              request.nonce(), fencingToken, pending.rulebook().version(), image.length, 0, image);
       reply.accept(new Envelope(owner, replica, grant));
     }
   }
@@ -150,12 +157,16 @@ final class OwnerState {
 
   private Message receipt() {
     return revoked.isEmpty()
-        ? new Message.Ack(fencingToken, held ? offset - partial.size() : offset)
+        ? new Message.Ack(
+            fencingToken, held ? offset - partial.size() : offset, windows.applyAsLong(pending))
         : new Message.Fenced(fencingToken, revoked);
   }
 
-  void save(ByteWriter out) {
-    writePending(out);
+  ByteRope snapshot() {
+    return pendingImage().write(this::writeLease);
+  }
+
+  private void writeLease(ByteWriter out) {
     out.writeVarint(fencingToken);
     out.writeVarint(replica);
     out.writeLong(term);
@@ -186,12 +197,9 @@ final class OwnerState {
     codec.load(in);
   }
 
-  private void writePending(ByteWriter out) {
-    PendingSnapshot.write(pending, out);
-    out.writeBool(checkpoint != null);
-    if (checkpoint != null) {
-      out.writeBytes(checkpoint);
-    }
+  private ByteRope pendingImage() {
+    ByteRope image = PendingSnapshot.of(pending).write(out -> out.writeBool(checkpoint != null));
+    return checkpoint == null ? image : image.addWithLength(checkpoint);
   }
 
   private void lease(int newReplica, Message.Request request, int leastToken) {

@@ -2,7 +2,7 @@ package obligo.verdicts;
 
 import java.util.Optional;
 import java.util.function.Consumer;
-import obligo.formats.ByteReader;
+import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -30,13 +30,14 @@ public final class VerdictProducer {
   private final long rulesHash;
   private final Outbox outbox = new Outbox();
 
+  private final PendingWindow window = new PendingWindow();
   private Rulebook rulebook;
   private boolean owesVersion;
   private boolean owesCheck;
   private boolean wantsPromptAck;
   private long requestAtMs;
   private int fencingToken;
-  private ByteWriter image = new ByteWriter();
+  private ByteRope image = new ByteRope();
   private @Nullable Lease lease;
   private byte @Nullable [] checkpoint;
   private @Nullable String deposedBecause;
@@ -69,9 +70,10 @@ public final class VerdictProducer {
           assemble(grant);
         }
       }
-      case Message.Ack(int of, long offset) -> {
+      case Message.Ack(int of, long offset, long windowBytes) -> {
         if (of == fencingToken) {
           outbox.acknowledge(offset, nowMs);
+          window.acknowledge(offset, windowBytes);
         }
       }
       case Message.Fenced(int through, String reason) -> {
@@ -115,8 +117,10 @@ public final class VerdictProducer {
           new Message.LeaseCheck(fencingToken, outbox.acknowledgedBytes(), known()).toBytes());
     }
     if (lease != null) {
-      if (hasNews()) {
-        cut(lease);
+      long declared = lease.pending.declaredBytes();
+      if (hasNews() || window.dueMs(declared) <= nowMs) {
+        wantsPromptAck |= window.isHalfUsed(declared);
+        window.written(cut(lease), declared, nowMs);
       }
       if (wantsPromptAck) {
         wantsPromptAck = false;
@@ -145,7 +149,9 @@ public final class VerdictProducer {
     if (owesVersion || owesCheck) {
       return 0;
     }
-    return lease == null ? requestAtMs : outbox.dueMs();
+    return lease == null
+        ? requestAtMs
+        : Math.min(outbox.dueMs(), window.dueMs(lease.pending.declaredBytes()));
   }
 
   /** Whether messages should go to every replica of the hub, because none is known to answer. */
@@ -208,6 +214,11 @@ public final class VerdictProducer {
     return outbox.congested();
   }
 
+  /** Whether the log has room for the instances of another epoch. */
+  public boolean logHasRoom() {
+    return window.isOpen(pending().declaredBytes());
+  }
+
   /** Names all that has been declared, decided and checkpointed so far, for {@link #logged}. */
   public long newsStamp() {
     return outbox.batches() + (hasNews() ? 1 : 0);
@@ -253,12 +264,12 @@ public final class VerdictProducer {
   private void assemble(Message.Grant grant) {
     if (grant.fencingToken() > fencingToken) {
       fencingToken = grant.fencingToken();
-      image.clear();
+      image = new ByteRope();
     }
     if (grant.fencingToken() < fencingToken || grant.offset() != image.size()) {
       return;
     }
-    image.writeRaw(grant.bytes(), 0, grant.bytes().length);
+    image.add(grant.bytes());
     if (image.size() < grant.total()) {
       requestAtMs = 0;
       return;
@@ -266,8 +277,8 @@ public final class VerdictProducer {
     if (rulebook.version() < grant.version()) {
       return; // The versions are on their way, and the next request will be answered with no bytes.
     }
-    var in = new ByteReader(image.toByteArray());
-    image = new ByteWriter();
+    var in = image.reader();
+    image = new ByteRope();
     var pending = new PendingInstances(layout, owner, rulebook);
     PendingSnapshot.read(in, pending);
     byte[] blob = in.readBool() ? in.readBytes() : null;
@@ -276,12 +287,13 @@ public final class VerdictProducer {
     lease = new Lease(pending, new RecordCodec(pending));
   }
 
-  private void cut(Lease held) {
+  /** Returns where the records end in the stream. */
+  private long cut(Lease held) {
     PendingInstances pending = held.pending;
     var out = new ByteWriter();
     for (Report report : pending.changes().cut(pending.next(), pending.started())) {
       out.writeBytes(held.codec.encode(report));
     }
-    outbox.add(out.toByteArray());
+    return outbox.add(out.toByteArray());
   }
 }

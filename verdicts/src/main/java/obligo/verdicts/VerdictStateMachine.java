@@ -1,17 +1,17 @@
 package obligo.verdicts;
 
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
+import obligo.formats.ByteRope;
 import obligo.formats.Format;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -24,7 +24,8 @@ import obligo.verdicts.triggers.TriggerCache;
 
 /**
  * The replicated state of one partition: the versions of the rules, and each owner's lease and
- * pending set. It is deterministic, and accepts exactly one verdict for each instance.
+ * pending set. It accepts exactly one verdict for each instance. It is deterministic, except that
+ * the room which a reply grants depends on what this replica has in memory.
  */
 public final class VerdictStateMachine {
 
@@ -32,11 +33,22 @@ public final class VerdictStateMachine {
   private final int partition;
   private final Rulebook first;
   private final long rulesHash;
+  private final PendingRoom room;
   private RuleVersionLog versionLog;
   private int leastToken;
   private SortedMap<Integer, OwnerState> ownerStates = new TreeMap<>();
 
+  /** One whose owners may have any number of instances open. */
   public VerdictStateMachine(Layout layout, int partition, Rulebook first) {
+    this(layout, partition, first, Long.MAX_VALUE);
+  }
+
+  /**
+   * One that has so much of the heap for pending sets. That only changes what its replies allow the
+   * owners, so replicas need not agree on it.
+   */
+  public VerdictStateMachine(Layout layout, int partition, Rulebook first, long roomBytes) {
+    room = new PendingRoom(roomBytes, layout.nodesOf(layout.hub(partition)).length + 1);
     this.layout = layout;
     this.partition = partition;
     this.first = first;
@@ -53,9 +65,9 @@ public final class VerdictStateMachine {
    *     tell which, by comparing with what the leader made of the same command
    */
   public byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected) {
-    var reply = new ByteWriter();
+    var reply = new ByteRope();
     for (Envelope envelope : parse(command, onRejected)) {
-      apply(envelope, sink, onRejected, answer -> answer.write(reply));
+      apply(envelope, sink, onRejected, answer -> reply.write(answer::write));
     }
     return reply.toByteArray();
   }
@@ -70,28 +82,26 @@ public final class VerdictStateMachine {
     var _ = TriggerCache.of(version.ruleSet());
   }
 
-  public void save(OutputStream snapshot) throws IOException {
-    var out = new DataOutputStream(snapshot);
-    out.writeInt(Format.VERDICT_RECORDS.version());
-    out.writeLong(rulesHash);
-    var bytes = new ByteWriter();
-    versionLog.save(bytes);
-    bytes.writeVarint(leastToken);
-    out.writeInt(bytes.size());
-    bytes.writeTo(out);
-    out.writeInt(ownerStates.size());
-    for (var entry : ownerStates.entrySet()) {
-      bytes.clear();
-      bytes.writeVarint(entry.getKey());
-      entry.getValue().save(bytes);
-      out.writeInt(bytes.size());
-      bytes.writeTo(out);
-    }
-    out.flush();
+  public void save(OutputStream out) throws IOException {
+    snapshot().writeTo(out);
+  }
+
+  /** What {@link #save} writes. It shares the old epochs with the pending sets, and stays valid. */
+  public ByteRope snapshot() {
+    var rope = new ByteRope().add(bytesOf(Format.VERDICT_RECORDS.version()));
+    rope.write(out -> out.writeLong(rulesHash));
+    addPart(new ByteRope().write(versionLog::save).write(out -> out.writeVarint(leastToken)), rope);
+    rope.add(bytesOf(ownerStates.size()));
+    ownerStates.forEach(
+        (owner, state) ->
+            addPart(
+                new ByteRope().write(out -> out.writeVarint(owner)).add(state.snapshot()), rope));
+    return rope;
   }
 
   /**
    * Replaces this state machine's state with what {@link #save} wrote, or throws {@link BadInput}.
+   * All of the stream must be available at once.
    */
   public void load(InputStream snapshot) throws IOException {
     var in = new DataInputStream(snapshot);
@@ -116,8 +126,18 @@ public final class VerdictStateMachine {
     ownerStates = loaded;
   }
 
+  private static void addPart(ByteRope part, ByteRope snapshot) {
+    snapshot.add(bytesOf(part.size())).add(part);
+  }
+
+  private static byte[] bytesOf(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+
   private static ByteReader readPart(DataInputStream in) throws IOException {
-    return new ByteReader(in.readNBytes(Math.max(0, in.readInt())));
+    byte[] part = new byte[Math.clamp(in.readInt(), 0, in.available())];
+    in.readFully(part);
+    return new ByteReader(part);
   }
 
   private void apply(
@@ -198,7 +218,11 @@ public final class VerdictStateMachine {
   }
 
   private OwnerState newOwnerState(int owner, RuleVersionLog of) {
-    return new OwnerState(owner, new PendingInstances(layout, owner, of.rulebook()), of);
+    return new OwnerState(
+        owner,
+        new PendingInstances(layout, owner, of.rulebook()),
+        of,
+        own -> room.windowFor(own, ownerStates.values()));
   }
 
   private String mismatch(String who) {

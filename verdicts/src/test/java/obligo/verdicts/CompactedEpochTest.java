@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
 import obligo.verdicts.pending.EpochInstances;
@@ -101,8 +100,6 @@ class CompactedEpochTest {
   }
 
   private static byte[] image(PendingInstances pending) {
-    var out = new ByteWriter();
-    PendingSnapshot.write(pending, out);
-    return out.toByteArray();
+    return PendingSnapshot.of(pending).toByteArray();
   }
 }

@@ -188,8 +188,6 @@ class FuzzTest {
   }
 
   private static byte[] image(PendingInstances pending) {
-    var out = new ByteWriter();
-    PendingSnapshot.write(pending, out);
-    return out.toByteArray();
+    return PendingSnapshot.of(pending).toByteArray();
   }
 }

@@ -93,7 +93,7 @@ class GoldenRecordsTest {
             new Message.Segment(1, 2, true, new byte[] {3}),
             new Message.Grant(1, 2, 3, 4, 5, new byte[] {6}),
             new Message.AckRequest(),
-            new Message.Ack(1, 2),
+            new Message.Ack(1, 2, 3),
             new Message.Fenced(1, "why"),
             new Message.Denied(1),
             new Message.Refused(1, "why"),

@@ -56,7 +56,6 @@ public final class EventOwner {
 
     void remove(TriggerInstances gone) {
       entries[gone.entry] = null;
-      inMemory--;
       if (--size == 0) {
         loadedEpochs.remove(epochInstances.epoch());
       }
@@ -94,9 +93,6 @@ public final class EventOwner {
   /** So many groups are opened together, so that they can wait for memory together. */
   private static final int BUNCH = Prefetch.BUNCH / 2;
 
-  private static final int BYTES_AN_ENTRY = 4;
-  private static final int BYTES_AN_EPOCH = 400;
-
   private final int node;
   private final SavedEpochs journal;
   private final Plans plans;
@@ -109,7 +105,6 @@ public final class EventOwner {
   private final NavigableMap<Long, Integer> spilledEpochs = new TreeMap<>();
   private final BatchBytes events;
   private @Nullable SavedInstances saving;
-  private long inMemory;
   private int versionSeen = 1;
   private long earliestOriginMs = Long.MAX_VALUE;
 
@@ -139,21 +134,6 @@ public final class EventOwner {
   /** The subformulas that it has sent for an event's instances. Empty if it does not know. */
   public Optional<List<SentSubformulas.Entry>> subformulasSent(long epoch, int index) {
     return epoch < pending.next() ? evaluator.sentSubformulas().of(epoch, index) : Optional.empty();
-  }
-
-  /**
-   * About what the entries that are not in memory take of the pending set, here and in the log's
-   * replicas.
-   */
-  public long spilledBytes() {
-    long entries = pending.openEntries();
-    long spilled = entries - inMemory;
-    if (spilled <= 0) {
-      return 0;
-    }
-    long pendingEpochs = (long) spilledEpochs.size() + unrecovered.size();
-    return spilled * (BYTES_AN_ENTRY + pending.openInstances() / entries)
-        + pendingEpochs * BYTES_AN_EPOCH;
   }
 
   /**
@@ -337,7 +317,6 @@ public final class EventOwner {
 
     loadedEpoch.entries[entry] = started;
     loadedEpoch.size++;
-    inMemory++;
     return started;
   }
 

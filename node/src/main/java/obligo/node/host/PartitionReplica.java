@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.monitor.Address;
+import obligo.monitor.HeapShare;
 import obligo.monitor.HubMonitor;
 import obligo.monitor.MonitorContext;
 import obligo.monitor.ProcessHeap;
@@ -56,7 +57,12 @@ public final class PartitionReplica extends Replica {
     log =
         store.openPartition(
             group(),
-            () -> new VerdictStateMachine(cluster.layout(), number(), cluster.rulebook()),
+            () ->
+                new VerdictStateMachine(
+                    cluster.layout(),
+                    number(),
+                    cluster.rulebook(),
+                    heap.partOf(HeapShare.PENDING_SETS)),
             cluster.offset(),
             monitors);
     tally = new VerdictCounter(log, cluster.offset(), new Stopwatch(settings.tuning().epochMs()));

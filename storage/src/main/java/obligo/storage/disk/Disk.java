@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * snapshot               where the log begins
  * archive/FIRST.chunk    a partition's verdicts
  * raft/ID/current/       Ratis's log and its term
- * incoming/              chunks fetched for a snapshot that is not yet installed
+ * incoming/              a fetched snapshot that is not yet installed, and its chunks
  * damaged/               what was last found damaged, for an operator to look at
  * </pre>
  */
@@ -66,6 +66,10 @@ public final class Disk {
 
   public Path incomingFile(long first) {
     return incoming.resolve(first + ".chunk");
+  }
+
+  public Path incomingSnapshot() {
+    return incoming.resolve("snapshot");
   }
 
   /** The last snapshot that was saved, without its state. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import obligo.formats.ByteReader;
+import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.formats.UnreadableData;
@@ -21,9 +22,13 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * The checksum stays as it is in every version, so that damage is never taken for another format.
  */
-public record Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
+public record Snapshot(TermIndex last, List<Chunk> chunks, ByteRope state) {
   /** Before the first entry. */
   public static final Snapshot NONE = new Snapshot(TermIndex.INITIAL_VALUE, List.of(), new byte[0]);
+
+  public Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
+    this(last, chunks, ByteRope.of(state));
+  }
 
   public boolean isNone() {
     return last.getIndex() < 0;
@@ -33,8 +38,14 @@ public record Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
     return new Snapshot(last, chunks, NONE.state);
   }
 
-  byte[] encode() {
-    ByteWriter body = new ByteWriter(state.length + 256);
+  ByteRope encode() {
+    ByteRope body = new ByteRope().write(this::writeHead).addWithLength(state);
+    CRC32C crc = new CRC32C();
+    body.update(crc);
+    return new ByteRope().write(out -> out.writeLong(crc.getValue())).add(body);
+  }
+
+  private void writeHead(ByteWriter body) {
     Format.SNAPSHOT.writeHeader(body);
     TermIndexes.write(last, body);
     body.writeVarint(chunks.size());
@@ -44,11 +55,6 @@ public record Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
       body.writeVarint(chunk.bytes());
       body.writeVarint(chunk.checksum());
     }
-    body.writeBytes(state);
-    ByteWriter file = new ByteWriter(body.size() + Long.BYTES);
-    file.writeLong(checksum(body.toByteArray(), 0));
-    file.writeRaw(body);
-    return file.toByteArray();
   }
 
   /**
@@ -75,7 +81,7 @@ public record Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
     for (int i = in.readCount(); i > 0; i--) {
       chunks.add(new Chunk(in.readVarint(), in.readVarint(), in.readVarint(), in.readVarint()));
     }
-    return new Snapshot(last, chunks, in.readBytes());
+    return new Snapshot(last, chunks, in.readRope());
   }
 
   private static long checksum(byte[] bytes, int from) {

@@ -79,7 +79,7 @@ final class JournalMachine implements Machine {
     first = firstEpoch;
     frontier = Frontier.before(firstEpoch);
     if (!snapshot.isNone()) {
-      ByteReader in = new ByteReader(snapshot.state());
+      ByteReader in = snapshot.state().reader();
       Format.JOURNAL.readHeader(in);
       first = in.readVarint();
       frontier = Frontier.read(in);

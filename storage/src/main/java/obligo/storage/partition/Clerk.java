@@ -1,9 +1,8 @@
 package obligo.storage.partition;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.function.Consumer;
+import obligo.formats.ByteRope;
 import obligo.language.Rulebook;
 import obligo.model.EpochOffset;
 import obligo.model.VerdictSink;
@@ -16,9 +15,10 @@ public interface Clerk {
   /** As {@link VerdictStateMachine#apply}. */
   byte[] apply(byte[] command, VerdictSink sink, Consumer<String> onRejected);
 
-  byte[] save() throws IOException;
+  /** What it returns stays as it is while further commands are applied. */
+  ByteRope save();
 
-  void load(byte[] state) throws IOException;
+  void load(ByteRope state) throws IOException;
 
   /** Tells {@code onRulebook} the state machine's rulebook after each change of state. */
   static Clerk of(
@@ -32,15 +32,13 @@ public interface Clerk {
       }
 
       @Override
-      public byte[] save() throws IOException {
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        stateMachine.save(out);
-        return out.toByteArray();
+      public ByteRope save() {
+        return stateMachine.snapshot();
       }
 
       @Override
-      public void load(byte[] state) throws IOException {
-        stateMachine.load(new ByteArrayInputStream(state));
+      public void load(ByteRope state) throws IOException {
+        stateMachine.load(state.stream());
         onRulebook.accept(stateMachine.rulebook());
       }
     };

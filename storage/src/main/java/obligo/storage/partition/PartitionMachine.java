@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import obligo.formats.ByteReader;
+import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.formats.VerdictBlock;
@@ -68,11 +69,11 @@ final class PartitionMachine implements Machine {
       histories = new Histories();
       output = new OutputChecksum(OutputChecksum.Mark.START);
     } else {
-      ByteReader in = new ByteReader(snapshot.state());
+      ByteReader in = snapshot.state().reader();
       Format.VERDICT_LOG.readHeader(in);
       histories = Histories.read(in);
       output = new OutputChecksum(OutputChecksum.Mark.read(in));
-      clerk.load(in.readBytes());
+      clerk.load(in.readRope());
     }
     this.archive = new Archive(disk, snapshot.chunks(), histories, repairs);
     this.onVerdicts = onVerdicts;
@@ -165,13 +166,12 @@ final class PartitionMachine implements Machine {
     }
   }
 
-  private byte[] state() throws IOException {
+  private ByteRope state() {
     ByteWriter out = new ByteWriter();
     Format.VERDICT_LOG.writeHeader(out);
     histories.write(out);
     output.latest().write(out);
-    out.writeBytes(clerk.save());
-    return out.toByteArray();
+    return ByteRope.of(out.toByteArray()).addWithLength(clerk.save());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package obligo.storage.raft;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -53,10 +52,12 @@ final class Fetcher {
   /** Gets a seat's snapshot, and those of its chunks that are not here yet. */
   Snapshot fetch(int seat) throws IOException {
     preferredSeat = seat;
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    download(seat, Peers.Call.SNAPSHOT, _ -> {}, bytes);
+    // In memory it would take three times its size while it grew, beside the state it replaces.
+    try (OutputStream out = Files.newOutputStream(disk.incomingSnapshot())) {
+      download(seat, Peers.Call.SNAPSHOT, _ -> {}, out);
+    }
     Snapshot snapshot =
-        Snapshot.decode(bytes.toByteArray())
+        Snapshot.decode(Files.readAllBytes(disk.incomingSnapshot()))
             .orElseThrow(
                 () -> new IOException("the snapshot was replaced on the way, or is damaged"));
     Set<Chunk> here = new HashSet<>(disk.snapshot().chunks());

@@ -32,15 +32,16 @@ class GoldenDiskTest {
 
   @Test
   void aSnapshotIsWrittenAndReadAsItWas() {
-    Golden.of(Format.SNAPSHOT.id()).pin("snapshot", SNAPSHOT.encode());
+    Golden.of(Format.SNAPSHOT.id()).pin("snapshot", SNAPSHOT.encode().toByteArray());
 
-    assertThat(Snapshot.decode(SNAPSHOT.encode()).orElseThrow().encode())
-        .isEqualTo(SNAPSHOT.encode());
+    assertThat(
+            Snapshot.decode(SNAPSHOT.encode().toByteArray()).orElseThrow().encode().toByteArray())
+        .isEqualTo(SNAPSHOT.encode().toByteArray());
   }
 
   @Test
   void anIntactSnapshotOfAnotherVersionIsNotSetAsideAsDamaged() throws IOException {
-    byte[] file = SNAPSHOT.encode();
+    byte[] file = SNAPSHOT.encode().toByteArray();
     file[Long.BYTES + 1]++;
     var checksum = new CRC32C();
     checksum.update(file, Long.BYTES, file.length - Long.BYTES);

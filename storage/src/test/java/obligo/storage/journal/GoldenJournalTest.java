@@ -58,7 +58,7 @@ class GoldenJournalTest {
         .map(Batch::events)
         .isEqualTo(EARLY.stream().map(Batch::events).toList());
     Snapshot snapshot = machine.dueCut().orElseThrow().snapshot();
-    GOLDEN.pin("snapshot", snapshot.state());
+    GOLDEN.pin("snapshot", snapshot.state().toByteArray());
 
     JournalMachine restored = replay(snapshot);
     assertThat(restored.first()).isEqualTo(41);

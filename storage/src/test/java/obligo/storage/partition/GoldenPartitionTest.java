@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.formats.LogPosition;
@@ -49,12 +50,12 @@ class GoldenPartitionTest {
         }
 
         @Override
-        public byte[] save() {
-          return new byte[] {9};
+        public ByteRope save() {
+          return ByteRope.of(new byte[] {9});
         }
 
         @Override
-        public void load(byte[] state) {}
+        public void load(ByteRope state) {}
       };
 
   @TempDir Path root;
@@ -82,7 +83,7 @@ class GoldenPartitionTest {
       snapshot = machine.dueCut().orElseThrow().snapshot();
     }
     GOLDEN.pin("commands", commands.toByteArray());
-    GOLDEN.pin("snapshot", snapshot.state());
+    GOLDEN.pin("snapshot", snapshot.state().toByteArray());
     GOLDEN.pin("0.chunk", Files.readAllBytes(disk.chunkFile(0)));
 
     try (var restored =

@@ -70,8 +70,9 @@ final class CompactedEpoch {
     return compacted;
   }
 
-  void write(ByteWriter out) {
-    out.writeBytes(bytes);
+  /** Nobody may change them. */
+  byte[] bytes() {
+    return bytes;
   }
 
   int openEntries() {

@@ -18,12 +18,21 @@ public record Entries(
     int[] firstInstance,
     long[] open,
     long[] summaries) {
+  private static final int BYTES_OF_THE_OBJECTS = 100;
+
   int size() {
     return indices.length;
   }
 
   int instances() {
     return firstInstance[indices.length];
+  }
+
+  long bytes() {
+    long ints = (long) indices.length + rules.length + firstRule.length + firstInstance.length;
+    return BYTES_OF_THE_OBJECTS
+        + Integer.BYTES * ints
+        + Long.BYTES * ((long) open.length + summaries.length);
   }
 
   int slots(int entry) {

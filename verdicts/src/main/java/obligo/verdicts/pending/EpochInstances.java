@@ -36,6 +36,9 @@ public final class EpochInstances {
 
   private long compactAt = NOT_SET;
 
+  /** That of its pending set, while it is in one. */
+  private @Nullable PendingWeight weight;
+
   /** On the owner's side, what was decided since the last record. */
   @Nullable Decisions unreported;
 
@@ -175,9 +178,32 @@ public final class EpochInstances {
   void compactIfDue(long epoch) {
     if (compactAt == NOT_SET) {
       compactAt = epoch + compactAfterEpochs;
-    } else if (epoch >= compactAt && unreported == null) {
+    } else if (epoch >= compactAt) {
+      compact();
+    }
+  }
+
+  void compact() {
+    if (entries != null && unreported == null) {
+      weigh(-1);
       compacted = asCompacted();
       entries = null;
+      weigh(1);
+    }
+  }
+
+  /** Moves its weight from one pending set's total to another's. Either may be none. */
+  void countIn(@Nullable PendingWeight total) {
+    weigh(-1);
+    weight = total;
+    weigh(1);
+  }
+
+  private void weigh(int sign) {
+    if (weight != null && entries != null) {
+      weight.count(entries, sign);
+    } else if (weight != null) {
+      weight.count(Objects.requireNonNull(compacted), sign);
     }
   }
 
@@ -186,11 +212,14 @@ public final class EpochInstances {
   }
 
   private Entries expand() {
-    entries = Objects.requireNonNull(compacted).expand();
+    Entries expanded = Objects.requireNonNull(compacted).expand();
+    weigh(-1);
+    entries = expanded;
     compacted = null;
+    weigh(1);
     compactAt = NOT_SET;
-    compactAfterEpochs *= 2;
-    return entries;
+    compactAfterEpochs = Math.min(2 * compactAfterEpochs, Integer.MAX_VALUE);
+    return expanded;
   }
 
   /** Clears an open instance's bit, and says whether it was the last of its entry. */

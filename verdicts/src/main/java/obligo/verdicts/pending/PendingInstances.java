@@ -50,6 +50,8 @@ public final class PendingInstances {
   /** Millions of failures may wait for one record, and most give the same few reasons. */
   private final Map<String, String> reasons = new HashMap<>();
 
+  private final PendingWeight weight = new PendingWeight();
+  private long declaredBytes;
   private Rulebook rulebook;
   private long next;
   private long nextCompaction;
@@ -205,6 +207,23 @@ public final class PendingInstances {
     return openEntries;
   }
 
+  /** What it takes of the heap, with the copies that a grant or a snapshot makes of it. */
+  public long bytes() {
+    return weight.total();
+  }
+
+  /** A running total of what the epochs that were declared here added to {@link #bytes}. */
+  public long declaredBytes() {
+    return declaredBytes;
+  }
+
+  /** Compacts its epochs, however young, if those that are not compacted take more than this. */
+  public void compactIfOver(long bytes) {
+    if (weight.expanded() > bytes) {
+      pendingEpochs.values().forEach(EpochInstances::compact);
+    }
+  }
+
   public boolean isHub() {
     return layout.isHub(owner);
   }
@@ -342,6 +361,7 @@ public final class PendingInstances {
     }
     EpochInstances epochInstances = builder.build(key, epochOf(key));
     file(epochInstances);
+    declaredBytes += PendingWeight.of(epochInstances.entries());
     changes.declared(new Report.Declaration(epochInstances, classIds));
     return epochInstances;
   }
@@ -351,6 +371,7 @@ public final class PendingInstances {
     pendingByKey.put(epochInstances.key(), epochInstances);
     openInstances += epochInstances.openInstances();
     openEntries += epochInstances.openEntries();
+    epochInstances.countIn(weight);
   }
 
   private void retired(EpochInstances epochInstances) {
@@ -358,6 +379,7 @@ public final class PendingInstances {
     if (!epochInstances.isOpen()) {
       pendingEpochs.remove(epochInstances.key());
       pendingByKey.remove(epochInstances.key());
+      epochInstances.countIn(null);
     }
   }
 

@@ -3,7 +3,7 @@ package obligo.verdicts.pending;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.formats.ByteReader;
-import obligo.formats.ByteWriter;
+import obligo.formats.ByteRope;
 import obligo.model.Epochs;
 
 /**
@@ -17,14 +17,20 @@ import obligo.model.Epochs;
 public final class PendingSnapshot {
   private PendingSnapshot() {}
 
-  public static void write(PendingInstances pending, ByteWriter out) {
-    out.writeVarint(pending.next());
-    out.writeVarint(pending.started());
-    out.writeVarint(pending.pendingEpochs().size());
+  /** The epochs that are compacted are not copied. */
+  public static ByteRope of(PendingInstances pending) {
+    var rope = new ByteRope();
+    rope.write(
+        out -> {
+          out.writeVarint(pending.next());
+          out.writeVarint(pending.started());
+          out.writeVarint(pending.pendingEpochs().size());
+        });
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
-      out.writeVarint(epochInstances.key() + pending.started());
-      epochInstances.asCompacted().write(out);
+      rope.write(out -> out.writeVarint(epochInstances.key() + pending.started()));
+      rope.addWithLength(epochInstances.asCompacted().bytes());
     }
+    return rope;
   }
 
   /** Reads a snapshot into a pending set that is still empty. */

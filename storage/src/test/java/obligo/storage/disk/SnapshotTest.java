@@ -1,0 +1,39 @@
+package obligo.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotTest {
+  @TempDir Path root;
+
+  @Test
+  void aStateIsSavedWithNoCopyAndLoadedWithOne() throws IOException {
+    byte[] state = new byte[16 << 20];
+    new SplittableRandom(1).nextBytes(state);
+    var disk = new Disk(root, RaftGroupId.randomId());
+    disk.recover();
+
+    long start = allocatedBytes();
+    disk.save(new Snapshot(TermIndex.valueOf(1, 1), List.of(), state));
+    long saved = allocatedBytes();
+    Snapshot loaded = disk.recover();
+
+    assertThat(allocatedBytes() - saved).isLessThan(state.length / 2 * 3);
+    assertThat(saved - start).isLessThan(state.length / 2);
+    assertThat(loaded.state().toByteArray()).isEqualTo(state);
+  }
+
+  private static long allocatedBytes() {
+    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getCurrentThreadAllocatedBytes();
+  }
+}

@@ -1,0 +1,39 @@
+package obligo.verdicts.pending;
+
+/** What the epochs of one pending set take of the heap, as they are compacted and expanded. */
+final class PendingWeight {
+  /** An epoch's objects, and its place in the set's two maps. */
+  private static final int BYTES_AN_EPOCH = 200;
+
+  /** While a grant or a snapshot is written or read, a pending set is there twice more as bytes. */
+  private static final int COPIES = 2;
+
+  /** Compacting leaves about this part of an epoch whose instances are all open. */
+  private static final int COMPACTED_PART = 4;
+
+  private long total;
+  private long expanded;
+
+  static long of(Entries entries) {
+    return BYTES_AN_EPOCH + entries.bytes() + COPIES * entries.bytes() / COMPACTED_PART;
+  }
+
+  long total() {
+    return total;
+  }
+
+  /** The part of the total that compacting would reduce. */
+  long expanded() {
+    return expanded;
+  }
+
+  /** {@code sign} is 1 for an epoch that comes in this form, and -1 for one that goes. */
+  void count(Entries entries, int sign) {
+    total += sign * of(entries);
+    expanded += sign * of(entries);
+  }
+
+  void count(CompactedEpoch compacted, int sign) {
+    total += sign * (BYTES_AN_EPOCH + (1L + COPIES) * compacted.bytes().length);
+  }
+}
