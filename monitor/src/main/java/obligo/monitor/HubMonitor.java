@@ -49,6 +49,8 @@ public final class HubMonitor implements Monitor {
 
   private static final int REVIEW_EVERY_MS = 100;
 
+  private static final long LEAST_INSTANCE_BYTES = 1 << 20;
+
   private record Saving(long newsStamp, Runnable whenSaved) {}
 
   private final MonitorContext context;
@@ -241,13 +243,14 @@ public final class HubMonitor implements Monitor {
       long allowed = context.throttle().allow(producer.pending().next(), membership.ended() + 1);
       // To start an epoch that a coming version may claim would cost this monitor its lease.
       long end = Math.min(allowed, logServer.limitAt(plans.latestVersion()));
-      isLeft = owner.declare(end - 1, membership.anyClosed());
+      isLeft = owner.declare(end - 1, membership.anyClosed(), producer::logHasRoom);
       policy.epochEnded(producer.pending().next() - 1);
     }
     if (!transport.lacksCredit(policy.nowMs())) {
       isLeft |= owner.openSome(GROUPS_OPENED_A_STEP);
       isLeft |= evaluator.resumeSpilled(GROUPS_OPENED_A_STEP, /* hasRoom= */ true) > 0;
     }
+    fitInHeap(owner);
     evaluator.followVersions();
     isLeft |= evaluator.progress(GROUPS_A_STEP);
     Budget budget = context.budget();
@@ -269,6 +272,17 @@ public final class HubMonitor implements Monitor {
       whenSaved.run();
     }
     return isLeft;
+  }
+
+  /**
+   * Its own pending set is bounded by the log's room, and its groups' matches have what is left.
+   */
+  private void fitInHeap(GlobalOwner owner) {
+    Budget budget = context.budget();
+    long share = Math.max(LEAST_INSTANCE_BYTES, budget.bytesFor(HeapShare.INSTANCES));
+    long held = evaluator.bytes() + producer.pending().bytes();
+    budget.charge(HeapShare.INSTANCES, held);
+    owner.fitIn(Math.max(share / 4, share - (held - evaluator.matchBytes())), policy.nowMs());
   }
 
   private void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {

@@ -38,13 +38,13 @@ final class PendingRoom {
     long free = common(all, reserve);
     // Otherwise the last of it would be handed out in ever smaller parts, each good for an epoch.
     long part = free < reserve / RESERVED_PART ? 0 : free / owners;
-    return Math.min(WIDEST_WINDOW_BYTES, Math.max(0, reserve - own.bytes()) + part);
+    return Math.min(WIDEST_WINDOW_BYTES, Math.max(0, reserve - own.bytesAtTheLog()) + part);
   }
 
   private long common(Collection<OwnerState> all, long reserve) {
     long free = bytes - reserve * owners;
     for (OwnerState each : all) {
-      free -= Math.max(0, each.pending().bytes() - reserve);
+      free -= Math.max(0, each.pending().bytesAtTheLog() - reserve);
     }
     return free;
   }

@@ -2,6 +2,9 @@ package obligo.monitor.obligation;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import obligo.monitor.plan.Selector;
@@ -28,6 +31,9 @@ public final class Matches {
   /** Matches from many nodes come nearly in order, so one to merge with is among the last few. */
   private static final int MERGE_DISTANCE = 8;
 
+  private static final int MOST_KINDS = 1 << 16;
+  private static final int BYTES_OF_THE_OBJECTS = 40;
+
   private final Template template;
   private final int stride;
   private long[] words = EMPTY;
@@ -40,6 +46,11 @@ public final class Matches {
 
   public int size() {
     return size;
+  }
+
+  /** What it takes of the heap. */
+  public long bytes() {
+    return BYTES_OF_THE_OBJECTS + (long) Long.BYTES * words.length;
   }
 
   long prefetch() {
@@ -110,6 +121,41 @@ public final class Matches {
     IntStream.range(0, size).filter(keep).forEach(kept::set);
     size = 0;
     kept.stream().forEach(i -> System.arraycopy(words, i * stride, words, size++ * stride, stride));
+    if (size * stride < words.length / 4) {
+      words = Arrays.copyOf(words, 2 * size * stride);
+    }
+  }
+
+  /**
+   * Drops the events that pass no test, and makes one match of those of an epoch that pass the
+   * same.
+   *
+   * @param passedTests of the match at a position
+   */
+  public void condense(IntFunction<BitSet> passedTests) {
+    record Kind(long epoch, long who, BitSet passed) {}
+    Map<Kind, Integer> firstOfKind = new HashMap<>();
+    retain(
+        i -> {
+          if (template.selector(slot(i)).index().ofState()) {
+            return true;
+          }
+          var kind = new Kind(epoch(i), words[i * stride + 1] & ~AMOUNT, passedTests.apply(i));
+          if (kind.passed.isEmpty()) {
+            return false;
+          }
+          Integer first = firstOfKind.get(kind);
+          if (first == null || (long) amount(first) + amount(i) > Integer.MAX_VALUE) {
+            // Those of one epoch come close together, and the map is larger than what it lists.
+            if (firstOfKind.size() >= MOST_KINDS) {
+              firstOfKind.clear();
+            }
+            firstOfKind.put(kind, i);
+            return true;
+          }
+          words[first * stride + 1] += amount(i);
+          return false;
+        });
   }
 
   private boolean merge(long epoch, long who, int amount) {

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import obligo.formats.ByteReader;
@@ -17,6 +18,7 @@ import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.logic.Reach;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
@@ -26,14 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Owns a hub's share of the rules of {@code on epoch} and {@code on start}. */
 public final class GlobalOwner {
-  /** A ledger that runs far ahead must not fill the heap with instances that only it can see. */
-  private static final long MOST_OPEN_INSTANCES = 200_000_000;
-
-  /**
-   * Nor with epochs: each that has an open instance takes some 200 bytes here, and in each replica.
-   */
-  private static final long MOST_OPEN_EPOCHS = 2_000_000;
-
   private static final int MOST_EPOCHS_A_STEP = 256;
 
   /** So long before its first epoch a group of instances asks for what it will read. */
@@ -42,6 +36,9 @@ public final class GlobalOwner {
   /** A block is so many times as long as a node may lag. Longer ones are asked for less often. */
   private static final int LAGS_A_BLOCK = 8;
 
+  /** As long as an obligation's span may be. */
+  private static final int LONGEST_BLOCK = 1 << 20;
+
   /** A group of instances: its rule, by version and number, and its first epoch. */
   private record Name(int version, int number, long anchor) {}
 
@@ -49,7 +46,8 @@ public final class GlobalOwner {
   private final PendingInstances pending;
   private final Predicate<Rule> isMine;
   private final InstanceEvaluator evaluator;
-  private final int blockEpochs;
+  private final HeavyGroups heavy;
+  private final int shortestBlock;
   private final Map<Name, GlobalInstances> groups = new LinkedHashMap<>();
 
   /** After a restart, the groups that have yet to ask. The newest come first. */
@@ -76,7 +74,8 @@ public final class GlobalOwner {
     this.pending = pending;
     this.isMine = isMine;
     this.evaluator = evaluator;
-    this.blockEpochs = LAGS_A_BLOCK * lagEpochs;
+    this.heavy = new HeavyGroups(evaluator, groups.values());
+    this.shortestBlock = LAGS_A_BLOCK * lagEpochs;
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
       if (epochInstances.key() >= 0) {
         forEachOpen(epochInstances, group -> group.declared(epochInstances));
@@ -96,13 +95,14 @@ public final class GlobalOwner {
    *
    * @param ended the last epoch whose instances may be started
    * @param anyClosed whether any node has closed, which ends all its later epochs
+   * @param hasRoom whether the log has room for another epoch
    * @return whether such epochs are left
    */
-  public boolean declare(long ended, boolean anyClosed) {
+  public boolean declare(long ended, boolean anyClosed, BooleanSupplier hasRoom) {
     followVersions(ended);
     pending.skipTo(Math.min(firstOwnEpoch, ended + 1));
     long last = Math.min(ended, pending.next() + MOST_EPOCHS_A_STEP);
-    while (pending.next() <= last && hasRoom()) {
+    while (pending.next() <= last && hasRoom.getAsBoolean()) {
       EpochInstances epochInstances = pending.declareGlobal(pending.next());
       if (epochInstances != null) {
         adopt(epochInstances);
@@ -111,7 +111,7 @@ public final class GlobalOwner {
     evaluator.advanceTo(pending.next() - 1);
     declareStarts(anyClosed ? FOREVER : Math.max(ended, pending.next() - 1));
     askAhead();
-    return pending.next() <= ended && hasRoom();
+    return pending.next() <= ended && hasRoom.getAsBoolean();
   }
 
   /** Has some of the groups ask that have not yet. Returns whether any are left. */
@@ -120,6 +120,11 @@ public final class GlobalOwner {
       evaluator.open(unopened.removeLast());
     }
     return !unopened.isEmpty();
+  }
+
+  /** See {@link HeavyGroups#fitIn}. */
+  public void fitIn(long roomBytes, long nowMs) {
+    heavy.fitIn(roomBytes, nowMs);
   }
 
   /**
@@ -142,11 +147,6 @@ public final class GlobalOwner {
       }
     }
     return lowWatermark;
-  }
-
-  private boolean hasRoom() {
-    return pending.openInstances() < MOST_OPEN_INSTANCES
-        && pending.openEntries() < MOST_OPEN_EPOCHS;
   }
 
   private void followVersions(long ended) {
@@ -232,6 +232,7 @@ public final class GlobalOwner {
     // share.
     RulePlan.Request[] requests = plan.rules().get(number).requests();
     int phase = requests.length == 0 ? 0 : HashCommon.mix(requests[0].join().id());
+    int blockEpochs = blockEpochsOf(plan.rules().get(number).reach());
     long first = epoch - Math.floorMod(epoch + phase, blockEpochs);
     var name =
         new Name(
@@ -249,6 +250,19 @@ public final class GlobalOwner {
       unopened.add(group);
     }
     return group;
+  }
+
+  /**
+   * Each block is sent the matches of its whole window. One that is as long as the window overlaps
+   * only its neighbours, where short ones would hold the same matches many times over.
+   */
+  private int blockEpochsOf(Reach reach) {
+    long window =
+        Math.min(Math.max(0, reach.last()), LONGEST_BLOCK)
+            + Math.clamp(-reach.first(), 0, LONGEST_BLOCK);
+    return window <= shortestBlock
+        ? shortestBlock
+        : (int) Math.min(HashCommon.nextPowerOfTwo(window), LONGEST_BLOCK);
   }
 
   private boolean owns(Rule rule) {

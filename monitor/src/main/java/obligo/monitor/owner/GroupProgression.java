@@ -69,6 +69,7 @@ final class GroupProgression {
       // Only an instance that has been rewritten can need, as evidence, what it no longer reads.
       if (each.isReleased && !group.isRewritten()) {
         group.unlink(kept, each);
+        obligations.forget(each);
       } else {
         kept = each;
       }

@@ -42,7 +42,6 @@ public final class InstanceEvaluator {
   // About what each takes of the heap, with its share of the tables and of the settler's watches.
   private static final int BYTES_A_GROUP = 260;
   private static final int BYTES_A_DEPENDENCY = 300;
-  private static final int BYTES_A_MATCH = 40;
 
   /** So many of progression's units of work make one of a monitor's. */
   private static final int FINE_WORK_A_UNIT = 128;
@@ -183,8 +182,13 @@ public final class InstanceEvaluator {
   public long bytes() {
     return BYTES_A_GROUP * groups
         + BYTES_A_DEPENDENCY * obligations.dependencies()
-        + BYTES_A_MATCH * obligations.matchesHeld()
+        + matchBytes()
         - subformulaBytes();
+  }
+
+  /** What the matches that their obligations have brought take of the heap. */
+  public long matchBytes() {
+    return obligations.matchBytes();
   }
 
   /**
@@ -195,7 +199,7 @@ public final class InstanceEvaluator {
     long all =
         BYTES_A_GROUP * subformulaGroups
             + BYTES_A_DEPENDENCY * obligations.dependenciesForOthers()
-            + BYTES_A_MATCH * obligations.matchesForOthers();
+            + obligations.matchBytesForOthers();
     return Math.max(0, all - bytesLentToSubformulas);
   }
 
@@ -309,7 +313,7 @@ public final class InstanceEvaluator {
   }
 
   /** Takes a group out, whether or not its instances are all decided. */
-  private void close(InstanceGroup group) {
+  void close(InstanceGroup group) {
     if (group.isLive) {
       group.isLive = false;
       groups--;
@@ -319,9 +323,7 @@ public final class InstanceEvaluator {
       }
       for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
         obligations.release(each);
-        if (each.obligation.readersSoFar == 1 && each.obligation.isDropped) {
-          each.obligation.matches = null; // Its session holds it until its window ends.
-        }
+        obligations.forget(each);
       }
       group.dependencies = null;
       group.onClosed();

@@ -153,6 +153,15 @@ abstract class InstanceGroup {
     return Math.max(0, first);
   }
 
+  /** What the matches that it reads take of the heap. Other groups may read them too. */
+  final long matchBytes() {
+    long bytes = 0;
+    for (Dependency each = dependencies; each != null; each = each.nextOfGroup) {
+      bytes += each.obligation.matchBytes();
+    }
+    return bytes;
+  }
+
   /** What is left of an open instance. */
   final CoreFormula residual(int slot) {
     CoreFormula left = residuals == null ? null : residuals[slot];

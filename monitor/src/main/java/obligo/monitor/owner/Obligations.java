@@ -75,9 +75,9 @@ final class Obligations {
 
   private long[] key = new long[4];
   private long newestAnchor;
-  private long matchesHeld;
+  private long matchBytes;
   private long dependencies;
-  private long matchesForOthers;
+  private long matchBytesForOthers;
   private long dependenciesForOthers;
   private long localDependencies;
   private long deferred;
@@ -104,8 +104,8 @@ final class Obligations {
     this.wake = wake;
   }
 
-  long matchesHeld() {
-    return matchesHeld;
+  long matchBytes() {
+    return matchBytes;
   }
 
   long deferred() {
@@ -116,9 +116,9 @@ final class Obligations {
     return dependencies;
   }
 
-  /** The part of {@link #matchesHeld} that is for other monitors' subformulas. */
-  long matchesForOthers() {
-    return matchesForOthers;
+  /** The part of {@link #matchBytes} that is for other monitors' subformulas. */
+  long matchBytesForOthers() {
+    return matchBytesForOthers;
   }
 
   long dependenciesForOthers() {
@@ -205,7 +205,7 @@ final class Obligations {
     }
     OwnedObligation asked = dependency.obligation;
     dependency.isReleased = true;
-    count(dependency, -1);
+    localDependencies -= routes.isLocal(asked.nodes()) ? 1 : 0;
     WaitQueue.remove(dependency);
     asked.removeReader(dependency);
     if (asked.readers == null) {
@@ -214,6 +214,15 @@ final class Obligations {
       } else {
         drop(asked);
       }
+    }
+  }
+
+  /** A dependency that was released has left its group, and is not even needed as evidence. */
+  void forget(Dependency dependency) {
+    OwnedObligation asked = dependency.obligation;
+    count(dependency, -1);
+    if (asked.holders == 0 && asked.isDropped) {
+      recount(asked);
     }
   }
 
@@ -402,13 +411,14 @@ final class Obligations {
       costs.costOf(join).countReader(asked.keyHigh(), asked.readersSoFar > 1);
     }
     count(dependency, 1);
+    localDependencies += routes.isLocal(asked.nodes()) ? 1 : 0;
     return dependency;
   }
 
   private void count(Dependency dependency, int change) {
     dependencies += change;
     dependenciesForOthers += dependency.group instanceof SubformulaInstance ? change : 0;
-    localDependencies += routes.isLocal(dependency.obligation.nodes()) ? change : 0;
+    dependency.obligation.holders += change;
   }
 
   private void drop(OwnedObligation asked) {
@@ -421,12 +431,15 @@ final class Obligations {
   }
 
   private void recount(OwnedObligation asked) {
-    int matches = asked.isDropped ? 0 : asked.matchCount();
+    if (asked.isDropped && asked.holders == 0) {
+      asked.matches = null; // Its session holds it until its window ends.
+    }
+    long bytes = asked.matchBytes();
     boolean isDeferred = asked.isDeferred() && !asked.isDropped;
-    matchesHeld += matches - asked.matchesCounted;
-    matchesForOthers += asked.isForOthers ? matches - asked.matchesCounted : 0;
+    matchBytes += bytes - asked.bytesCounted;
+    matchBytesForOthers += asked.isForOthers ? bytes - asked.bytesCounted : 0;
     deferred += (isDeferred ? 1 : 0) - (asked.isCountedAsDeferred ? 1 : 0);
-    asked.matchesCounted = matches;
+    asked.bytesCounted = bytes;
     asked.isCountedAsDeferred = isDeferred;
   }
 }

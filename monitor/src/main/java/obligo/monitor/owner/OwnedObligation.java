@@ -4,11 +4,14 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.OutgoingObligation;
 import obligo.monitor.obligation.Status;
+import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.DigestTable;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
@@ -44,6 +47,10 @@ final class OwnedObligation extends OutgoingObligation {
 
   @Nullable Dependency readers;
   int readersSoFar;
+
+  /** Its readers, and the groups that only keep it as evidence. */
+  int holders;
+
   boolean hasNews;
   boolean isDropped;
 
@@ -51,7 +58,7 @@ final class OwnedObligation extends OutgoingObligation {
   boolean isForOthers;
 
   // How it stands in its table's totals.
-  int matchesCounted;
+  long bytesCounted;
   boolean isCountedAsDeferred;
   private int pruneAt = LEAST_PRUNED;
 
@@ -84,6 +91,10 @@ final class OwnedObligation extends OutgoingObligation {
     return matches == null ? 0 : matches.size();
   }
 
+  long matchBytes() {
+    return matches == null ? 0 : matches.bytes();
+  }
+
   /** Whether a single node's progress can matter, and not only that of the slowest. */
   boolean isReadByNode() {
     return template().byNode() && nodes().size() > 1;
@@ -114,10 +125,41 @@ final class OwnedObligation extends OutgoingObligation {
   /** Drops the matches that no reader needs any more, once there are many. */
   void prune() {
     Matches all = matches;
-    // An obligation with a short window is soon dropped whole.
-    if (all == null || all.size() < pruneAt || last() - keptFrom < LEAST_PRUNED) {
+    if (all == null || all.size() < pruneAt) {
       return;
     }
+    condense(all); // Each node's matches of an epoch may have come apart from the others'.
+    // An obligation with a short window is soon dropped whole.
+    if (last() - keptFrom >= LEAST_PRUNED) {
+      dropUnneeded(all);
+    }
+    pruneAt = 2 * all.size() + LEAST_PRUNED;
+  }
+
+  private void condense(Matches some) {
+    if (join.isGlobal()) {
+      some.condense(i -> passedTests(some, i));
+    }
+  }
+
+  /**
+   * The queries that accept a match. With no triggering event their tests are constant, so that is
+   * all that any reader will ever want to know of its fields.
+   */
+  private BitSet passedTests(Matches all, int match) {
+    Selector selector = template().selector(all.slot(match));
+    var passed = new BitSet();
+    List<AtomQuery> queries = join.queries();
+    for (int i = 0; i < queries.size(); i++) {
+      AtomQuery query = queries.get(i);
+      boolean mayRead =
+          query.index().equals(selector.index()) && (query.fields() & ~selector.fields()) == 0;
+      passed.set(i, mayRead && query.accepts(all.rows(), all.rowAt(match), NO_BINDINGS));
+    }
+    return passed;
+  }
+
+  private void dropUnneeded(Matches all) {
     long first = FOREVER;
     for (Dependency reader = readers; reader != null; reader = reader.nextReader) {
       first = Math.min(first, reader.group.firstRead());
@@ -137,12 +179,12 @@ final class OwnedObligation extends OutgoingObligation {
                       && lastBefore.get(stateOf.applyAsInt(i)) == i));
       keptFrom = needed;
     }
-    pruneAt = 2 * all.size() + LEAST_PRUNED;
   }
 
   @Override
   protected void onMatches(Matches more) {
     table.countMatches(this, more.size());
+    condense(more);
 
     if (matches == null) {
       matches = more;

@@ -91,6 +91,7 @@ final class Requester {
       before = requireNonNull(each);
     }
     group.unlink(before, parked);
+    obligations.forget(parked);
     OwnedObligation unsent = parked.obligation;
     request(group, parked.join, unsent.template(), unsent.nodes(), unsent.from());
     flush();

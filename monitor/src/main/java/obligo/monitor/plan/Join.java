@@ -29,6 +29,8 @@ public final class Join {
   private final int[] sources;
   private final long[] constants;
 
+  private final boolean isGlobal;
+  private final List<AtomQuery> queries = new ArrayList<>();
   private long mostNodes = 1;
 
   /** Each part of the key is a {@link Field} of the trigger or a {@link Literal}. */
@@ -41,6 +43,7 @@ public final class Join {
       Digests digests) {
     this.id = id;
     this.place = place;
+    this.isGlobal = trigger == null;
     this.named = named;
     var from = new IntArrayList();
     var values = new LongArrayList();
@@ -95,9 +98,20 @@ public final class Join {
     return mostNodes;
   }
 
+  /** Whether it belongs to rules of {@code on epoch} and {@code on start}. */
+  public boolean isGlobal() {
+    return isGlobal;
+  }
+
+  /** The atoms that read it. */
+  public List<AtomQuery> queries() {
+    return queries;
+  }
+
   /** Only while the plan is being made. */
-  void countsTo(long nodes) {
-    mostNodes = Math.clamp(nodes, mostNodes, Integer.MAX_VALUE);
+  void add(AtomQuery query) {
+    queries.add(query);
+    mostNodes = Math.clamp(query.mostNodes(), mostNodes, Integer.MAX_VALUE);
   }
 
   public int keyWidth() {

@@ -108,8 +108,10 @@ final class QueryTable {
       fields |= Index.bit(position);
       tests.addAll(compile(others.get(i), index.offset(position), identity.trigger));
     }
-    join.countsTo(useOf(number).mostNodes());
-    return new AtomQuery(number, atom, join, index, tests.toLongArray(), fields, useOf(number));
+    var query =
+        new AtomQuery(number, atom, join, index, tests.toLongArray(), fields, useOf(number));
+    join.add(query);
+    return query;
   }
 
   private LongList compile(FieldTest test, int offset, @Nullable EventType trigger) {

@@ -28,7 +28,7 @@ class SnapshotTest {
     long saved = allocatedBytes();
     Snapshot loaded = disk.recover();
 
-    assertThat(allocatedBytes() - saved).isLessThan(state.length / 2 * 3);
+    assertThat(allocatedBytes() - saved).isLessThan(3L * state.length / 2);
     assertThat(saved - start).isLessThan(state.length / 2);
     assertThat(loaded.state().toByteArray()).isEqualTo(state);
   }

@@ -207,12 +207,17 @@ public final class PendingInstances {
     return openEntries;
   }
 
-  /** What it takes of the heap, with the copies that a grant or a snapshot makes of it. */
+  /** What it takes of the heap. */
   public long bytes() {
-    return weight.total();
+    return weight.resident();
   }
 
-  /** A running total of what the epochs that were declared here added to {@link #bytes}. */
+  /** The same in a replica of the log, with the copies that a grant or a snapshot makes of it. */
+  public long bytesAtTheLog() {
+    return weight.withCopies();
+  }
+
+  /** A running total of what the epochs that were declared here added to {@link #bytesAtTheLog}. */
   public long declaredBytes() {
     return declaredBytes;
   }

@@ -11,29 +11,36 @@ final class PendingWeight {
   /** Compacting leaves about this part of an epoch whose instances are all open. */
   private static final int COMPACTED_PART = 4;
 
-  private long total;
+  private long resident;
+  private long copy;
   private long expanded;
 
   static long of(Entries entries) {
     return BYTES_AN_EPOCH + entries.bytes() + COPIES * entries.bytes() / COMPACTED_PART;
   }
 
-  long total() {
-    return total;
+  long resident() {
+    return resident;
   }
 
-  /** The part of the total that compacting would reduce. */
+  long withCopies() {
+    return resident + COPIES * copy;
+  }
+
+  /** What its expanded epochs take, with their copies. */
   long expanded() {
     return expanded;
   }
 
   /** {@code sign} is 1 for an epoch that comes in this form, and -1 for one that goes. */
   void count(Entries entries, int sign) {
-    total += sign * of(entries);
+    resident += sign * (BYTES_AN_EPOCH + entries.bytes());
+    copy += sign * (entries.bytes() / COMPACTED_PART);
     expanded += sign * of(entries);
   }
 
   void count(CompactedEpoch compacted, int sign) {
-    total += sign * (BYTES_AN_EPOCH + (1L + COPIES) * compacted.bytes().length);
+    resident += sign * (BYTES_AN_EPOCH + (long) compacted.bytes().length);
+    copy += sign * (long) compacted.bytes().length;
   }
 }
