@@ -33,6 +33,9 @@ public final class Asker extends ObligationSource {
   /** An obligation that will end by itself within this many epochs is not worth cancelling. */
   private static final long SHORT_WINDOW = 160;
 
+  /** So many that were cancelled before they were sent are not worth a pass over the rest. */
+  private static final int FEW_CANCELLED = 16;
+
   /** A fingerprint for a longer window would save too little. */
   private static final long LONGEST_FINGERPRINTED = 1 << 16;
 
@@ -79,6 +82,7 @@ public final class Asker extends ObligationSource {
   private ServedIndexes served = ServedIndexes.NONE;
   private KeyDensity density = KeyDensity.UNKNOWN;
   private long nextId;
+  private int cancelledUnsent;
 
   private int version = 1;
   private long originMs = Long.MAX_VALUE;
@@ -109,7 +113,13 @@ public final class Asker extends ObligationSource {
   @Override
   protected void cancel(OutgoingObligation obligation) {
     long left = obligation.last() - watermarks().lowest(obligation.nodes(), 0);
-    if (obligation.message() < nextMessage() && left > SHORT_WINDOW) {
+    if (obligation.message() >= nextMessage()) {
+      // A peer that is dead is written no message, so that cannot be left to clear these out.
+      if (++cancelledUnsent > unsent.size() / 2 + FEW_CANCELLED) {
+        unsent.removeIf(OutgoingObligation::isOver);
+        cancelledUnsent = 0;
+      }
+    } else if (left > SHORT_WINDOW) {
       unsentCancellations.add(obligation.id());
       session.sendLazily();
     }
@@ -196,6 +206,7 @@ public final class Asker extends ObligationSource {
     structured.forEach(this::number);
     formulas.forEach(this::number);
     unsent.clear();
+    cancelledUnsent = 0;
     writeCancellations(out.model);
     work += subscriber.write(out);
     originMs = Long.MAX_VALUE;

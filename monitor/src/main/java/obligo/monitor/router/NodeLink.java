@@ -43,6 +43,9 @@ final class NodeLink {
     }
   }
 
+  /** A node that owes so many is away. One stricter hold then stands for all further ones. */
+  private static final int MOST_HOLDS = 2_048;
+
   private final int node;
   private final NodeSet alone;
   private final Asker asker;
@@ -144,7 +147,9 @@ final class NodeLink {
    */
   void hold(long tick, long due, long cap) {
     WatermarkHold last = holds.isEmpty() ? null : holds.getLast();
-    if (last == null || last.message != asker.nextMessage() || last.tick != tick) {
+    if (last == null
+        || last.message != asker.nextMessage()
+        || (last.tick != tick && holds.size() < MOST_HOLDS)) {
       last = new WatermarkHold(asker.nextMessage(), tick);
       holds.add(last);
     }
