@@ -37,7 +37,6 @@ public final class Plans {
   private int versionsScanned;
   private Rulebook rulebook;
   private Deferred<Plan> newest;
-  private long lookBack;
 
   /** Plans that are only looked at, and never run against another process. */
   public Plans(Rulebook rulebook) {
@@ -59,8 +58,8 @@ public final class Plans {
     return new Proposal(
         base.number(),
         change.bytes(),
-        new Plans(Rulebook.of(base.ruleSet())).lookBack(),
-        new Plans(Rulebook.of(change.next())).lookBack());
+        new Plans(Rulebook.of(base.ruleSet())).version(1).lookBack(),
+        new Plans(Rulebook.of(change.next())).version(1).lookBack());
   }
 
   public Rulebook rulebook() {
@@ -96,7 +95,6 @@ public final class Plans {
       plan = planning(version).get();
       byVersion.put(version, plan);
       compiled.add(plan);
-      lookBack = Math.max(lookBack, plan.lookBack());
     }
     return plan;
   }
@@ -123,17 +121,14 @@ public final class Plans {
     return compiled;
   }
 
-  /** How many epochs before its own an instance of a plan compiled so far can read. */
-  public long lookBack() {
-    return lookBack;
-  }
-
   /** The earliest epoch that an instance of this epoch, or of a later one, can read. */
   public long firstReadFrom(long epoch) {
-    for (int version = rulebook.inForceAt(epoch).number(); version <= latestVersion(); version++) {
-      version(version);
+    long first = epoch;
+    for (int number = rulebook.inForceAt(epoch).number(); number <= latestVersion(); number++) {
+      Plan plan = version(number);
+      first = Math.min(first, Math.max(epoch, plan.version().start()) - plan.lookBack());
     }
-    return Math.max(0, epoch - lookBack);
+    return Math.max(0, first);
   }
 
   /**
