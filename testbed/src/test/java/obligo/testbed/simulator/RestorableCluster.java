@@ -55,9 +55,12 @@ final class RestorableCluster {
   private int term;
 
   RestorableCluster(String rules) {
+    this(rules, Tuning.DEFAULT);
+  }
+
+  RestorableCluster(String rules, Tuning tuning) {
     var plan =
-        new VirtualCluster.Plan(
-            Rules.compile(EVENTS + rules, TOPOLOGY), LAYOUT, Tuning.DEFAULT, 0, false);
+        new VirtualCluster.Plan(Rules.compile(EVENTS + rules, TOPOLOGY), LAYOUT, tuning, 0, false);
     virtual = new VirtualCluster(plan, new VirtualTime(), new Conditions() {}, this::log);
     virtual.sharePlans();
     IntStream.rangeClosed(0, BANK).forEach(node -> virtual.journal(node).retain(6_000));

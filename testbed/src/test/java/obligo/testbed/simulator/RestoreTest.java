@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import obligo.model.Verdict;
+import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All or some of the verdict log is put back from a copy, and the journals are not. */
 class RestoreTest {
+  private static final Tuning SUBFORMULAS_ALWAYS =
+      new Tuning(
+          100,
+          100,
+          false,
+          Tuning.ADAPTIVE,
+          Tuning.Choice.NEVER,
+          Tuning.Choice.ALWAYS,
+          4_000_000,
+          64,
+          300,
+          0);
   private static final String NOT_REFUNDED =
       "rule kept on s: sale(id < 3) at tills expect always[0,1000] not refund(id == s.id) at bank\n";
 
@@ -229,6 +242,17 @@ class RestoreTest {
       })
   void anOwnerStopsIfAnotherJournalHasDroppedWhatItMustReadAgain(String rule) {
     var cluster = started(rule);
+    cluster.virtual.journal(BANK).retain(0);
+
+    assertStopsAfterARestore(cluster);
+  }
+
+  @Test
+  void andIfOnlyTheSettlerOfItsSubformulaAsksThatNode() {
+    String rule =
+        "rule r on s: sale(id < 20) at t1 expect eventually[0,2] (sale(id == s.id) at t0"
+            + " and eventually[0,2] paid(id == s.id) at bank) or refund(id == s.id) at t0";
+    var cluster = new RestorableCluster(rule, SUBFORMULAS_ALWAYS);
     cluster.virtual.journal(BANK).retain(0);
 
     assertStopsAfterARestore(cluster);
