@@ -12,7 +12,7 @@ if another node had dropped the epochs, if the owner was a hub, or if only the e
 had been `met` were logged again as `undecided`.
 
 An owner now stops with `CannotResume` as soon as an instance reads an epoch that some journal has dropped, which nothing but a restore can cause.
-The settler of a subformula answers `PAST_GONE`, and leaves that to the owner. The error says what to put back. No fix can do more, since the events are gone.
+The settler of a subformula answers `PAST_GONE`, and leaves that to the owner. The error says what to put back, and `status` shows it. No fix can do more, since the events are gone.
 
 **Tests.** In `RestoreTest`: `onePartitionIsPutBackWhileMonitorsThatRememberItsLaterLeasesRunOn`, `anOwnerStopsIfAnotherJournalHasDroppedWhatItMustReadAgain`
 and `andIfItsOwnHasDroppedTheEventsOfItsOpenInstances`.

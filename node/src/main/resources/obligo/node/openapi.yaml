@@ -689,6 +689,10 @@ components:
       required: [settled, processes, nodes, partitions, costly]
       properties:
         settled: {type: boolean, description: Every instance of every saved epoch has its verdict in the log.}
+        stopped:
+          description: The nodes and partitions whose monitors cannot work, each with why and what to do.
+          type: object
+          additionalProperties: {type: string}
         costly: {$ref: "#/components/schemas/CostlyRules"}
         processes:
           type: array
@@ -829,6 +833,7 @@ components:
               phase: {$ref: "#/components/schemas/Phase"}
               term: {type: integer, format: int64}
               lead: {$ref: "#/components/schemas/Lead"}
+              stopped: {type: [string, "null"], description: Why its monitor cannot work until an operator acts.}
         activity: {$ref: "#/components/schemas/Activity"}
 
     Traffic:

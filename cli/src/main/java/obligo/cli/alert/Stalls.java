@@ -58,10 +58,11 @@ final class Stalls {
           Map.of("summary", "No ledger is sending, so no deadline passes"));
     }
     for (var partition : overview.partitions()) {
-      if (partition.ledBy() == null) {
+      if (partition.ledBy() == null || partition.progressedThrough() == null) {
+        String trouble = partition.ledBy() == null ? "no leader" : "no monitor that answers";
         causes.put(
             Map.of("alertname", "ObligoLogStalled", "partition", "" + partition.partition()),
-            Map.of("summary", "Partition " + partition.partition() + " of the log has no leader"));
+            Map.of("summary", "Partition " + partition.partition() + " of the log has " + trouble));
       }
     }
     return update(causes, nowMs);

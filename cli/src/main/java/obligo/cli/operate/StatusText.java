@@ -24,6 +24,11 @@ record StatusText(ClusterStatus status, boolean all) {
     silentLedgers(out);
     clocks(out);
     costly(out);
+    status
+        .stopped()
+        .forEach(
+            (owner, why) ->
+                out.append("\nThe monitor of " + owner + " cannot work: " + why + ".\n"));
     if (status.settled()) {
       out.append("\nEvery instance so far has its verdict in the log.\n");
     }

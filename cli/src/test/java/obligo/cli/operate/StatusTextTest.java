@@ -25,7 +25,8 @@ class StatusTextTest {
                 new Node("r0", "r0", new Position(18, 0), false, false, 17L, 50L, 0L, 0, Map.of()),
                 new Node("s0", null, null, false, false, null, null, null, 0, waiting)),
             List.of(new Partition(0, null, null, null)),
-            List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)));
+            List.of(new ClusterStatus.CostlyRule("hot", "r0", 30)),
+            Map.of());
     assertThat(new StatusText(status, false).text())
         .isEqualTo(
             """
@@ -54,13 +55,23 @@ class StatusTextTest {
     assertThat(textOf(node("a", false))).doesNotContain("sending");
   }
 
+  @Test
+  void aMonitorThatCannotWorkIsNamedWithWhatToDo() {
+    var stopped = Map.of("partition 1", "restore every process");
+    var status = new ClusterStatus(false, List.of(), List.of(), List.of(), List.of(), stopped);
+
+    assertThat(new StatusText(status, false).text())
+        .contains("The monitor of partition 1 cannot work: restore every process.");
+  }
+
   private static Node node(String name, boolean silent) {
     return new Node(name, name, new Position(18, 0), false, silent, 17L, 0L, 0L, 0, Map.of());
   }
 
   private static String textOf(Node... nodes) {
     return new StatusText(
-            new ClusterStatus(true, List.of(), List.of(nodes), List.of(), List.of()), false)
+            new ClusterStatus(true, List.of(), List.of(nodes), List.of(), List.of(), Map.of()),
+            false)
         .text();
   }
 }

@@ -51,6 +51,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   private record Running(Monitor monitor, Inbox inbox) {}
 
+  /** Why a monitor could not work, under which lead, and when. */
+  private record Refusal(String reason, long change, long atMs) {}
+
   private final String name;
   private final ProcessHeap heap;
   private final IntFunction<String> names;
@@ -68,6 +71,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile @Nullable Running running;
   private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
+  private volatile @Nullable Refusal refusal;
   private long inspectedMs = -INSPECT_MS;
   private long complainedMs = -MAX_PAUSE_MS;
 
@@ -158,6 +162,13 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return unreadable.copy();
   }
 
+  /** Why its monitors cannot work. That holds while the next one is still finding it out. */
+  Optional<String> whyStopped() {
+    return Optional.ofNullable(refusal)
+        .filter(last -> last.change() == changes && nowMs() - last.atMs() < 3 * MAX_PAUSE_MS)
+        .map(Refusal::reason);
+  }
+
   long failures() {
     return failures.sum();
   }
@@ -242,9 +253,10 @@ final class MonitorThread implements Leadership, AutoCloseable {
       LOG.info("Another monitor has taken over {}: {}", name, deposed.getMessage());
     } catch (UnreadableData e) {
       unreadable.complete(new UnreadableData("what is saved for the monitor of " + name, e));
-    } catch (BadInput refusal) {
+    } catch (BadInput e) {
       failures.increment();
-      LOG.error("The monitor of {} cannot work: {}", name, refusal.getMessage());
+      refusal = new Refusal(String.valueOf(e.getMessage()), change, nowMs());
+      LOG.error("The monitor of {} cannot work: {}", name, e.getMessage());
     } catch (RuntimeException | Error failure) {
       // Once the lead has gone, the journal may well refuse to be read.
       if (changes == change) {

@@ -166,7 +166,13 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
     ReplicaStatus status = status();
     String phase = status.phase().name().toLowerCase(Locale.ROOT);
     return new ProcessReport.Replica(
-        name(), address.participant(), address.replica(), phase, status.term(), lead.orElse(null));
+        name(),
+        address.participant(),
+        address.replica(),
+        phase,
+        status.term(),
+        lead.orElse(null),
+        monitors.whyStopped().orElse(null));
   }
 
   Lead describe(

@@ -67,7 +67,19 @@ public final class Census {
         deployment.processes().stream().map(this::member).toList(),
         IntStream.range(0, layout.nodes()).mapToObj(this::node).toList(),
         IntStream.range(0, layout.partitions()).mapToObj(this::partition).toList(),
-        costly());
+        costly(),
+        stopped());
+  }
+
+  private Map<String, String> stopped() {
+    Map<String, String> reasons = new TreeMap<>();
+    for (Leader leader : leaders.values()) {
+      String reason = leader.replica().stopped();
+      if (reason != null) {
+        reasons.put(leader.replica().name(), reason);
+      }
+    }
+    return reasons;
   }
 
   private List<CostlyRule> costly() {

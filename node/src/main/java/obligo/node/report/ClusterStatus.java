@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settled whether every instance of every saved epoch has its verdict in the log
  * @param costly those with the most instances first
+ * @param stopped the nodes and partitions whose monitors cannot work, each with what to do
  */
 public record ClusterStatus(
     boolean settled,
     List<Member> processes,
     List<Node> nodes,
     List<Partition> partitions,
-    List<CostlyRule> costly) {
+    List<CostlyRule> costly,
+    Map<String, String> stopped) {
   /**
    * A rule that is late because of what it costs. A change of rules can abandon its open instances.
    *

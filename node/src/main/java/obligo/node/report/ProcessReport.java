@@ -36,9 +36,16 @@ public record ProcessReport(
    * @param name of the node, or {@code partition N}
    * @param phase down, at_gate, catching_up, following or leading
    * @param lead present if it leads, was asked, and its monitor answered in time
+   * @param stopped why its monitor cannot work until an operator acts, if that is so
    */
   public record Replica(
-      String name, int participant, int seat, String phase, long term, @Nullable Lead lead) {
+      String name,
+      int participant,
+      int seat,
+      String phase,
+      long term,
+      @Nullable Lead lead,
+      @Nullable String stopped) {
     public boolean leading() {
       return phase.equals("leading");
     }

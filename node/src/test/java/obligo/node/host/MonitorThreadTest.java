@@ -14,6 +14,7 @@ import obligo.monitor.Fenced;
 import obligo.monitor.Monitor;
 import obligo.monitor.MonitorStatus;
 import obligo.monitor.ProcessHeap;
+import obligo.monitor.owner.CannotResume;
 import obligo.node.Await;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +105,20 @@ class MonitorThreadTest {
         .succeedsWithin(Duration.ofMinutes(1))
         .asString()
         .contains("version 99 of the checkpoint format");
+  }
+
+  @Test
+  void whyAMonitorCannotWorkShowsUntilTheLeadMoves() {
+    running(0)
+        .inbox
+        .execute(
+            () -> {
+              throw new CannotResume("restore every process");
+            });
+
+    Await.until("it shows", () -> thread.whyStopped().isPresent());
+    thread.lost();
+    assertThat(thread.whyStopped()).isEmpty();
   }
 
   @Test
