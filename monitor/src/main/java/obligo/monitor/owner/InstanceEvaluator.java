@@ -97,7 +97,7 @@ public final class InstanceEvaluator {
             sent,
             woken::add);
     laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
-    spillStore = new SpillStore(laggingNodes);
+    spillStore = new SpillStore(laggingNodes, policy);
     requester =
         new Requester(
             plans,

@@ -109,7 +109,12 @@ final class LaggingNodes {
   /** The last epoch that an obligation for this node may begin at. */
   long limitOf(int node) {
     LaggingNode laggingNode = byNode.get(node);
-    return laggingNode == null ? Long.MAX_VALUE : laggingNode.reached + lagEpochs;
+    return laggingNode == null ? Long.MAX_VALUE : limitAt(laggingNode.reached);
+  }
+
+  /** The same for any node that has reached this epoch. */
+  long limitAt(long reached) {
+    return reached + lagEpochs;
   }
 
   /** The last epoch that a node is known to have reached, if it is one of them. */
@@ -144,7 +149,7 @@ final class LaggingNodes {
   /** Asks a node to say when an obligation that begins at this epoch can be sent to it. */
   void want(int node, long from) {
     LaggingNode laggingNode = byNode.get(node);
-    long epoch = from - lagEpochs / 2;
+    long epoch = from - lagEpochs;
     if (laggingNode != null
         && from < FOREVER
         && (laggingNode.nextWanted == null || laggingNode.nextWanted.anchor() > epoch)) {
