@@ -9,8 +9,8 @@ triggered no rule, because other nodes' subformulas counted as its own instances
 
 - Events that trigger nothing at their node are never refused for this room.
 - `IngestGate` ends a refusal after 2 s if anything waits for the node's epochs. They then wait in the journal, and the owner's own stop protects the heap.
-- Subformulas may take a third of the settler's share for instances. The rest counts towards the room for obligations, so it is their owners that are stopped.
-  With none of that share, those that pile up before a silent ledger is noticed stopped their owner in the hostile simulation.
+- Subformulas may take a third of the settler's share for instances. Beyond that it has their owners ask for atoms instead, which moves the matches to the owners' heaps.
+  The excess counts towards the room for obligations. At first we only refused those owners, which turned away events that there was room for.
 - A full owner gives freed room first to the instances that wait in its journal. A backlog of new epochs used to take it all.
 
 We did not want to spare only the node that is furthest behind: with level ledgers that is every node, and an owner does not hear how far the others are until something is due.
@@ -20,5 +20,5 @@ its ledgers ignore refusals, and its rules may have no deadline. Instances that 
 
 **Tests.** `BackpressureTest`, and `cramped` in `SimulatorTest`. `SmallHeapTest` now waits for room with an event that needs some.
 
-**Cost.** A ledger that insists gets late verdicts for its whole node, where it used to get none, and its journal grows by the length of the deadline. The owners of many
-subformulas are refused sooner.
+**Cost.** A ledger that insists gets late verdicts for its whole node, where it used to get none, and its journal grows by the length of the deadline. An owner that one settler
+has no room for sends subformulas to none, which costs bytes. The notice for that is new in `monitor-packets`.

@@ -318,6 +318,7 @@ public final class NodeMonitor implements Monitor {
       sessions.tidy();
       room.review(evaluator.subformulaBytes());
       crowded = room.worstHeard();
+      evaluator.allowSubformulas(crowded.crowding() == Crowding.NONE);
       isLeft |= progress();
     }
     checkpoints.noteRate(context.alone() ? 0 : settler.eventsAnEpoch());
@@ -335,7 +336,8 @@ public final class NodeMonitor implements Monitor {
     budget.charge(HeapShare.STATES, settler.stateBytes());
     boolean full =
         openBytes > budget.ingestLimitBytes(settler.stateBytes()) && !evaluator.awaitsALateNode();
-    boolean isCrowded = crowded.crowding() != Crowding.NONE && !evaluator.awaitsALateNode();
+    boolean isCrowded =
+        crowded.crowding().isAtLeast(Crowding.TIGHT) && !evaluator.awaitsALateNode();
     pressure =
         new Pressure(
             full,

@@ -62,6 +62,7 @@ public final class InstanceEvaluator {
   /** The groups that have been told that an obligation of theirs is too large to answer. */
   private final Set<InstanceGroup> stuck = new LinkedHashSet<>();
 
+  private boolean sendsSubformulas = true;
   private int abandoningSeen;
   private long now = -1;
   private long reviewedAt = -1;
@@ -193,7 +194,8 @@ public final class InstanceEvaluator {
 
   /**
    * What other monitors' subformulas take beyond the part of the instances' share that they may
-   * have. That counts towards the room for obligations, so it stops their owners and not this one.
+   * have. That counts towards the room for obligations, so it restrains their owners and not this
+   * one.
    */
   public long subformulaBytes() {
     long all =
@@ -201,6 +203,11 @@ public final class InstanceEvaluator {
             + BYTES_A_DEPENDENCY * obligations.dependenciesForOthers()
             + obligations.matchBytesForOthers();
     return Math.max(0, all - bytesLentToSubformulas);
+  }
+
+  /** Says whether its peers have room for more subformulas. Atoms give the same answers. */
+  public void allowSubformulas(boolean allowed) {
+    sendsSubformulas = allowed;
   }
 
   /** Whether some group still reads an obligation of this node's own settler. */
@@ -275,7 +282,9 @@ public final class InstanceEvaluator {
       }
     }
     Prefetch.keep(read);
-    bunch.forEach(requester::chooseSubformulas);
+    if (sendsSubformulas) {
+      bunch.forEach(requester::chooseSubformulas);
+    }
     open(bunch);
   }
 

@@ -68,7 +68,11 @@ public final class ObligationRoom {
       long weight = subformulaBytes / Math.max(1, formulas) / BYTES_AN_INCOMING;
       blame(sessions, each -> each.answerer().size() + weight * formulasOf(each), own, byOwner);
     }
+    if (subformulaBytes > 0) {
+      blame(sessions, ObligationRoom::formulasOf, Crowding.NO_SUBFORMULAS, byOwner);
+    }
     if (!main.isNode(main.self())) {
+      passOn(sessions, Crowding.NO_SUBFORMULAS, byOwner);
       passOn(sessions, Crowding.TIGHT, byOwner);
       passOn(sessions, Crowding.FULL, byOwner);
     }

@@ -5,6 +5,7 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import obligo.model.Event;
 import obligo.model.Verdict;
@@ -71,26 +72,31 @@ class BackpressureTest {
   }
 
   @Test
-  void subformulasStopTheirOwnerAndNotTheirSettler() {
-    SmallCluster cluster =
-        start(
+  void aSettlerThatIsFullOfSubformulasHasTheirOwnersAskForAtomsAndNobodyIsRefused() {
+    List<String> nodes = List.of("settler", "a", "b", "c", "d");
+    var cluster =
+        new SmallCluster(
+            nodes,
             """
-            at a expect count[0,1000](ack(k == r.k, n >= r.n) at b) <= 500
-            rule own on x: ack at b expect not req at here
-            """);
-    boolean wasRefused = false;
-    for (long epoch = 0; epoch < 300; epoch++) {
-      long key = epoch;
-      if (!cluster.offer(A, events(REQ, 1, _ -> key))) {
-        wasRefused = true;
-        cluster.seal(A, List.of());
+            rule few on r: req at others expect count[0,1000](ack(k == r.k, n >= r.n) at settler) <= 500
+            rule own on x: req at settler expect not ack(k == x.k) at here
+            """,
+            Budget.forHeap(16 << 20));
+    for (int epoch = 0; epoch < 400; epoch++) {
+      long first = 4L * epoch;
+      for (int owner = 1; owner < nodes.size(); owner++) {
+        long key = first + owner - 1;
+        assertThat(cluster.offer(owner, events(REQ, 1, _ -> key))).isTrue();
       }
-      assertThat(cluster.offer(B, events(ACK, 300, _ -> key))).isTrue();
+      List<Event> events = new ArrayList<>(events(ACK, 400, i -> first + i % 4));
+      events.addAll(events(REQ, 1, _ -> -1));
+      assertThat(cluster.offer(0, events)).isTrue();
       cluster.tick();
     }
 
-    assertThat(wasRefused).isTrue();
-    assertThat(cluster.verdictsOf("own", 0, 295)).hasSize(300 * 295);
+    assertThat(cluster.verdictsOf("own", 0, 395)).hasSize(395);
+    cluster.idle(1_010, 0);
+    assertThat(cluster.verdictsOf("few")).hasSize(4 * 400).containsOnly(Verdict.MET);
   }
 
   @Test
