@@ -60,6 +60,35 @@ class UndoneEventsTest {
     }
   }
 
+  @Test
+  void aRestoredFirstPartitionSaysNothingOfTheRulesUntilItHasThemBack() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, FIRST).startAll()) {
+      String first = "partition-" + cluster.deployment().layout().hub(0);
+      cluster.whileTheLogIsStopped(data -> LocalServers.copy(data.resolve(first), copyOf(data)));
+      apply(cluster, UNDONE);
+      for (String node : List.of("a", "b", "c")) {
+        Await.until(
+            "every partition has it",
+            () -> cluster.get(node, "/v1/schema").body().contains("refund"));
+      }
+      Await.until("and none waits for it", () -> cluster.status("a").settled());
+      cluster.whileTheLogIsStopped(
+          data -> {
+            Files.move(data.resolve(first), data.resolveSibling(data.getFileName() + ".undone"));
+            Files.move(copyOf(data), data.resolve(first));
+          });
+
+      List<HttpResponse<String>> answers = new ArrayList<>();
+      Await.until(
+          "it answers",
+          () ->
+              answers.add(cluster.get("log-0", "/v1/rules"))
+                  && answers.getLast().statusCode() == 200);
+
+      assertThat(Json.parse(answers.getLast().body()).get("version").integer()).isEqualTo(2);
+    }
+  }
+
   private static Path copyOf(Path data) {
     return data.resolveSibling(data.getFileName() + ".copy");
   }

@@ -41,8 +41,8 @@ public final class PartitionReplica extends Replica {
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
 
-  /** Whether this process knows that some hub has checked the partition since it started. */
-  private volatile boolean isChecked;
+  /** Completes once this process knows that some hub has checked the partition for a restore. */
+  private final CompletableFuture<Boolean> checked = new CompletableFuture<>();
 
   private final AtomicLong endWhenCaughtUp = new AtomicLong(-1);
 
@@ -80,10 +80,10 @@ public final class PartitionReplica extends Replica {
                       });
           MonitorContext context = context(term, log.rulebook(), budget);
           var hub = new HubMonitor(context, onOwnThread, wire);
-          if (!isChecked) {
+          if (!checked.isDone()) {
             hub.start(
                 new ColdStart(
-                    context.nonce(), Instant.now().getEpochSecond(), () -> isChecked = true));
+                    context.nonce(), Instant.now().getEpochSecond(), () -> checked.complete(true)));
           }
           return hub;
         });
@@ -97,9 +97,15 @@ public final class PartitionReplica extends Replica {
     return log;
   }
 
+  /** A restored partition may lead before it has its versions of the rules back. */
   @Override
   public boolean confirmLead() {
-    return leading() && log.committedEnd().handle((_, failure) -> failure == null).join();
+    return leading()
+        && checked
+            .copy()
+            .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+            .join()
+        && log.committedEnd().handle((_, failure) -> failure == null).join();
   }
 
   /** Puts a proposal to the hub, and waits. Empty if it is not known what became of it. */
@@ -177,7 +183,7 @@ public final class PartitionReplica extends Replica {
     if (status().phase() == ReplicaStatus.Phase.FOLLOWING) {
       long end = log.end();
       if (!endWhenCaughtUp.compareAndSet(-1, end) && end > endWhenCaughtUp.get()) {
-        isChecked = true;
+        checked.complete(true);
       }
     }
   }
