@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class RestorableCluster {
   static final int BANK = 2;
 
+  /** No process stops and starts again faster than this. */
+  private static final int RESTORING_MS = 2_000;
+
   private static final int SALE = 0;
   private static final int PAID = 1;
   private static final String EVENTS =
@@ -102,6 +105,9 @@ final class RestorableCluster {
   void restore(Copy... copies) {
     for (Copy copy : copies) {
       stopHub(copy.partition);
+    }
+    virtual.runFor(RESTORING_MS);
+    for (Copy copy : copies) {
       virtual.partitionOf(LAYOUT.hub(copy.partition)).restore(copy.state);
       logged.removeIf(each -> each.partition == copy.partition);
       logged.addAll(copy.logged);
@@ -125,13 +131,19 @@ final class RestorableCluster {
     IntStream.range(0, LAYOUT.participants()).forEach(this::restart);
   }
 
-  /** Makes a new version, and returns its first epoch. */
-  long change(String rules) {
+  /** Begins a change of rules. Its outcome is added to the list, if one comes. */
+  List<Proposal.Outcome> propose(String rules) {
     Rulebook.Version base = virtual.rulebook(0).versions().getLast();
     var files = List.of(new RuleFile("rules.obl", EVENTS + rules));
     List<Proposal.Outcome> outcomes = new ArrayList<>();
     virtual.amend(
         Plans.propose(base, Amendment.of(base.ruleSet(), files, TOPOLOGY)), outcomes::add);
+    return outcomes;
+  }
+
+  /** Makes a new version, and returns its first epoch. */
+  long change(String rules) {
+    List<Proposal.Outcome> outcomes = propose(rules);
     for (int waitedMs = 0; outcomes.isEmpty() && waitedMs < 5_000; waitedMs++) {
       virtual.runFor(1);
     }
