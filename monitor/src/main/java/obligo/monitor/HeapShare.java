@@ -23,12 +23,14 @@ public enum HeapShare {
   HISTORIES(10, Holder.NODE, Division.POOLED),
   /** Older events, while they are searched. */
   BACKFILL(2, Holder.NODE, Division.EQUAL),
-  /** What that search has found. */
+  /** The matches that a settler has found and not yet sent. */
   PAST_MATCHES(4, Holder.NODE, Division.EQUAL),
   /** The pending sets in a replica of the log, with their copies in snapshots and grants. */
   PENDING_SETS(26, Holder.LOG, Division.EQUAL),
   /** What other monitors have asked a hub's routers. */
   ROUTED_OBLIGATIONS(11, Holder.LOG, Division.POOLED),
+  /** The matches that they have yet to pass on. */
+  ROUTED_MATCHES(1, Holder.LOG, Division.EQUAL),
   /** The events that a hub's routers have been fed. */
   RENDEZVOUS(8, Holder.LOG, Division.EQUAL),
   /** The packets that a monitor has yet to read. */

@@ -112,6 +112,7 @@ public final class HubMonitor implements Monitor {
             layout.partitions(),
             plans,
             tuning,
+            context.budget(),
             policy,
             gaps,
             sessions::with,

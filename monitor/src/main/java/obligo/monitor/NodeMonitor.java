@@ -229,7 +229,7 @@ public final class NodeMonitor implements Monitor {
       transport.sendBy(hub, nowMs);
     }
     long sendAtMs = transport.flush(nowMs, policy.horizonMs());
-    if (workIsLeft) {
+    if (workIsLeft || (owner != null && settler.canResume())) {
       return nowMs;
     }
     return Math.min(

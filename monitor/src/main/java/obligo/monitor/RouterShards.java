@@ -43,6 +43,7 @@ final class RouterShards {
               perHub * layout.partitions(),
               plans,
               context.tuning(),
+              context.budget(),
               policy,
               gaps,
               shard::with,

@@ -1,5 +1,6 @@
 package obligo.monitor.obligation;
 
+import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Template;
@@ -11,6 +12,11 @@ public final class IncomingObligation extends Obligation {
   public interface Outbox {
     /** It is called for every new match or status. The outbox collects them when it likes. */
     void hasAnswer(IncomingObligation obligation);
+
+    /** Whether its asker has stopped taking answers. */
+    default boolean isBackedUp() {
+      return false;
+    }
   }
 
   private final Outbox outbox;
@@ -19,6 +25,7 @@ public final class IncomingObligation extends Obligation {
   private int keyBits = Digests.KEY_BITS;
   private boolean unchecked;
   private @Nullable Matches unsent;
+  private @Nullable MatchRoom room;
   private Status status = Status.UNCHANGED;
   private boolean deferred;
   private boolean toldDeferred;
@@ -101,33 +108,54 @@ public final class IncomingObligation extends Obligation {
     onEnd = release;
   }
 
+  /** Says where the matches that it has yet to send are counted, before it has any. */
+  public void chargeTo(MatchRoom unsentMatches) {
+    room = unsentMatches;
+  }
+
+  /** Whether an event with its key is a match. The event's row begins at {@code at}. */
+  public boolean accepts(long[] rows, int at) {
+    AtomQuery atom = template().atom();
+    return atom == null || atom.accepts(rows, at, bindings);
+  }
+
+  /** It may end as {@link Status#TOO_LARGE} instead, if the match has fields. */
   public void addMatch(long epoch, int node, int slot, int amount, long[] rows, int at) {
     if (!over) {
+      long before = MatchRoom.weigh(unsent);
       buffer().add(epoch, node, slot, amount, rows, at);
-      enqueue();
+      added(before, template().selector(slot).fields() != 0);
     }
   }
 
-  /** Takes the object over. */
+  /** The same for several. It takes the object over. */
   public void addMatches(Matches matches) {
     if (!over && matches.size() > 0) {
+      long before = MatchRoom.weigh(unsent);
       if (unsent == null) {
         unsent = matches;
       } else {
         unsent.addAll(matches);
       }
-      enqueue();
+      added(before, template().bringsFields());
     }
+  }
+
+  /** Whether it has many matches, for which there is no room and which nobody is taking. */
+  public boolean isPilingUp() {
+    return MatchRoom.weigh(unsent) > 0 && room != null && room.isFull() && outbox.isBackedUp();
   }
 
   public void setStatus(Status next) {
     if (over) {
       return;
     }
+    if (next == Status.REPEAT || next == Status.TOO_LARGE) {
+      takeMatches();
+    }
     // A deferral that is over before the asker has heard of it need not be mentioned.
-    unsent = next == Status.REPEAT ? null : unsent;
-    deferred = next == Status.DEFERRED || next == Status.TOO_LARGE;
-    boolean isNews = next.isFinal() || next == Status.TOO_LARGE || deferred != toldDeferred;
+    deferred = next == Status.DEFERRED;
+    boolean isNews = next.isFinal() || deferred != toldDeferred;
     status = isNews ? next : Status.UNCHANGED;
     enqueue();
     if (next.isFinal()) {
@@ -142,7 +170,7 @@ public final class IncomingObligation extends Obligation {
 
   /** The asker no longer wants it. What has not been sent is dropped. */
   public void cancel() {
-    unsent = null;
+    takeMatches();
     status = Status.UNCHANGED;
     end();
   }
@@ -179,6 +207,9 @@ public final class IncomingObligation extends Obligation {
   public @Nullable Matches takeMatches() {
     Matches taken = unsent;
     unsent = null;
+    if (room != null && taken != null && taken.size() > MatchRoom.FEW) {
+      room.add(-MatchRoom.weigh(taken));
+    }
     return taken;
   }
 
@@ -195,6 +226,17 @@ public final class IncomingObligation extends Obligation {
       unsent = new Matches(template());
     }
     return unsent;
+  }
+
+  private void added(long bytesBefore, boolean withFields) {
+    enqueue();
+    long bytes = MatchRoom.weigh(unsent);
+    if (bytes > bytesBefore && room != null) {
+      room.add(bytes - bytesBefore);
+      if (withFields && room.isFull()) {
+        setStatus(Status.TOO_LARGE);
+      }
+    }
   }
 
   private void enqueue() {

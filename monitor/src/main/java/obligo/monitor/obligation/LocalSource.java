@@ -37,6 +37,7 @@ public final class LocalSource extends ObligationSource implements IncomingOblig
             asked.from(),
             asked.nodes());
     incoming.setKey(asked.keyHigh(), asked.keyLow());
+    incoming.setBindings(asked.bindings());
     incoming.asker = asked;
     asked.local = incoming;
     unadmitted.add(incoming);

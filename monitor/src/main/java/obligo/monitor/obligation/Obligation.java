@@ -102,7 +102,7 @@ public abstract sealed class Obligation permits OutgoingObligation, IncomingObli
     keyLow = low;
   }
 
-  /** For a subformula, the trigger's values. */
+  /** For a subformula, or an atom that its settler tests, the trigger's values. */
   public final long[] bindings() {
     return bindings;
   }

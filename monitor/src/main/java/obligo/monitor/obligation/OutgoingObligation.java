@@ -49,8 +49,7 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
   /** Takes one answer. */
   final void accept(@Nullable Matches matches, Status status) {
     if (status != Status.UNCHANGED) {
-      tooLarge = status == Status.TOO_LARGE;
-      deferred = tooLarge || status == Status.DEFERRED;
+      deferred = status == Status.DEFERRED;
     }
     if (isOver()) {
       return;
@@ -59,6 +58,7 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
       onMatches(matches);
     }
     if (status != Status.UNCHANGED) {
+      tooLarge |= status == Status.TOO_LARGE;
       finished = status.isFinal();
       onStatus(status);
     }
@@ -69,7 +69,6 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     source = to;
     message = number;
     deferred = false;
-    tooLarge = false;
   }
 
   /** Null until it has been asked. */
@@ -159,6 +158,12 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     }
   }
 
+  /** Its asker has no room for its matches. It ends as if its source had said so. */
+  protected final void endAsTooLarge() {
+    tooLarge = true;
+    cancel();
+  }
+
   public final boolean isDeferred() {
     return deferred;
   }
@@ -228,10 +233,10 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
   }
 
   private long throughAt(long watermark) {
-    if (finished) {
+    if (finished && !tooLarge) {
       return FOREVER;
     }
-    if (deferred || isFormula() || watermark < due()) {
+    if (deferred || tooLarge || isFormula() || watermark < due()) {
       return from - 1;
     }
     return watermark >= last() ? FOREVER : Math.max(watermark, from - 1);

@@ -9,7 +9,11 @@ public enum Status {
   /** Its past must first be read from disk. Until it is {@link #READY}, no watermark counts. */
   DEFERRED,
   READY,
-  /** It is deferred for good, since its matches do not fit in its settler's heap. */
+  /**
+   * There is no room for the fields of its matches, or no time to test them as they come. So it has
+   * ended, and proves nothing. Its owner must ask about each atom by itself, for the settler to
+   * test.
+   */
   TOO_LARGE,
   /**
    * A router cannot go on with it. Its asker must ask again, with the whole key, about the rest.
@@ -25,7 +29,7 @@ public enum Status {
   PAST_GONE;
 
   public boolean isFinal() {
-    return this == FINISHED || this == REPEAT || isTruth();
+    return this == FINISHED || this == REPEAT || this == TOO_LARGE || isTruth();
   }
 
   public boolean isTruth() {

@@ -17,7 +17,6 @@ import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.StateValues;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.plan.AtomQuery;
-import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Subformula;
 import org.jspecify.annotations.Nullable;
@@ -126,11 +125,13 @@ final class Answers implements Knowledge {
     return answers;
   }
 
-  /** The epochs of which the group has all the matches of a join, from all its nodes. */
-  EpochSet answeredEpochs(Join join) {
+  /** The epochs of which the group has all the matches of an atom, from all its nodes. */
+  EpochSet answeredEpochs(AtomQuery query) {
     long first = firstRead;
-    long last = byJoin.first(group(), join) == null ? -1 : FOREVER;
-    for (Dependency each = byJoin.first(group(), join); each != null; each = byJoin.next(each)) {
+    long last = byJoin.first(group(), query) == null ? -1 : FOREVER;
+    for (Dependency each = byJoin.first(group(), query);
+        each != null;
+        each = byJoin.next(each, query)) {
       first = Math.max(first, each.obligation.keptFrom);
       last = Math.min(last, Math.min(each.answeredAtRelease, each.obligation.through()));
     }
@@ -157,7 +158,7 @@ final class Answers implements Knowledge {
   private NodeAnswer[] together(InstanceGroup of, AtomQuery query) {
     AnswerView all = take(AnswerView.SEVERAL, FOREVER, EpochSet.NONE);
     int obligations = 0;
-    for (Dependency each = byJoin.first(of, query.join()); each != null; each = byJoin.next(each)) {
+    for (Dependency each = byJoin.first(of, query); each != null; each = byJoin.next(each, query)) {
       OwnedObligation asked = each.obligation;
       all.node =
           ++obligations == 1 && asked.nodes().size() == 1
@@ -180,13 +181,13 @@ final class Answers implements Knowledge {
    * nodes, so the n slowest of those stand for them all.
    */
   private NodeAnswer[] nodeByNode(InstanceGroup of, AtomQuery query) {
-    Dependency only = byJoin.first(of, query.join());
-    if (only != null && only.obligation.nodes().size() == 1 && byJoin.next(only) == null) {
+    Dependency only = byJoin.first(of, query);
+    if (only != null && only.obligation.nodes().size() == 1 && byJoin.next(only, query) == null) {
       return atOneNode(of, query, only.obligation);
     }
     gathered.clear();
     quietThrough.clear();
-    for (Dependency each = byJoin.first(of, query.join()); each != null; each = byJoin.next(each)) {
+    for (Dependency each = byJoin.first(of, query); each != null; each = byJoin.next(each, query)) {
       gather(of, query, each.obligation);
     }
     if (quietThrough.size() > 1) {
@@ -277,13 +278,14 @@ final class Answers implements Knowledge {
     int slot = asked.template().slotOf(query.index());
     long first = Math.max(firstRead, of.anchor + query.first());
     long last = plus(of.anchor + of.span(), query.last());
+    boolean isTested = asked.template().atom() != null;
     work += matches.size();
     for (int i = 0; i < matches.size(); i++) {
       long epoch = matches.epoch(i);
       if (matches.slot(i) == slot
           && epoch >= first
           && epoch <= last
-          && query.accepts(matches.rows(), matches.rowAt(i), of.bindings)) {
+          && (isTested || query.accepts(matches.rows(), matches.rowAt(i), of.bindings))) {
         AnswerView nodeAnswer = all != null ? all : viewOf(asked, nodeOf(asked, i));
         nodeAnswer.series.addEvents(epoch, query.id(), matches.amount(i));
       }

@@ -2,6 +2,7 @@ package obligo.monitor.owner;
 
 import java.util.Arrays;
 import obligo.monitor.plan.Join;
+import obligo.monitor.plan.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,23 @@ final class DependencyIndex {
       return search(group.dependencies, join);
     }
     return join.id() < byJoin.length ? byJoin[join.id()] : null;
+  }
+
+  /** The first that serves a query. */
+  @Nullable Dependency first(InstanceGroup group, Query query) {
+    return serving(first(group, query.join()), query);
+  }
+
+  /** The next that serves a query. */
+  @Nullable Dependency next(Dependency last, Query query) {
+    return serving(next(last), query);
+  }
+
+  private @Nullable Dependency serving(@Nullable Dependency from, Query query) {
+    while (from != null && !from.obligation.template().serves(query)) {
+      from = next(from);
+    }
+    return from;
   }
 
   /** The next of the same join. */

@@ -13,8 +13,8 @@ import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Status;
-import obligo.monitor.plan.Join;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Query;
 import obligo.monitor.plan.RulePlan;
 import org.jspecify.annotations.Nullable;
 
@@ -226,8 +226,10 @@ final class GroupProgression {
   }
 
   private void await(InstanceGroup group, int query, long epoch) {
-    Join join = group.plan.query(query).join();
-    for (Dependency each = byJoin.first(group, join); each != null; each = byJoin.next(each)) {
+    Query read = group.plan.query(query);
+    for (Dependency each = byJoin.first(group, read);
+        each != null;
+        each = byJoin.next(each, read)) {
       each.awaited = Math.min(each.awaited, epoch);
     }
   }

@@ -3,12 +3,12 @@ package obligo.monitor.owner;
 import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import obligo.model.Prefetch;
 import obligo.monitor.Budget;
@@ -21,6 +21,7 @@ import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Subformula;
+import obligo.monitor.plan.Template;
 import obligo.monitor.plan.TemplateCache;
 import obligo.monitor.time.FlushPolicy;
 
@@ -59,8 +60,8 @@ public final class InstanceEvaluator {
   private final CostlyInstances costly;
   private final long bytesLentToSubformulas;
 
-  /** The groups that have been told that an obligation of theirs is too large to answer. */
-  private final Set<InstanceGroup> stuck = new LinkedHashSet<>();
+  /** The groups that have had an obligation replaced, since it was too large. */
+  private final Set<InstanceGroup> askedByAtom = new LinkedHashSet<>();
 
   private boolean sendsSubformulas = true;
   private int abandoningSeen;
@@ -96,6 +97,7 @@ public final class InstanceEvaluator {
             policy,
             traffic,
             sent,
+            () -> budget.bytesFor(HeapShare.INSTANCES) / 2,
             woken::add);
     laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
     spillStore = new SpillStore(laggingNodes, policy);
@@ -143,7 +145,7 @@ public final class InstanceEvaluator {
   /** Progresses the groups that have news, up to so many. Returns whether any are left. */
   public boolean progress(long mostGroups) {
     long originMs = policy.originMs();
-    obligations.wakeReaders();
+    obligations.wakeReaders(this::askAtomByAtom);
     woken.drain(mostGroups, this::progressCheap);
     policy.setOrigin(originMs);
     return !woken.isEmpty();
@@ -230,11 +232,16 @@ public final class InstanceEvaluator {
    */
   public Map<String, Long> costlyRules() {
     Map<String, Long> counts = new TreeMap<>(costly.lateRules(lateBeforeMs()));
-    forEachStuck(
-        (group, slot) ->
-            group
-                .ruleNumbers(slot)
-                .forEach(rule -> counts.merge(group.plan.written(rule).name(), 1L, Long::sum)));
+    for (InstanceGroup group : askedByAtom) {
+      for (int slot = 0; slot < group.rules.length; slot++) {
+        RulePlan rule = group.rules[slot];
+        if (rule != null && awaitsTesting(group, rule)) {
+          group
+              .ruleNumbers(slot)
+              .forEach(number -> counts.merge(group.plan.written(number).name(), 1L, Long::sum));
+        }
+      }
+    }
     return counts;
   }
 
@@ -326,10 +333,10 @@ public final class InstanceEvaluator {
     if (group.isLive) {
       group.isLive = false;
       groups--;
-      subformulaGroups -= group instanceof SubformulaInstance ? 1 : 0;
-      if (!stuck.isEmpty()) {
-        stuck.remove(group);
+      if (!askedByAtom.isEmpty()) {
+        askedByAtom.remove(group);
       }
+      subformulaGroups -= group instanceof SubformulaInstance ? 1 : 0;
       for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
         obligations.release(each);
         obligations.forget(each);
@@ -343,9 +350,6 @@ public final class InstanceEvaluator {
     boolean hasHotKey = false;
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       hasHotKey |= !each.isReleased && each.obligation.matchCount() > COSTLY_MATCHES;
-      if (!each.isReleased && each.obligation.isTooLarge()) {
-        stuck.add(group);
-      }
     }
     boolean mayBeCostly = hasHotKey || costly.hasAny(policy.nowMs());
     boolean isWhole = true;
@@ -365,26 +369,20 @@ public final class InstanceEvaluator {
     finish(group, isWhole);
   }
 
-  /** Visits the open instances that read an obligation which is too large to answer. */
-  private void forEachStuck(ObjIntConsumer<InstanceGroup> visitor) {
-    for (InstanceGroup group : stuck) {
-      for (int slot = 0; slot < group.rules.length; slot++) {
-        RulePlan rule = group.rules[slot];
-        if (rule != null && readsTooLarge(group, rule)) {
-          visitor.accept(group, slot);
-        }
-      }
-    }
+  private void askAtomByAtom(Dependency tooLarge) {
+    askedByAtom.add(tooLarge.group);
+    requester.askAtomByAtom(tooLarge);
   }
 
-  private static boolean readsTooLarge(InstanceGroup group, RulePlan rule) {
+  /** Whether a settler has yet to test the events of one of a rule's atoms. */
+  private static boolean awaitsTesting(InstanceGroup group, RulePlan rule) {
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
-      for (RulePlan.Request request : rule.requests()) {
-        if (!each.isReleased
-            && each.obligation.isTooLarge()
-            && request.join().equals(each.obligation.join)) {
-          return true;
-        }
+      Template template = each.obligation.template();
+      if (!each.isReleased
+          && each.obligation.isDeferred()
+          && template.isTestedAtSettler()
+          && Arrays.stream(rule.queries()).anyMatch(id -> template.serves(group.plan.query(id)))) {
+        return true;
       }
     }
     return false;

@@ -6,13 +6,16 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import obligo.model.Prefetch;
 import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.ObligationSource;
+import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.DigestTable;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.Join;
@@ -57,6 +60,7 @@ final class Obligations {
   private final TemplateCache templates;
   private final SubformulaPolicy costs;
   private final Consumer<InstanceGroup> wake;
+  private final LongSupplier mostMatchBytes;
   private final FlushPolicy policy;
   private final TrafficListener traffic;
   private final SentSubformulas sent;
@@ -92,6 +96,7 @@ final class Obligations {
       FlushPolicy policy,
       TrafficListener traffic,
       SentSubformulas sent,
+      LongSupplier mostMatchBytes,
       Consumer<InstanceGroup> wake) {
     this.routes = routes;
     this.gaps = gaps;
@@ -101,6 +106,7 @@ final class Obligations {
     this.policy = policy;
     this.traffic = traffic;
     this.sent = sent;
+    this.mostMatchBytes = mostMatchBytes;
     this.wake = wake;
   }
 
@@ -144,7 +150,13 @@ final class Obligations {
         from,
         digests.high(key, join.keyWidth()),
         digests.low(key, join.keyWidth()),
-        template.formula() == null && (group.isGlobal() || sharing.isWorthTrying(join)));
+        isSharable(template) && (group.isGlobal() || sharing.isWorthTrying(join)));
+  }
+
+  /** Whether its answer is the same for all instances with one key. */
+  private static boolean isSharable(Template template) {
+    AtomQuery atom = template.atom();
+    return template.formula() == null && (atom == null || atom.boundWords().length == 0);
   }
 
   /** Makes each group depend on an obligation, which is sent unless one is open that will do. */
@@ -196,6 +208,12 @@ final class Obligations {
         costs.costOf(asked.join).countMatches(asked.template(), matches);
       }
     }
+  }
+
+  /** Counts the matches that an obligation has just had, and says whether there are too many. */
+  boolean lacksRoomFor(OwnedObligation asked) {
+    recount(asked);
+    return matchBytes > mostMatchBytes.getAsLong();
   }
 
   /** Lets go of a dependency, and of its obligation if nothing else reads that. */
@@ -254,8 +272,12 @@ final class Obligations {
     }
   }
 
-  /** Wakes the readers of the obligations that have had answers. */
-  void wakeReaders() {
+  /**
+   * Wakes the readers of the obligations that have had answers.
+   *
+   * @param replace takes the readers of those that were too large, and must release them
+   */
+  void wakeReaders(Consumer<Dependency> replace) {
     for (int i = 0; i < withNews.size(); i++) {
       if (i % Prefetch.BUNCH == 0) {
         prefetchReaders(i);
@@ -267,6 +289,13 @@ final class Obligations {
       recount(asked);
       for (Dependency reader = asked.readers; reader != null; reader = reader.nextReader) {
         wake.accept(reader.group);
+      }
+      if (asked.isTooLarge()) {
+        asked.matches = null;
+        drop(asked);
+        while (asked.readers != null) {
+          replace.accept(asked.readers);
+        }
       }
     }
     if (!withNews.isEmpty()) {
@@ -340,7 +369,7 @@ final class Obligations {
     asked.setKey(request.high, request.low);
     asked.repeats = repeats;
     asked.isForOthers = group instanceof SubformulaInstance;
-    if (template.formula() != null) {
+    if (!isSharable(template)) {
       asked.setBindings(group.bindings);
     } else if (request.mayShare && (last == null || last.anchor() <= group.anchor)) {
       if (last != null) {
@@ -350,6 +379,7 @@ final class Obligations {
     }
     send(asked);
     if (!asked.isFormula()
+        && template.atom() == null
         && requireNonNull(asked.source()).isRouter()
         && group instanceof TriggerInstances triggered) {
       asked.setStructuredKey(shapes.of(triggered.trigger, join));
@@ -377,6 +407,7 @@ final class Obligations {
       OwnedObligation each = shared.fits(at, name, Long.SIZE) ? shared.item(at) : null;
       if (each != null
           && each.join.equals(request.join)
+          && Objects.equals(each.template().atom(), request.template.atom())
           && each.keyHigh() == request.high
           && each.keyLow() == request.low
           && each.nodes().equals(request.nodes)) {

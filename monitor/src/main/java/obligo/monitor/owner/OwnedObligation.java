@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import obligo.monitor.obligation.MatchRoom;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.OutgoingObligation;
 import obligo.monitor.obligation.Status;
@@ -137,7 +138,7 @@ final class OwnedObligation extends OutgoingObligation {
   }
 
   private void condense(Matches some) {
-    if (join.isGlobal()) {
+    if (join.isGlobal() && template().atom() == null) {
       some.condense(i -> passedTests(some, i));
     }
   }
@@ -190,6 +191,13 @@ final class OwnedObligation extends OutgoingObligation {
       matches = more;
     } else {
       matches.addAll(more);
+    }
+    // Each reader would get obligations of its own, which must take less than the matches do.
+    if (matchCount() > (long) MatchRoom.FEW * (1 + readersSoFar)
+        && template().bringsFields()
+        && table.lacksRoomFor(this)) {
+      matches = null;
+      endAsTooLarge();
     }
     table.announce(this);
   }

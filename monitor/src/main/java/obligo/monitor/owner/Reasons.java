@@ -85,7 +85,7 @@ final class Reasons {
       AtomQuery query, RulePlan.Window read, Answers answers, long anchor) {
     EpochSet window =
         EpochSet.of(Math.max(0, anchor + read.first()), plus(plus(anchor, read.last()), 1));
-    EpochSet answered = window.intersection(answers.answeredEpochs(query.join()));
+    EpochSet answered = window.intersection(answers.answeredEpochs(query));
     if (answered.isEmpty() && !window.isEmpty()) {
       return Optional.empty();
     }

@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import obligo.monitor.obligation.Obligation;
+import obligo.monitor.obligation.Status;
+import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Plans;
@@ -85,16 +89,52 @@ final class Requester {
   /** Sends a parked obligation to those of its nodes that are now near enough. */
   void unpark(Dependency parked) {
     InstanceGroup group = parked.group;
-    obligations.release(parked);
-    Dependency before = null;
-    for (Dependency each = group.dependencies; !parked.equals(each); each = before.nextOfGroup) {
-      before = requireNonNull(each);
-    }
-    group.unlink(before, parked);
-    obligations.forget(parked);
+    remove(parked);
     OwnedObligation unsent = parked.obligation;
     request(group, parked.join, unsent.template(), unsent.nodes(), unsent.from());
     flush();
+  }
+
+  /**
+   * Replaces an obligation that was {@linkplain Status#TOO_LARGE too large} with one for each atom
+   * that a group reads of it. Their settlers apply the tests.
+   */
+  void askAtomByAtom(Dependency tooLarge) {
+    InstanceGroup group = tooLarge.group;
+    remove(tooLarge);
+    Map<AtomQuery, List<RulePlan>> readers = new LinkedHashMap<>();
+    for (int slot = 0; slot < group.rules.length; slot++) {
+      RulePlan rule = group.isAbandoned(slot, plans) ? null : group.rules[slot];
+      for (int i = 0; rule != null && i < rule.queries().length; i++) {
+        if (group.plan.query(rule.queries()[i]) instanceof AtomQuery atom
+            && atom.join().equals(tooLarge.join)
+            && tooLarge.obligation.template().serves(atom)) {
+          readers.computeIfAbsent(atom, _ -> new ArrayList<>()).add(rule);
+        }
+      }
+    }
+    long from = firstAsked(group);
+    readers.forEach(
+        (atom, rules) -> {
+          Template template = group.plan.templateOfAtom(atom, rules, !group.isGlobal());
+          request(group, tooLarge.join, template, tooLarge.obligation.nodes(), from);
+        });
+    flush();
+  }
+
+  private void remove(Dependency gone) {
+    InstanceGroup group = gone.group;
+    obligations.release(gone);
+    Dependency before = null;
+    for (Dependency each = group.dependencies; !gone.equals(each); each = before.nextOfGroup) {
+      before = requireNonNull(each);
+    }
+    group.unlink(before, gone);
+    obligations.forget(gone);
+  }
+
+  private static long firstAsked(InstanceGroup group) {
+    return group.isRewritten() || group.isGlobal() ? group.firstRead() : 0;
   }
 
   private void prepare(InstanceGroup group) {
@@ -104,7 +144,7 @@ final class Requester {
         merge(rule.requests()[i], group);
       }
     }
-    long from = group.isRewritten() || group.isGlobal() ? group.firstRead() : 0;
+    long from = firstAsked(group);
     for (int i = 0; i < joins.size(); i++) {
       Join join = joins.get(i);
       NodeSet nodes = nodesOf(group, join);

@@ -97,6 +97,11 @@ public final class AtomQuery implements Query {
     return first + tests.length;
   }
 
+  /** The places in the bindings of the words that its other tests read. */
+  public int[] boundWords() {
+    return RowTests.boundWords(tests);
+  }
+
   /** Whether an event with the right key passes the other tests. Its row begins at {@code at}. */
   public boolean accepts(long[] rows, int at, long[] bindings) {
     return RowTests.pass(tests, rows, at, bindings);

@@ -168,6 +168,15 @@ public final class Plan {
     return requests.intern(template);
   }
 
+  /**
+   * Asks for all that these rules read of one {@linkplain Template#atom atom}. Each must read it.
+   *
+   * @param triggered false for rules of {@code on epoch} and {@code on start}
+   */
+  public Template templateOfAtom(AtomQuery atom, List<RulePlan> readers, boolean triggered) {
+    return requests.ofAtom(atom, readers, triggered);
+  }
+
   /** A rule in which those of these subformulas that it has travel whole. */
   public RulePlan variant(RulePlan rule, Collection<Subformula> parts) {
     int travelling = 0;

@@ -76,7 +76,7 @@ final class Requests {
           read.query(), new RulePlan.Window(read.first(), read.last()), RulePlan.Window::hull);
       if (read.query() < queries.size()) {
         AtomQuery query = (AtomQuery) queries.get(read.query());
-        Template one = template(read, query, reach, triggered);
+        Template one = template(read, query, reach, triggered, /* isAlone= */ false);
         byJoin.merge(query.join(), one, (before, next) -> before.merge(next, order));
       } else {
         subformulas.stream()
@@ -101,6 +101,21 @@ final class Requests {
             list -> list.toArray(RulePlan.Request[]::new)),
         subformulas.toArray(Subformula[]::new),
         subformulas.stream().anyMatch(Subformula::likelyDense));
+  }
+
+  /** See {@link Plan#templateOfAtom}. */
+  Template ofAtom(AtomQuery atom, List<RulePlan> readers, boolean triggered) {
+    return intern(
+        readers.stream()
+            .flatMap(
+                rule ->
+                    Reads.of(rule.formula()).stream()
+                        .filter(read -> read.query() == atom.id())
+                        .map(
+                            read ->
+                                template(read, atom, rule.reach(), triggered, /* isAlone= */ true)))
+            .reduce((one, other) -> one.merge(other, order))
+            .orElseThrow());
   }
 
   /** Judges an instance that no node has answered for, and sees what it waits for. */
@@ -136,7 +151,8 @@ final class Requests {
     return known == null ? template : known;
   }
 
-  private Template template(Reads.Read read, AtomQuery query, Reach reach, boolean triggered) {
+  private Template template(
+      Reads.Read read, AtomQuery query, Reach reach, boolean triggered, boolean isAlone) {
     AtomQuery.Use hull = requireNonNull(hulls.get(hullName(query)));
     long first =
         read.first() < 0 ? Math.max(-roundedUp(-read.first()), hull.first()) : read.first();
@@ -144,23 +160,30 @@ final class Requests {
         read.last() > 0
             ? Math.min(roundedUp(Math.max(read.last(), SHORTEST_AHEAD)), hull.last())
             : read.last();
-    // The settler does not run the other tests, so it can only count matches if there are none.
+    // The settler can only count matches if no tests are left for the owner.
+    long fields = isAlone ? 0 : query.fields();
     boolean canCount =
         triggered
             && read.outermost()
-            && query.fields() == 0
+            && fields == 0
             && !query.index().ofState()
             && !(read.first() < 0 && read.last() > 0);
     long enough = read.byNode() ? 1 : read.least();
-    int limit = canCount && enough <= HIGHEST_LIMIT ? (int) enough : 0;
+    int limit =
+        canCount && enough <= (isAlone ? Short.MAX_VALUE : HIGHEST_LIMIT) ? (int) enough : 0;
     NodeSet named = query.join().named();
     boolean atGroup = named != null && named.size() > 1;
     var selector =
-        new Selector(query.index(), first, last, limit, query.fields(), read.byNode() && atGroup);
+        new Selector(query.index(), first, last, limit, fields, read.byNode() && atGroup);
     // A rule with no deadline may be removed in any epoch, and then needs to know of silence.
     long due = reach.bounded() ? Math.min(read.due(), read.first() + LATEST_DUE) : read.first();
     long rounded = due > 0 ? roundedDown(due) : due < 0 ? first : 0;
-    return new Template(version, List.of(selector), Math.max(first, rounded), triggered && atGroup);
+    return new Template(
+        version,
+        List.of(selector),
+        Math.max(first, rounded),
+        triggered && atGroup && !isAlone,
+        isAlone ? query : null);
   }
 
   /** Few values of a due epoch are told apart, since an early watermark costs next to nothing. */

@@ -2,6 +2,7 @@ package obligo.monitor.plan;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.stream.IntStream;
 import obligo.language.Comparison;
 
 /**
@@ -56,6 +57,21 @@ final class RowTests {
       }
     }
     return passes;
+  }
+
+  /** The places in the bindings of the words that they compare with. */
+  static int[] boundWords(long[] tests) {
+    IntStream.Builder places = IntStream.builder();
+    for (int next = 0; next < tests.length; ) {
+      long test = tests[next++];
+      int operand = (int) (test >>> OPERAND_SHIFT);
+      if ((test & BOUND) != 0) {
+        IntStream.range(operand, operand + ((test & WIDE) == 0 ? 1 : 2)).forEach(places);
+      } else {
+        next += operand;
+      }
+    }
+    return places.build().toArray();
   }
 
   private static boolean compare(long test, long[] left, int leftAt, long[] right, int rightAt) {

@@ -33,6 +33,7 @@ public final class Template {
   private final long[] words;
 
   private final @Nullable Subformula formula;
+  private final @Nullable AtomQuery atom;
   private final long due;
   private final boolean filterable;
   private final long first;
@@ -50,6 +51,17 @@ public final class Template {
    * @param filterable whether its obligations go to the rendezvous of their key
    */
   public Template(int version, List<Selector> selectors, long due, boolean filterable) {
+    this(version, selectors, due, filterable, null);
+  }
+
+  /** The same, or that of one {@link #atom}. */
+  public Template(
+      int version,
+      List<Selector> selectors,
+      long due,
+      boolean filterable,
+      @Nullable AtomQuery atom) {
+    this.atom = atom;
     this.version = version;
     this.selectors = selectors.toArray(Selector[]::new);
     this.words = new long[WORDS_A_SELECTOR * this.selectors.length];
@@ -88,6 +100,7 @@ public final class Template {
     this.selectors = new Selector[0];
     this.words = new long[0];
     this.formula = formula;
+    this.atom = null;
     this.due = Math.max(0, reach.last());
     this.filterable = false;
     first = Math.min(0, reach.first());
@@ -127,6 +140,29 @@ public final class Template {
 
   public @Nullable Subformula formula() {
     return formula;
+  }
+
+  /**
+   * The one atom that it asks about, if its settler applies that atom's tests. Its matches then
+   * bring no fields, and so take room for each epoch and not for each event.
+   */
+  public @Nullable AtomQuery atom() {
+    return atom;
+  }
+
+  /** Whether it has an {@link #atom} with tests to apply. */
+  public boolean isTestedAtSettler() {
+    return atom != null && atom.fields() != 0;
+  }
+
+  /** Whether its matches answer a query of its join. */
+  public boolean serves(Query query) {
+    return atom == null || atom.id() == query.id();
+  }
+
+  /** Whether some of its matches bring fields, for the owner to test. */
+  public boolean bringsFields() {
+    return rowWidth > 0;
   }
 
   /**
@@ -174,7 +210,8 @@ public final class Template {
       }
     }
     merged.sort(Comparator.comparing(Selector::index, order));
-    Template both = new Template(version, aligned(merged), Math.min(due, other.due), filterable);
+    Template both =
+        new Template(version, aligned(merged), Math.min(due, other.due), filterable, atom);
     return both.equals(this) ? this : both.equals(other) ? other : both;
   }
 
@@ -220,6 +257,7 @@ public final class Template {
             && version == that.version
             && due == that.due
             && filterable == that.filterable
+            && Objects.equals(atom, that.atom)
             && Objects.equals(formula, that.formula)
             && Arrays.equals(words, that.words));
   }

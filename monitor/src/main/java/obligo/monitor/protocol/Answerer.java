@@ -19,6 +19,9 @@ import obligo.monitor.time.FlushPolicy;
 
 /** The half of a session that takes obligations and sends their answers and watermarks. */
 public final class Answerer implements IncomingObligation.Outbox {
+  /** Even a peer that is behind is sent its answers sooner than this, as long as it reads. */
+  private static final long BACKED_UP_MS = 600;
+
   private final Session session;
   private final FlushPolicy policy;
   private final ObligationHandler handler;
@@ -26,6 +29,7 @@ public final class Answerer implements IncomingObligation.Outbox {
   private final List<IncomingObligation> answered = new ArrayList<>();
   private final Publisher publisher;
   private Watermarks told = Watermarks.NONE;
+  private long answeredSinceMs;
   private long nextId;
   private long consumed;
 
@@ -45,9 +49,15 @@ public final class Answerer implements IncomingObligation.Outbox {
   @Override
   public void hasAnswer(IncomingObligation obligation) {
     if (obligation.markQueued()) {
+      answeredSinceMs = answered.isEmpty() ? policy.nowMs() : answeredSinceMs;
       answered.add(obligation);
     }
     schedule();
+  }
+
+  @Override
+  public boolean isBackedUp() {
+    return !answered.isEmpty() && policy.nowMs() - answeredSinceMs > BACKED_UP_MS;
   }
 
   /** Says that an epoch has been taken, which any feeds must pass on. */

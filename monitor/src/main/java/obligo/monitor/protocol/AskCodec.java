@@ -3,6 +3,7 @@ package obligo.monitor.protocol;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import obligo.model.Epochs;
@@ -11,6 +12,7 @@ import obligo.monitor.metrics.TrafficListener.Content;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.OutgoingObligation;
+import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Bindings;
 import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.NodeSet;
@@ -25,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  * Codes new obligations. Both ends number them in the order of the message, so no id is sent.
  *
  * <pre>
- * asks = counts [newest-anchor] (head digest)... (head structured-key)... (head value...)...
+ * asks = counts [newest-anchor] (head digest [word...])... (head structured-key)... (head value...)...
  * head = template anchor [span from] [nodes]         nodes only on the way to a router
  * </pre>
  *
  * The digests ascend. Mostly only their first bits are sent, as fingerprints, and not even those if
- * the same message feeds the key.
+ * the same message feeds the key. The words are those of the trigger that a settler must test with.
  */
 final class AskCodec {
   /** Makes the obligations that are read. */
@@ -110,6 +112,7 @@ final class AskCodec {
     for (OutgoingObligation each : atoms) {
       codeHead(each);
       int bits = codeDigest(each, codeLength(bitsOf.applyAsInt(each), spare, keys), keys);
+      codeTestedWords(each);
       each.setUnchecked(bits < Digests.KEY_BITS);
     }
     for (OutgoingObligation each : structured) {
@@ -138,9 +141,11 @@ final class AskCodec {
       if (formula != null) {
         each.setBindings(codeBindings(read, new long[Bindings.width(formula.trigger())]));
       } else if (i >= counts[0]) {
+        model.require(read.atom() == null, "a template is of the wrong kind");
         codeStructuredKey(each);
       } else {
         codeDigest(each, codeLength(0, spare, keys), keys);
+        codeTestedWords(each);
       }
       asked.add(each);
     }
@@ -250,6 +255,23 @@ final class AskCodec {
       lastLow = given == null ? digests.low(words, words.length) : each.keyLow();
     }
     each.setKey(lastHigh, lastLow);
+  }
+
+  private void codeTestedWords(Obligation each) {
+    AtomQuery atom = each.template().atom();
+    if (atom == null) {
+      return;
+    }
+    int[] places = atom.boundWords();
+    if (model.reading()) {
+      each.setBindings(new long[Arrays.stream(places).max().orElse(-1) + 1]);
+    }
+    for (int at : places) {
+      long word = model.raw(Long.SIZE, each.bindings()[at]);
+      if (model.reading()) {
+        each.bindings()[at] = word;
+      }
+    }
   }
 
   private long[] codeBindings(Template of, long[] bindings) {

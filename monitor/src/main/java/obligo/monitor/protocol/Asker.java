@@ -119,7 +119,7 @@ public final class Asker extends ObligationSource {
         unsent.removeIf(OutgoingObligation::isOver);
         cancelledUnsent = 0;
       }
-    } else if (left > SHORT_WINDOW) {
+    } else if (left > SHORT_WINDOW || obligation.isDeferred() || obligation.isTooLarge()) {
       unsentCancellations.add(obligation.id());
       session.sendLazily();
     }
@@ -310,7 +310,9 @@ public final class Asker extends ObligationSource {
   /** A fingerprint must tell its key from all others that the settler has in its window. */
   private int bitsFor(OutgoingObligation obligation) {
     long window = obligation.last() - obligation.from() + 1;
+    // A wrong key whose events all failed the tests would bring no match, and so no check.
     if (obligation.needsWholeKey()
+        || obligation.template().atom() != null
         || (isRouter() && servedBits(obligation) == ServedIndexes.NOT_SERVED)
         || fingerprintBits == Tuning.WHOLE_KEYS
         || window > LONGEST_FINGERPRINTED) {

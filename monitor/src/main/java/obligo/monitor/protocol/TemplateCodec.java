@@ -4,11 +4,12 @@ import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.model.BadInput;
+import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
+import obligo.monitor.plan.Query;
 import obligo.monitor.plan.Selector;
 import obligo.monitor.plan.Subformula;
 import obligo.monitor.plan.Template;
@@ -41,13 +42,10 @@ final class TemplateCodec {
     Subformula formula = template.formula();
     int version = version(template.version());
     if (choice(formula != null)) {
-      Plan plan = plans.version(version);
-      long id = model.raw(MessageModel.bitsFor(plan.queries()), formula == null ? 0 : formula.id());
-      if (id < plan.queries() && plan.query((int) id) instanceof Subformula known) {
-        return known.template();
-      }
-      throw new BadInput("In a message, a subformula is unknown");
+      return query(version, formula, Subformula.class).template();
     }
+    AtomQuery atom =
+        choice(template.atom() != null) ? query(version, template.atom(), AtomQuery.class) : null;
     List<Selector> selectors = new ArrayList<>();
     int count = model.atMost(Field.RARE, COUNT, 0xFFF, template.selectors());
     for (int slot = 0; slot < count; slot++) {
@@ -58,7 +56,10 @@ final class TemplateCodec {
     if (given != null) {
       return given;
     }
-    var read = new Template(version, selectors, due, filterable);
+    model.require(
+        atom == null || (count == 1 && selectors.getFirst().index().equals(atom.index())),
+        "a template is of the wrong kind");
+    var read = new Template(version, selectors, due, filterable, atom);
     return count == 0 ? read : plans.version(version).intern(read);
   }
 
@@ -85,6 +86,14 @@ final class TemplateCodec {
     Plan plan = plans.version(version);
     int number = index == null ? 0 : plan.numberOf(index);
     return plan.indexes().get(model.atMost(Field.RARE, INDEX, plan.indexes().size() - 1, number));
+  }
+
+  private <Q extends Query> Q query(int version, @Nullable Q given, Class<Q> kind) {
+    Plan plan = plans.version(version);
+    long id = model.raw(MessageModel.bitsFor(plan.queries()), given == null ? 0 : given.id());
+    model.require(
+        id < plan.queries() && kind.isInstance(plan.query((int) id)), "a query is unknown");
+    return kind.cast(plan.query((int) id));
   }
 
   private Selector code(int version, @Nullable Selector given) {

@@ -16,11 +16,14 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import obligo.model.Layout;
 import obligo.model.Prefetch;
+import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.MatchRoom;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.obligation.Retention;
 import obligo.monitor.obligation.ServedIndexes;
@@ -73,6 +76,7 @@ public final class Router {
   /** By {@link #plannerKey}. */
   private final Long2ObjectMap<RendezvousPlanner> planners = new Long2ObjectLinkedOpenHashMap<>();
 
+  private final MatchRoom unsentMatches;
   private final Retention retention;
   private final WatermarkSlack slack = new WatermarkSlack();
   private final KnownDigests known = new KnownDigests();
@@ -105,6 +109,7 @@ public final class Router {
       int partitions,
       Plans plans,
       Tuning tuning,
+      Budget budget,
       FlushPolicy policy,
       GapTable gaps,
       IntFunction<Session> sessions,
@@ -118,6 +123,8 @@ public final class Router {
 
     served = new ServedIndexes(partition, partitions, Int2IntMaps.EMPTY_MAP);
     singletons = plans.singletons(layout.nodes());
+    unsentMatches =
+        new MatchRoom(budget.bytesFor(HeapShare.ROUTED_MATCHES) / (1 + tuning.routerThreads()));
     retention = new Retention(tuning);
     byNode = new NodeLink[layout.nodes()];
     merged = new WatermarkMerger.Merged(Watermarks.NONE, -1, new long[layout.nodes()]);
@@ -203,6 +210,7 @@ public final class Router {
       if (each.isFormula() && each.nodes().size() > 1) {
         subformulas.accept(each);
       } else {
+        each.chargeTo(unsentMatches);
         route(new RoutedObligation(each, tick, policy.originMs()));
       }
     }
@@ -295,6 +303,7 @@ public final class Router {
     if (atGroup
         ? !template.filterable()
         : template.readsState()
+            || template.atom() != null
             || template.selectors() == 0
             || asked.span() > LONGEST_MEETING_SPAN) {
       return false;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import obligo.model.Batch;
 import obligo.model.SavedEpochs;
@@ -77,8 +78,8 @@ final class Backfill {
   private final Digests digests;
   private final int mostKeptEntries;
   private final long mostBytes;
-  private final long mostMatchBytes;
   private final ToLongFunction<Watch> resume;
+  private final Consumer<Watch> awaitRoom;
   private final IntArrayList found = new IntArrayList();
 
   /** The one that was used last comes last. While some watches are served, that is theirs. */
@@ -93,20 +94,21 @@ final class Backfill {
   private long last = -1;
 
   /**
-   * {@code mostBytes} bounds the chunks, and {@code mostMatchBytes} one obligation's matches.
+   * {@code mostBytes} bounds the chunks.
    *
    * @param resume takes each watch whose cursor has moved, and returns its work. It adds the watch
    *     again if that needs more
+   * @param awaitRoom takes instead each one that has {@linkplain Watch#giveWay given way}
    */
   Backfill(
       SavedEpochs journal,
       Digests digests,
       int mostKeptEntries,
       long mostBytes,
-      long mostMatchBytes,
-      ToLongFunction<Watch> resume) {
+      ToLongFunction<Watch> resume,
+      Consumer<Watch> awaitRoom) {
+    this.awaitRoom = awaitRoom;
     this.resume = resume;
-    this.mostMatchBytes = mostMatchBytes;
     this.mostBytes = mostBytes;
     this.journal = journal;
     this.digests = digests;
@@ -176,7 +178,12 @@ final class Backfill {
   private long serveOne(Chunk chunk) {
     Watch watch = served.remove();
     long work = watch.cursor < chunk.next ? search(chunk, watch) : 0;
-    work += resume.applyAsLong(watch);
+    if (watch.giveWay()) {
+      SweepOrder.leaveOut(watch);
+      awaitRoom.accept(watch);
+    } else {
+      work += resume.applyAsLong(watch);
+    }
     while (served.isEmpty()
         && (chunks.size() > MOST_CHUNKS
             || chunks.stream().mapToLong(Chunk::bytes).sum() > mostBytes
@@ -254,7 +261,6 @@ final class Backfill {
           history == null ? 0 : watch.search(history, slot, watch.cursor, chunk.next - 1, found);
     }
     watch.cursor = chunk.next;
-    watch.limitHeld(mostMatchBytes);
     return work;
   }
 }

@@ -178,24 +178,29 @@ final class History {
   /**
    * Lists an obligation's events in these epochs, from the newest back, and stops at {@code most}.
    * A fingerprint is bound to the first key that it meets.
+   *
+   * @return how many had its key, including those that failed its tests
    */
-  void find(IncomingObligation asked, long from, long to, int most, IntArrayList found) {
+  int find(IncomingObligation asked, long from, long to, int most, IntArrayList found) {
     found.clear();
+    int withKey = 0;
     int spread = Math.max(0, bucketBits - asked.keyBits());
     int firstBucket = bucketOf(asked.keyHigh()) >>> spread << spread;
-    for (int bucket = firstBucket;
-        bucket < firstBucket + (1 << spread) && found.isEmpty();
-        bucket++) {
+    for (int bucket = firstBucket; bucket < firstBucket + (1 << spread) && withKey == 0; bucket++) {
       int entry = buckets[bucket];
       for (;
           isHeld(entry) && epoch(entry) >= from && found.size() < most;
           entry = previous(entry)) {
         if (epoch(entry) <= to && asked.mayHaveKey(high(entry), low(entry))) {
           asked.bindTo(high(entry), low(entry));
-          found.add(entry);
+          withKey++;
+          if (asked.accepts(words, rowAt(entry))) {
+            found.add(entry);
+          }
         }
       }
     }
+    return withKey;
   }
 
   /** Works in short loops, so that the processor can wait for many cache lines at once. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -25,10 +26,9 @@ import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.obligation.KeyDensity;
-import obligo.monitor.obligation.Matches;
+import obligo.monitor.obligation.MatchRoom;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.obligation.Retention;
-import obligo.monitor.obligation.Status;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.Plans;
@@ -47,12 +47,20 @@ public final class Settler implements ObligationHandler {
   /** How many old events it may read for each new one that it takes. */
   private static final int PAST_FOR_PRESENT = 2;
 
+  /** However large an epoch is, so many watches may test all its events. */
+  private static final int LEAST_TESTS_AN_EVENT = 4;
+
   private final int node;
   private final SavedEpochs journal;
   private final Consumer<IncomingObligation> subformulas;
   private final Retention retention;
   private final Histories histories;
   private final Backfill backfill;
+
+  /** That of the watches that test their events, so that they hold up no others. */
+  private final Backfill testingBackfill;
+
+  private final long testsAnEpoch;
   private final long spareEpochs;
   private final OldStates oldStates;
   private final WatchTable watches = new WatchTable();
@@ -61,6 +69,14 @@ public final class Settler implements ObligationHandler {
   /** Deferred watches that have had what they waited for. */
   private final Queue<Watch> resumable = new ArrayDeque<>();
 
+  /** Deferred watches that test their events. One may take long, so they take turns. */
+  private final Queue<Watch> testing = new ArrayDeque<>();
+
+  /** Deferred watches that wait until the matches of others have been sent. */
+  private final Queue<Watch> awaitingRoom = new ArrayDeque<>();
+
+  private final MatchRoom heldMatches;
+  private final MatchRoom unsentMatches;
   private final Set<EventFeed> eventFeeds = new LinkedHashSet<>();
   private final Set<StateFeed> stateFeeds = new LinkedHashSet<>();
   private final IntArrayList found = new IntArrayList();
@@ -98,18 +114,25 @@ public final class Settler implements ObligationHandler {
     retention = new Retention(tuning);
     histories =
         new Histories(
-            journal, plans.digests(), retention, tuning.historyEvents(), budget, resumable::add);
-    backfill =
-        new Backfill(
-            journal,
-            plans.digests(),
-            tuning.historyEvents() / 4,
-            Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.BACKFILL)),
-            Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.PAST_MATCHES)),
-            this::resume);
-    oldStates = new OldStates(journal, resumable::add);
+            journal, plans.digests(), retention, tuning.historyEvents(), budget, this::awaitTurn);
+    backfill = newBackfill(plans, tuning, budget);
+    testingBackfill = newBackfill(plans, tuning, budget);
+    testsAnEpoch = budget.workAnEpoch() / 4;
+    heldMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
+    unsentMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
+    oldStates = new OldStates(journal, this::awaitTurn);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
+  }
+
+  private Backfill newBackfill(Plans plans, Tuning tuning, Budget budget) {
+    return new Backfill(
+        journal,
+        plans.digests(),
+        tuning.historyEvents() / 4,
+        Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.BACKFILL) / 2),
+        this::resume,
+        awaitingRoom::add);
   }
 
   /** The last epoch that a batch has ended, or -1. */
@@ -162,6 +185,7 @@ public final class Settler implements ObligationHandler {
     var events = new EventsByType(epoch, states.digests());
     Gaps before = states.gaps();
     announce(states.apply(events), epoch.epoch(), before);
+    watches.allowTests(Math.max(testsAnEpoch, (long) LEAST_TESTS_AN_EVENT * epoch.events().size()));
     for (History history : histories.active()) {
       int firstNew = history.end();
       long bytesBefore = history.bytes();
@@ -175,6 +199,7 @@ public final class Settler implements ObligationHandler {
     retention.advanceTo(next);
     histories.trim(next, eventFeeds);
     backfill.trim(next);
+    testingBackfill.trim(next);
     density.add(events, states.mostKeys());
   }
 
@@ -208,9 +233,9 @@ public final class Settler implements ObligationHandler {
     } else if (!asked.isOver() && asked.template().selectors() > 0) {
       retention.asked(asked);
       var watch = new Watch(asked, node);
-      if (holdForThePast(watch)) {
-        watch.held = new Matches(asked.template());
-        asked.setStatus(Status.DEFERRED);
+      asked.chargeTo(unsentMatches);
+      if (holdForATurn(watch) || holdForThePast(watch) || holdForRoom(watch)) {
+        watch.defer(heldMatches);
       } else {
         activate(watch);
       }
@@ -227,13 +252,18 @@ public final class Settler implements ObligationHandler {
     long share = Math.ceilDiv(budget, 2) + PAST_FOR_PRESENT * taken;
     taken = 0;
     long done = histories.load(share) + oldStates.read(states, next, share);
-    long resumed = 0;
-    while (resumed < share && !resumable.isEmpty()) {
-      resumed += resume(resumable.remove());
-    }
-    done += backfill.read(share, next - 1);
+    long resumed =
+        resumeSome(resumable, share, () -> true)
+            + resumeSome(testing, share, () -> true)
+            + resumeSome(awaitingRoom, share, () -> !unsentMatches.isFull());
+    done += backfill.read(share, next - 1) + testingBackfill.read(share, next - 1);
     work += done + resumed / 8;
     return done + resumed > 0;
+  }
+
+  /** Whether {@link #readPast} has got more to do through what was asked or sent since. */
+  public boolean canResume() {
+    return !testing.isEmpty() || (!awaitingRoom.isEmpty() && !unsentMatches.isFull());
   }
 
   @Override
@@ -325,6 +355,18 @@ public final class Settler implements ObligationHandler {
     }
   }
 
+  private boolean holdForATurn(Watch watch) {
+    return watch.testsEvents && testing.add(watch);
+  }
+
+  private void awaitTurn(Watch watch) {
+    (watch.testsEvents ? testing : resumable).add(watch);
+  }
+
+  private boolean holdForRoom(Watch watch) {
+    return unsentMatches.isFull() && watch.mayNeedMuchRoom(next) && awaitingRoom.add(watch);
+  }
+
   /** Leaves a watch with whatever must first read its past. False if all of that is in memory. */
   private boolean holdForThePast(Watch watch) {
     IncomingObligation asked = watch.asked;
@@ -355,7 +397,7 @@ public final class Settler implements ObligationHandler {
     if (loading != null) {
       histories.hold(watch, loading);
     } else if (needsJournal) {
-      backfill.add(watch);
+      (watch.testsEvents ? testingBackfill : backfill).add(watch);
     }
     return needsJournal || oldStates.hold(watch, states);
   }
@@ -365,10 +407,18 @@ public final class Settler implements ObligationHandler {
         journal.first(), Math.max(states.gaps().firstReadable(), oldStates.firstReadable()));
   }
 
+  private long resumeSome(Queue<Watch> queue, long budget, BooleanSupplier mayGoOn) {
+    long done = 0;
+    while (done < budget && !queue.isEmpty() && mayGoOn.getAsBoolean()) {
+      done += resume(queue.remove());
+    }
+    return done;
+  }
+
   /** Activates a deferred watch, unless it must wait for something more. Returns its work. */
   private long resume(Watch watch) {
     long matchesBefore = matches;
-    if (!watch.asked.isOver() && !watch.isTooLarge && !holdForThePast(watch)) {
+    if (!watch.asked.isOver() && !holdForThePast(watch) && !holdForRoom(watch)) {
       activate(watch);
     }
     return 1 + (matches - matchesBefore) / 4;
@@ -377,11 +427,7 @@ public final class Settler implements ObligationHandler {
   /** Gives a watch the rest of its past from memory, and keeps it for what is to come. */
   private void activate(Watch watch) {
     IncomingObligation asked = watch.asked;
-    if (watch.held != null) {
-      asked.addMatches(watch.held);
-      asked.setStatus(Status.READY);
-      watch.held = null;
-    }
+    watch.endDeferral();
     Template template = asked.template();
     for (int slot = 0; slot < template.selectors(); slot++) {
       Selector selector = template.selector(slot);
@@ -390,6 +436,9 @@ public final class Settler implements ObligationHandler {
         history.watchedThrough = Math.max(history.watchedThrough, asked.last(selector));
         matches += watch.search(history, slot, watch.cursor, next - 1, found);
       }
+    }
+    if (asked.isOver()) {
+      return;
     }
     if (template.readsState()) {
       watch.readStates(states, 0, through());

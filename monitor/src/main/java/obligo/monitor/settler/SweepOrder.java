@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * going for ever.
  */
 final class SweepOrder {
+  private static final int LEFT_OUT = -1;
+
   private final Queue<Watch> sweep =
       new PriorityQueue<>(Comparator.comparingLong(watch -> watch.cursor));
   private final Waiters nextSweep = new Waiters();
@@ -23,12 +25,20 @@ final class SweepOrder {
   }
 
   void add(Watch watch) {
-    if (watch.sweep == number || (watch.cursor >= position && nextSweep.isEmpty())) {
+    if (watch.sweep == LEFT_OUT) {
+      watch.sweep = 0;
+      nextSweep.add(watch);
+    } else if (watch.sweep == number || (watch.cursor >= position && nextSweep.isEmpty())) {
       watch.sweep = number;
       sweep.add(watch);
     } else {
       nextSweep.add(watch);
     }
+  }
+
+  /** When this watch is added again, it will not hold up those that are being swept. */
+  static void leaveOut(Watch watch) {
+    watch.sweep = LEFT_OUT;
   }
 
   /** Takes the watch at whose cursor the next chunk begins. There must be one. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Set;
 import obligo.language.State;
 import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.MatchRoom;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.plan.DigestTable;
@@ -19,12 +20,20 @@ final class Watch implements Runnable {
   private static final int COUNT_BITS = 3;
 
   private static final int COUNTED_SELECTORS = Long.SIZE / COUNT_BITS;
+
+  /** A past of so many epochs brings few matches, unless they have fields. */
+  private static final long SHORT_PAST_EPOCHS = 256;
+
   private static final long[] NO_ROW = {};
 
   /** Old values, up to but not including the epoch {@code next}. */
   private record Replayed(States states, long next) {}
 
+  /** Matches that are not to be sent yet, and where they are counted. */
+  private record Held(Matches matches, MatchRoom room) {}
+
   final IncomingObligation asked;
+  final boolean testsEvents;
   private final int node;
   private long counts;
   private int unsatisfied;
@@ -37,15 +46,12 @@ final class Watch implements Runnable {
   @Nullable Set<Watch> upcoming;
 
   /** While it is deferred: what has been found so far, and the first epoch not yet searched. */
-  @Nullable Matches held;
+  private @Nullable Held held;
 
   long cursor;
 
   /** The number of the last sweep that it has been in: see {@link SweepOrder}. */
   int sweep;
-
-  /** Its matches do not fit in memory, so it stays deferred for as long as it is asked. */
-  boolean isTooLarge;
 
   /** While it is deferred: its states as {@link OldStates} has replayed them, if it has. */
   private @Nullable Replayed replayed;
@@ -53,6 +59,7 @@ final class Watch implements Runnable {
   Watch(IncomingObligation asked, int node) {
     this.asked = asked;
     this.node = node;
+    this.testsEvents = asked.template().isTestedAtSettler();
     this.unsatisfied = asked.template().selectors();
     this.cursor = asked.from();
   }
@@ -66,6 +73,57 @@ final class Watch implements Runnable {
     if (upcoming != null) {
       upcoming.remove(this);
     }
+    takeHeld();
+  }
+
+  /** Holds its matches back, and counts them here, until it has had all its past. */
+  void defer(MatchRoom room) {
+    held = new Held(new Matches(asked.template()), room);
+    asked.onEnd(this);
+    asked.setStatus(Status.DEFERRED);
+  }
+
+  /** Sends what it has held back, if it was deferred. */
+  void endDeferral() {
+    Matches matches = takeHeld();
+    if (matches != null) {
+      asked.addMatches(matches);
+      asked.setStatus(Status.READY);
+    }
+  }
+
+  /**
+   * Forgets what it has found, if that is much and others alone fill the room for it. So at least
+   * one of them always goes on. Returns whether it did.
+   */
+  boolean giveWay() {
+    long bytes = held == null ? 0 : MatchRoom.weigh(held.matches);
+    if (held == null || bytes == 0 || !held.room.isFullWithout(bytes)) {
+      return false;
+    }
+    held.room.add(-bytes);
+    held = new Held(new Matches(asked.template()), held.room);
+    cursor = asked.from();
+    counts = 0;
+    unsatisfied = asked.template().selectors();
+    return true;
+  }
+
+  /**
+   * Whether the epochs before {@code next} may bring it many matches that must be sent as they are.
+   * Those with fields need not be: see {@link Status#TOO_LARGE}.
+   */
+  boolean mayNeedMuchRoom(long next) {
+    Template template = asked.template();
+    for (int slot = 0; slot < template.selectors() && !template.bringsFields(); slot++) {
+      Selector selector = template.selector(slot);
+      int limit = asked.limit(selector);
+      if ((limit == 0 || limit > MatchRoom.FEW)
+          && Math.min(next, asked.last(selector)) - asked.first(selector) > SHORT_PAST_EPOCHS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Searches these epochs of a history for one of its selectors. Returns its work. */
@@ -73,16 +131,21 @@ final class Watch implements Runnable {
     Selector selector = asked.template().selector(slot);
     long first = Math.max(from, asked.first(selector));
     long last = Math.min(to, asked.last(selector));
-    if (first > last || hasEnough(slot)) {
+    if (first > last || hasEnough(slot) || asked.isOver()) {
       return 0;
     }
     int limit = asked.limit(selector);
-    history.find(
-        asked, first, last, limit > 0 && selector.wantsLatest() ? limit : Integer.MAX_VALUE, found);
-    for (int i = found.size() - 1; i >= 0 && !hasEnough(slot); i--) {
+    int withKey =
+        history.find(
+            asked,
+            first,
+            last,
+            limit > 0 && selector.wantsLatest() ? limit : Integer.MAX_VALUE,
+            found);
+    for (int i = found.size() - 1; i >= 0 && !hasEnough(slot) && !asked.isOver(); i--) {
       report(history, found.getInt(i), slot);
     }
-    return 1 + found.size();
+    return 1 + withKey;
   }
 
   /** Takes an event of the epoch that has just been saved, whose key it may have. */
@@ -93,7 +156,10 @@ final class Watch implements Runnable {
     }
     Selector selector = asked.template().selector(slot);
     long epoch = history.epoch(entry);
-    if (epoch >= asked.first(selector) && epoch <= asked.last(selector) && !hasEnough(slot)) {
+    if (epoch >= asked.first(selector)
+        && epoch <= asked.last(selector)
+        && !hasEnough(slot)
+        && asked.accepts(history.rows(), history.rowAt(entry))) {
       asked.bindTo(history.high(entry), history.low(entry));
       report(history, entry, slot);
       finishIfSatisfied();
@@ -113,14 +179,6 @@ final class Watch implements Runnable {
         asked.bindTo(key.high, key.low);
         reportState(slot, epoch, key.value());
       }
-    }
-  }
-
-  void limitHeld(long bytes) {
-    if (held != null && (long) Long.BYTES * held.rowAt(held.size()) > bytes) {
-      held = null;
-      isTooLarge = true;
-      asked.setStatus(Status.TOO_LARGE);
     }
   }
 
@@ -210,11 +268,27 @@ final class Watch implements Runnable {
   }
 
   private void add(long epoch, int slot, int amount, long[] rows, int at) {
-    if (held != null) {
-      held.add(epoch, node, slot, amount, rows, at);
-    } else {
+    if (held == null) {
       asked.addMatch(epoch, node, slot, amount, rows, at);
+      return;
     }
+    long before = MatchRoom.weigh(held.matches);
+    held.matches.add(epoch, node, slot, amount, rows, at);
+    long growth = MatchRoom.weigh(held.matches) - before;
+    held.room.add(growth);
+    if (growth > 0 && asked.template().bringsFields() && held.room.isFull()) {
+      asked.setStatus(Status.TOO_LARGE);
+    }
+  }
+
+  private @Nullable Matches takeHeld() {
+    Held taken = held;
+    held = null;
+    if (taken == null) {
+      return null;
+    }
+    taken.room.add(-MatchRoom.weigh(taken.matches));
+    return taken.matches;
   }
 
   /** The latest matches are never all in before the window ends, so only the earliest count. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.model.Prefetch;
+import obligo.monitor.obligation.Status;
 import obligo.monitor.plan.DigestTable;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.Template;
@@ -28,10 +29,21 @@ final class WatchTable {
   private final List<Watch> candidates = new ArrayList<>();
   private final IntArrayList candidateEntries = new IntArrayList();
 
+  /** How many more events of this epoch may be offered to watches that test them. */
+  private long testsLeft;
+
   WatchTable() {
     for (int length : LENGTHS) {
       byLength.add(new DigestTable<>(length));
     }
+  }
+
+  /**
+   * Begins an epoch. Testing must not make the node late, so a watch that needs more than this is
+   * given back to its owner. When it is asked again, it catches up in its turn.
+   */
+  void allowTests(long tests) {
+    testsLeft = tests;
   }
 
   void add(Watch watch) {
@@ -107,7 +119,12 @@ final class WatchTable {
     }
     Prefetch.keep(read);
     for (int i = 0; i < offers; i++) {
-      candidates.get(i).offer(history, candidateEntries.getInt(i));
+      Watch watch = candidates.get(i);
+      if (watch.testsEvents && --testsLeft < 0) {
+        watch.asked.setStatus(Status.TOO_LARGE);
+      } else {
+        watch.offer(history, candidateEntries.getInt(i));
+      }
     }
     candidates.clear();
     candidateEntries.clear();

@@ -180,6 +180,7 @@ final class RoutedCluster {
               layout.partitions(),
               PLANS,
               tuning,
+              Budget.DEFAULT,
               policy,
               gaps,
               sessions::with,

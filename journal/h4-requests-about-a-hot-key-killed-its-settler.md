@@ -1,0 +1,18 @@
+# H4: sixty requests about one busy key killed every replica
+
+**How it showed.** A ledger that was some seconds late sent 60 requests about a key with 300,000 events in their window. The processes ran out of heap, and so did their successors.
+
+**Cause.** Each obligation got its own copy of the key's past. One copy was bounded if it came from the journal, and not at all if it came from memory. Nothing bounded their sum, at the settler, the router or the owner.
+
+**Fix.** A `MatchRoom` counts the matches of all obligations: a settler has one for those that it holds back and one for those that it has yet to send, and each router has one. An owner allows its matches half the share of instances.
+When a room is full, an obligation with fields ends as `TOO_LARGE`, and is [asked again for the settler to test](w11-a-hot-keys-past-never-got-its-verdict.md).
+One with only counts waits at the settler. If it is reading the journal, it forgets what it has found and begins again later, so that the others can finish.
+A router whose room is full gives counts back with `REPEAT`, once their owner has taken no answers for 0.6 s.
+
+**Tests.** `SettlerHeapTest.manyRequestsAboutOneKeysPastShareOneRoom` and `manyCountsOfOneKeysLongPastShareOneRoom` weigh all three monitors while they answer,
+and so does `aHubDoesNotPileUpCountsForAnOwnerThatHasPaused`.
+
+**Cost.** Hubs give 1% of the heap to this. Counts that do not fit at once take several passes through the journal. While an owner does not read its answers, they can fill the room,
+and then other owners' counts of more than 256 epochs wait, for at most the 30 s after which a settler drops a silent peer.
+
+**What is not bounded.** Counts take 16 bytes for each epoch that has a match. One obligation may always have all of its own. An owner takes all the counts that it has asked for, and charges them to its instances.
