@@ -17,7 +17,7 @@ rendezvous forwarded the waiting obligations from their start, and the owner too
 [internals.md](../docs/internals.md#watermarks) says what a watermark vouches for.
 
 **Tests.** `WatermarkPromiseTest` has the open and the closed node, `UpcomingWindowsTest` the settler, and `ObligationSourceTest` the late
-match. Every run of the simulator checks `WATERMARKS_ARE_KEPT`.
+match. Every run of the simulator checks `WATERMARKS_ARE_KEPT`. Without the first two fixes, seeds 388 and 491 of the first 1,000 of the mode `groups` broke it.
 
 **Cost.** A settler keeps one more entry of a set for each obligation whose state's window is yet to begin, and an asker compares each match with a
 watermark. Neither was timed. No format changed.

@@ -10,7 +10,7 @@ been asked, and the watermark was published before its answer came.
 **Fix.** `Member.forwardWaiting` goes by whether the obligation is covered, and not by the state of the one feed that fitted. It is covered only once all its
 feeds have begun. Before that it is forwarded whole, and stays uncovered until the member answers.
 
-**Test.** `WatermarkPromiseTest.aFitThatCrossesANewSubscriptionHidesNoMatchOfTheNewFeed`.
+**Test.** `WatermarkPromiseTest.aFitThatCrossesANewSubscriptionHidesNoMatchOfTheNewFeed`. Without the fix, seeds 250 and 608 of the first 1,000 of the simulator's mode `groups` gave wrong verdicts.
 
 **Cost.** If a fit comes before its obligation is covered, that member's watermark for it and for later obligations waits for one round trip.
 No format changed.

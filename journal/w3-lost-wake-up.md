@@ -9,6 +9,6 @@ as much as another rose.
 **Fix.** There is no sum. A dependency wakes in any case when its slowest node reaches the awaited epoch. Besides, it keeps the watermarks that it
 last saw, and wakes if any that matters differs from the present one. Both sides are worked out for the same nodes.
 
-**Test.** `WakingTest` has the three cases.
+**Test.** `WakingTest` has the three cases. Without the fix, seeds 2002, 3436 and 3778 of the first 4,000 of the simulator's mode `groups` failed.
 
 **Cost.** While some node of the group is behind, each watermark lists the slowest nodes twice and not once. No format changed.
