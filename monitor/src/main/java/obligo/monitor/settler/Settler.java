@@ -288,6 +288,8 @@ public final class Settler implements ObligationHandler {
       var feed =
           new EventFeed(terms, from -> histories.of(index, from, next, next), histories::isLoading);
       eventFeeds.add(feed);
+      // No answer can leave until the feed's history is loaded, so that must not wait for one.
+      var _ = histories.of(index, terms.from(), next, next);
       return feed;
     }
     var feed = new StateFeed(terms, states, this::through, () -> histories.horizon(index, next));

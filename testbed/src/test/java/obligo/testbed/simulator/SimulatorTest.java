@@ -203,6 +203,12 @@ class SimulatorTest {
     assertThat(Simulation.run(8_107_256, Mode.HEALTHY).violations()).isEmpty();
   }
 
+  /** In this run a new feed's history was not asked for until a message was due, and held it up. */
+  @Test
+  void aNewFeedHoldsUpNoAnswer() {
+    assertThat(Simulation.run(32_002_705, Mode.HEALTHY).violations()).isEmpty();
+  }
+
   @Test
   void aSeedFixesTheWholeRun() {
     for (long seed = firstSeed; seed < firstSeed + 10; seed++) {
