@@ -11,7 +11,7 @@ through all deferred obligations again, while it read only 10,000 events.
   does not hold up one of a second.
 - A deferred obligation is kept by whatever it waits for: the loader, `Backfill` or `OldStates`. Nothing looks at it until that is done.
 
-The same case is now on time again 10 s after the kill.
+The same case is now on time again 10 s after the kill, and was after 15 and 21 s on a crowded machine.
 
 **Tests.** In `CatchingUpTest`, `indexesWithManyLookBacksShareTheirPassesThroughTheJournal` counted 18,644 reads of 590 epochs before the fix, and
 `deferredObligationsCostNothingWhileTheyWait` fourteen times the work that it allows.
