@@ -42,8 +42,14 @@ final class SleepAudit {
     return !group.isWoken && (group.queued == null || group.queued.isEmpty());
   }
 
-  /** An instance may be undecided for good before the epoch that it awaits, and need not know. */
+  /**
+   * An instance may be undecided for good before the epoch that it awaits, and need not know. The
+   * turns of costly instances leave dependencies in their queues that nothing awaits any more.
+   */
   private static boolean isOverdue(InstanceGroup group) {
+    if (group.queued != null) {
+      return false;
+    }
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
       OwnedObligation asked = each.obligation;
       if (WaitQueue.of(each) != null && !asked.isFinished() && asked.through() >= each.due) {
