@@ -51,6 +51,11 @@ public interface Conditions {
     return Budget.DEFAULT;
   }
 
+  /** Asked once for each monitor. Those that share a process draw on one heap. */
+  default Budget budgetOf(Address seat) {
+    return budget();
+  }
+
   /** Asked once for each monitor. */
   default Capacity capacityOf(Address seat) {
     return Capacity.UNLIMITED;

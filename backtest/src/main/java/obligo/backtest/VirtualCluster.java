@@ -295,7 +295,7 @@ public final class VirtualCluster {
             known,
             sharedPlans == null ? new PlanCache(plan.seed()) : sharedPlans,
             plan.tuning(),
-            conditions.budget(),
+            conditions.budgetOf(self),
             task -> replica.afterTurn(() -> time.after(COMPILING_MS, task)),
             tasks -> tasks.forEach(Runnable::run),
             Throttle.NONE,

@@ -107,6 +107,11 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, position - length, position);
   }
 
+  /** A copy of what has been read since it was at this position. */
+  public byte[] bytesSince(int earlier) {
+    return Arrays.copyOfRange(bytes, earlier, position);
+  }
+
   public String readText() {
     int length = readCount();
     if (isAscii(length)) {

@@ -64,6 +64,22 @@ public record Budget(
     heap.charge(share, bytes);
   }
 
+  /**
+   * What old instances may take of a checkpoint, if the checkpoints of so many nodes are kept in
+   * one place. On its way there it is copied about ten times.
+   */
+  long checkpointBytes(int nodes) {
+    return heapBytes() / 64 / Math.max(2, nodes);
+  }
+
+  /**
+   * An epoch is declared whole, which takes some 12 bytes an instance for a moment. One that the
+   * default limits of ingest allow is always tried.
+   */
+  long mostInstancesAnEpoch() {
+    return Math.clamp(heapBytes() / 32, 4_000_000, 1 << 29);
+  }
+
   /** What one of so many nodes of a partition may have in flight. */
   long failuresInFlight(int nodes) {
     return Math.ceilDiv(failuresInFlight, Math.clamp(nodes, 1, LEAST_SHARE_OF_FAILURES));

@@ -78,10 +78,11 @@ public final class NodeMonitor implements Monitor {
   private final ObligationRoom room;
   private final Routes routes;
   private final InstanceEvaluator evaluator;
+  private final InstanceRoom instanceRoom;
   private final FailureWindow failures;
   private final Checkpoints checkpoints;
-  private final @Nullable ByteReader checkpoint;
   private final @Nullable LoggedInstances loggedInstances;
+  private @Nullable ByteReader checkpoint;
   private @Nullable EventOwner owner;
   private long eventsDeclared;
   private long reviewAtMs = Long.MIN_VALUE;
@@ -92,6 +93,7 @@ public final class NodeMonitor implements Monitor {
   private long sharedLowWatermark;
   private ObligationRoom.Crowded crowded;
   private volatile Pressure pressure;
+  private boolean isOversized;
 
   public NodeMonitor(MonitorContext context, SavedEpochs stored, Wire wire) {
     Tuning tuning = context.tuning();
@@ -100,19 +102,6 @@ public final class NodeMonitor implements Monitor {
     var gaps = new GapTable();
     this.context = context;
     budget = context.budget();
-    pressure =
-        new Pressure(
-            false,
-            OptionalInt.empty(),
-            false,
-            false,
-            IntSet.of(),
-            0,
-            0,
-            budget,
-            IntSet.of(),
-            FOREVER,
-            context.rulebook());
     hub = layout.hubOf(self);
     policy = new FlushPolicy(tuning.epochMs(), tuning.patiencePercent(), false);
     plans = new Plans(context.rulebook(), context.planCache(), context.spare());
@@ -132,6 +121,7 @@ public final class NodeMonitor implements Monitor {
     evaluator =
         new InstanceEvaluator(
             layout.nodes(), plans, tuning, budget, policy, routes, gaps, context.traffic());
+    instanceRoom = new InstanceRoom(budget, evaluator, settler::stateBytes);
     failures = new FailureWindow(budget.failuresInFlight(layout.nodesOf(hub).length));
     checkpoints = new Checkpoints(tuning, policy, producer);
     loggedInstances = context.alone() ? new LoggedInstances(producer) : null;
@@ -139,6 +129,21 @@ public final class NodeMonitor implements Monitor {
     if (checkpoint != null) {
       settler.load(context.rulebook().versions().getFirst().ruleSet().states(), checkpoint);
     }
+    budget.charge(HeapShare.STATES, settler.stateBytes());
+    pressure =
+        new Pressure(
+            false,
+            OptionalInt.empty(),
+            false,
+            false,
+            IntSet.of(),
+            0,
+            settler.stateBytes(),
+            budget,
+            settler.typesThatAddKeys(),
+            FOREVER,
+            false,
+            context.rulebook());
   }
 
   /**
@@ -157,6 +162,8 @@ public final class NodeMonitor implements Monitor {
    *     watermark
    * @param growingTypes the event types that can give a state another key
    * @param nextEpoch the first whose instances it has yet to start
+   * @param isOversized whether the owner has stopped at that epoch, since it starts too many
+   *     instances for this heap. Ingest cannot prevent that if rules are added after it was saved
    * @param rulebook the versions that it has heard of, which may declare more events
    */
   public record Pressure(
@@ -170,6 +177,7 @@ public final class NodeMonitor implements Monitor {
       Budget budget,
       IntSet growingTypes,
       long nextEpoch,
+      boolean isOversized,
       Rulebook rulebook) {
     public long openRoomBytes() {
       return budget.ingestLimitBytes(stateBytes);
@@ -286,12 +294,14 @@ public final class NodeMonitor implements Monitor {
             producer.pending(),
             evaluator,
             failures,
-            policy);
+            policy,
+            instanceRoom::limitBytes);
     if (loggedInstances != null) {
       loggedInstances.load(recovered);
     } else if (checkpoint != null) {
       recovered.load(checkpoint);
     }
+    checkpoint = null;
     return recovered;
   }
 
@@ -303,9 +313,7 @@ public final class NodeMonitor implements Monitor {
     policy.setOrigin(policy.nowMs());
     owner.followVersions();
     evaluator.followVersions();
-    if (evaluator.bytes() > budget.ingestLimitBytes(settler.stateBytes())) {
-      evaluator.makeRoom();
-    }
+    instanceRoom.enforce(owner, producer.pending());
     boolean isLeft = repeat(() -> takeEpoch(owner));
     isLeft |= settler.readPast(budget.eventsAStep());
     isLeft |= repeat(() -> mayAskAboutThePast() ? catchUp(owner) : 0);
@@ -331,11 +339,9 @@ public final class NodeMonitor implements Monitor {
                 this::announceLowWatermark);
     report(owner);
     sessions.setOwnerLag(ownerLag());
-    long openBytes = evaluator.bytes();
-    budget.charge(HeapShare.INSTANCES, openBytes + borrowedBytes());
+    long openBytes = instanceRoom.heldBytes();
     budget.charge(HeapShare.STATES, settler.stateBytes());
-    boolean full =
-        openBytes > budget.ingestLimitBytes(settler.stateBytes()) && !evaluator.awaitsALateNode();
+    boolean full = instanceRoom.isFull() && !evaluator.awaitsALateNode();
     boolean isCrowded =
         crowded.crowding().isAtLeast(Crowding.TIGHT) && !evaluator.awaitsALateNode();
     pressure =
@@ -352,6 +358,7 @@ public final class NodeMonitor implements Monitor {
             budget,
             settler.typesThatAddKeys(),
             producer.pending().next(),
+            isOversized,
             plans.rulebook());
     return isLeft;
   }
@@ -402,6 +409,10 @@ public final class NodeMonitor implements Monitor {
     }
     if (work == 0 && mayDeclare) {
       Batch epoch = settled.take(next);
+      if (producer.pending().startsMoreThan(budget.mostInstancesAnEpoch(), next, epoch.events())) {
+        isOversized = true;
+        return 1;
+      }
       policy.setOriginOf(epoch.epoch());
       long instances = owner.declare(epoch, end);
       routes.measure(epoch.epoch());
@@ -417,17 +428,13 @@ public final class NodeMonitor implements Monitor {
 
   private boolean mayDeclare() {
     boolean isLive = journal.next() - producer.pending().next() <= context.tuning().lagEpochs();
-    return producer.logHasRoom()
-        && evaluator.bytes() + borrowedBytes() < budget.instanceBytes(settler.stateBytes())
-        && hasRoom()
+    return !isOversized
+        && producer.logHasRoom()
+        && instanceRoom.hasRoomToDeclare(producer.pending())
+        && !producer.congested()
         && crowded.crowding() != Crowding.FULL
         && (isLive || mayAskAboutThePast())
         && routes.backpressure().allowsAnEpoch();
-  }
-
-  /** What the pending set takes of the share of open instances, once its own is full. */
-  private long borrowedBytes() {
-    return Math.max(0, producer.pending().bytes() - budget.bytesFor(HeapShare.SPILLED_INSTANCES));
   }
 
   /** Whether the past that the owner needs would leave memory if the settler went on. */
@@ -490,7 +497,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private boolean hasRoom() {
-    return !producer.congested() && evaluator.bytes() < budget.instanceBytes(settler.stateBytes());
+    return !producer.congested() && instanceRoom.hasRoomToOpen();
   }
 
   /**
@@ -539,7 +546,7 @@ public final class NodeMonitor implements Monitor {
     return (loggedInstances != null && loggedInstances.skips())
         || owner.prepareToSave(
             policy.epoch() - context.tuning().checkpointEpochs(),
-            HeapShare.INSTANCES.of(budget.heapBytes()) / 512);
+            budget.checkpointBytes(context.alone() ? context.layout().nodesOf(hub).length : 1));
   }
 
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {

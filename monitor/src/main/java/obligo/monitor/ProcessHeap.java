@@ -1,6 +1,7 @@
 package obligo.monitor;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -43,6 +44,13 @@ public final class ProcessHeap {
     public void close() {
       synchronized (ProcessHeap.this) {
         accounts.remove(this);
+      }
+    }
+
+    /** All that it has charged. */
+    public long heldBytes() {
+      synchronized (ProcessHeap.this) {
+        return Arrays.stream(held).sum();
       }
     }
 

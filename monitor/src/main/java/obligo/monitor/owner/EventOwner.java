@@ -6,6 +6,7 @@ import static obligo.model.Epochs.FOREVER;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.LongSupplier;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -34,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the instances that one node's events trigger. Each open entry of its pending set is in the
- * evaluator, or in its spill store, or still to be read from the journal after a restart.
+ * evaluator, or in its spill store, or <b>unopened</b>: it waits for room, or for its turn after a
+ * restart. Those outside the evaluator are read again from the journal, or from the {@link
+ * StoredGroups}.
  */
 public final class EventOwner {
   /** The instances of one epoch that are in memory, each at the place of its entry. */
@@ -48,6 +51,7 @@ public final class EventOwner {
       this.epochInstances = epochInstances;
       this.plan = plans.inForceAt(epochInstances.epoch());
       this.entries = new TriggerInstances[epochInstances.size()];
+      evaluator.countTable(bytes());
     }
 
     EventOwner owner() {
@@ -55,10 +59,18 @@ public final class EventOwner {
     }
 
     void remove(TriggerInstances gone) {
+      if (gone.open > 0 && gone.isCheckpointed) {
+        stored.add(gone);
+      }
       entries[gone.entry] = null;
       if (--size == 0) {
         loadedEpochs.remove(epochInstances.epoch());
+        evaluator.countTable(-bytes());
       }
+    }
+
+    private long bytes() {
+      return BYTES_A_LOADED_EPOCH + Footprint.ofReferences(entries.length);
     }
 
     List<TriggerInstances> all() {
@@ -81,7 +93,9 @@ public final class EventOwner {
     public long resume(InstanceEvaluator unused) {
       spilledEpochs.computeIfPresent(
           epochInstances.epoch(), (_, count) -> count == 1 ? null : count - 1);
-      return reopen(epochInstances, entries.intStream());
+      var toOpen = new BitSet();
+      entries.forEach(toOpen::set);
+      return openSome(epochInstances, toOpen);
     }
 
     @Override
@@ -93,6 +107,11 @@ public final class EventOwner {
   /** So many groups are opened together, so that they can wait for memory together. */
   private static final int BUNCH = Prefetch.BUNCH / 2;
 
+  private static final int BYTES_A_LOADED_EPOCH = 80;
+
+  /** Opening so many groups takes some tens of milliseconds. */
+  private static final int MOST_OPENED_AT_ONCE = 20_000;
+
   private final int node;
   private final SavedEpochs journal;
   private final Plans plans;
@@ -101,13 +120,22 @@ public final class EventOwner {
   private final FailureWindow failures;
   private final FlushPolicy policy;
   private final NavigableMap<Long, LoadedEpoch> loadedEpochs = new TreeMap<>();
-  private final NavigableMap<Long, EpochInstances> unrecovered = new TreeMap<>();
+
+  /** By epoch, the entries that are unopened. An empty set stands for all. */
+  private final NavigableMap<Long, BitSet> unopened = new TreeMap<>();
+
   private final NavigableMap<Long, Integer> spilledEpochs = new TreeMap<>();
-  private final BatchBytes events;
+  private final StoredGroups stored;
+  private final LongSupplier roomBytes;
+
+  /** The events of an epoch that is partly opened, so that they are not read for every slice. */
+  private @Nullable Batch inHand;
+
   private @Nullable SavedInstances saving;
   private int versionSeen = 1;
   private long earliestOriginMs = Long.MAX_VALUE;
 
+  /** {@code roomBytes} says what the evaluator's groups may take now. */
   public EventOwner(
       int node,
       SavedEpochs journal,
@@ -115,7 +143,9 @@ public final class EventOwner {
       PendingInstances pending,
       InstanceEvaluator evaluator,
       FailureWindow failures,
-      FlushPolicy policy) {
+      FlushPolicy policy,
+      LongSupplier roomBytes) {
+    this.roomBytes = roomBytes;
     this.failures = failures;
     this.node = node;
     this.journal = journal;
@@ -123,10 +153,10 @@ public final class EventOwner {
     this.pending = pending;
     this.evaluator = evaluator;
     this.policy = policy;
-    this.events = BatchBytes.stored(plans.rulebook().firstSchema());
+    this.stored = new StoredGroups(BatchBytes.stored(plans.rulebook().firstSchema()));
     pending
         .pendingEpochs()
-        .forEach(epochInstances -> unrecovered.put(epochInstances.epoch(), epochInstances));
+        .forEach(epochInstances -> unopened.put(epochInstances.epoch(), new BitSet(0)));
     evaluator.advanceTo(pending.next() - 1);
     evaluator.sentSubformulas().forgetBefore(pending.next());
   }
@@ -137,8 +167,8 @@ public final class EventOwner {
   }
 
   /**
-   * Starts the instances of the next epoch that is not yet declared, and passes over the empty ones
-   * after it that are before {@code end}.
+   * Declares the next epoch and opens as many of its groups as there is room for. It passes over
+   * the empty ones after it that are before {@code end}.
    */
   public long declare(Batch epoch, long end) {
     EpochInstances epochInstances = pending.declare(epoch.epoch(), epoch.events());
@@ -149,35 +179,58 @@ public final class EventOwner {
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
     evaluator.advanceTo(epoch.epoch());
     if (epochInstances != null) {
-      LoadedEpoch loadedEpoch = loadedEpochOf(epochInstances);
-      List<TriggerInstances> bunch = new ArrayList<>(BUNCH);
-      for (int entry = 0; entry < epochInstances.size(); entry++) {
-        bunch.add(start(loadedEpoch, entry, epoch.events().get(epochInstances.index(entry))));
-        if (bunch.size() == BUNCH || entry == epochInstances.size() - 1) {
-          evaluator.openNew(bunch);
-          bunch.clear();
-        }
-      }
+      openNew(epochInstances, epoch);
     }
     evaluator.advanceTo(through);
     return epochInstances == null ? 0 : epochInstances.instances();
   }
 
   /**
-   * Reads one epoch's open entries back from the journal after a restart. The newest come first,
-   * since old ones are likely to wait for long in any case.
+   * Opens a slice of one epoch's unopened entries. The newest come first, since old ones are likely
+   * to wait for long in any case.
    *
    * @param settled the last epoch that this node's settler has taken
    * @return its work, or 0 if there is nothing to do yet
    */
   public long recoverSome(long settled) {
-    Long epoch = unrecovered.floorKey(settled);
+    Long epoch = unopened.floorKey(settled);
     if (epoch == null) {
       return 0;
     }
-    EpochInstances epochInstances = requireNonNull(unrecovered.remove(epoch));
     evaluator.advanceTo(pending.next() - 1);
-    return reopen(epochInstances, IntStream.range(0, epochInstances.size()));
+    BitSet entries = requireNonNull(unopened.remove(epoch));
+    EpochInstances epochInstances = pending.epochInstances(epoch);
+    if (epochInstances != null && entries.isEmpty()) {
+      entries.set(0, epochInstances.size());
+    }
+    return epochInstances == null ? 1 : openSome(epochInstances, entries);
+  }
+
+  public boolean hasGroupsInMemory() {
+    return !loadedEpochs.isEmpty();
+  }
+
+  /**
+   * Takes the newest groups out of the evaluator until that holds no more than this. The oldest
+   * stays, however large it is, so that all are judged in the end. Returns whether any left.
+   */
+  public boolean evictDownTo(long bytes) {
+    boolean hasEvicted = false;
+    for (LoadedEpoch loadedEpoch : List.copyOf(loadedEpochs.reversed().values())) {
+      var evicted = new BitSet();
+      for (TriggerInstances group : loadedEpoch.all().reversed()) {
+        if (evaluator.bytes() > bytes && (loadedEpochs.size() > 1 || loadedEpoch.size > 1)) {
+          evicted.set(group.entry);
+          evaluator.close(group);
+        }
+      }
+      if (evicted.isEmpty()) {
+        break;
+      }
+      putOff(loadedEpoch.epochInstances, evicted);
+      hasEvicted = true;
+    }
+    return hasEvicted;
   }
 
   /** Wakes the instances that a new version may have abandoned, or ended for want of a deadline. */
@@ -198,19 +251,15 @@ public final class EventOwner {
   }
 
   /**
-   * Does a slice of the work of saving the instances before an epoch, up to so many triggering
-   * events. True once {@link #save} may come.
+   * Does a slice of the work of saving the instances before an epoch, up to so many bytes. True
+   * once {@link #save} may come.
    */
-  public boolean prepareToSave(long oldBefore, long most) {
+  public boolean prepareToSave(long oldBefore, long mostBytes) {
     if (saving == null) {
-      saving = new SavedInstances(events, oldBefore, pending.next(), most);
+      saving =
+          new SavedInstances(plans, loadedEpochs, stored, oldBefore, pending.next(), mostBytes);
     }
-    List<TriggerInstances> slice = saving.nextSlice(loadedEpochs);
-    // Progress moves their windows on, so that they read as little of the past as they can.
-    slice.forEach(evaluator::wake);
-    evaluator.progress(Long.MAX_VALUE);
-    slice.stream().filter(each -> each.open > 0).forEach(saving::write);
-    return saving.isWhole();
+    return saving.writeSlice(evaluator);
   }
 
   /**
@@ -234,7 +283,7 @@ public final class EventOwner {
         break;
       }
     }
-    for (NavigableMap<Long, ?> epochs : List.of(spilledEpochs, unrecovered)) {
+    for (NavigableMap<Long, ?> epochs : List.of(spilledEpochs, unopened)) {
       lowWatermark =
           epochs.isEmpty()
               ? lowWatermark
@@ -245,23 +294,14 @@ public final class EventOwner {
 
   /** Takes up the instances of a checkpoint that the pending set still has open. */
   public void load(ByteReader in) {
-    SavedInstances.load(
-        in,
-        pending,
-        plans,
-        events,
-        (epochInstances, entry, trigger, residuals) -> {
-          TriggerInstances loaded = start(loadedEpochOf(epochInstances), entry, trigger);
-          loaded.isCheckpointed = true;
-          for (int slot = 0; slot < residuals.length; slot++) {
-            // A restore of the log can open an instance again. That one starts from its rule.
-            CoreFormula residual = residuals[slot];
-            if (loaded.rules[slot] != null && residual != null) {
-              loaded.setResidual(slot, residual);
-            }
-          }
-          evaluator.open(loaded);
-        });
+    SavedInstances.load(in, pending, plans, stored);
+    // A local journal that was lost may never reach these epochs again, and they do not need it.
+    for (long epoch : List.copyOf(stored.epochs().tailSet(journal.next()))) {
+      EpochInstances epochInstances = requireNonNull(pending.epochInstances(epoch));
+      for (int entry = 0; entry < epochInstances.size(); entry++) {
+        openIfStored(epochInstances, entry);
+      }
+    }
   }
 
   int node() {
@@ -320,32 +360,92 @@ public final class EventOwner {
     return started;
   }
 
-  private long reopen(EpochInstances epochInstances, IntStream entries) {
-    LoadedEpoch known = loadedEpochs.get(epochInstances.epoch());
-    int[] missing =
-        !epochInstances.isOpen()
-            ? new int[0]
-            : entries
-                .filter(
-                    entry ->
-                        epochInstances.isOpen(entry)
-                            && (known == null || known.entries[entry] == null))
-                .distinct()
-                .toArray();
-    if (missing.length > 0 && epochInstances.epoch() < journal.first()) {
-      throw CannotResume.withoutThePast();
+  private void openNew(EpochInstances epochInstances, Batch epoch) {
+    LoadedEpoch loadedEpoch = loadedEpochOf(epochInstances);
+    long room = roomBytes.getAsLong();
+    List<TriggerInstances> bunch = new ArrayList<>(BUNCH);
+    int entry = 0;
+    do {
+      for (int end = Math.min(entry + BUNCH, epochInstances.size()); entry < end; entry++) {
+        bunch.add(start(loadedEpoch, entry, epoch.events().get(epochInstances.index(entry))));
+      }
+      evaluator.openNew(bunch);
+      bunch.clear();
+    } while (entry < epochInstances.size() && evaluator.bytes() < room);
+    if (entry < epochInstances.size()) {
+      var rest = new BitSet();
+      rest.set(entry, epochInstances.size());
+      putOff(epochInstances, rest);
+      inHand = epoch;
     }
-    boolean saved = missing.length > 0 && epochInstances.epoch() < journal.next();
-    List<Event> epoch = saved ? journal.read(epochInstances.epoch()).events() : List.of();
-    for (int entry : missing) {
-      int index = epochInstances.index(entry);
-      if (index < epoch.size() && pending.triggers(epochInstances, entry, epoch.get(index))) {
-        evaluator.openNew(List.of(start(loadedEpochOf(epochInstances), entry, epoch.get(index))));
-      } else {
-        giveUp(epochInstances, entry);
+  }
+
+  private void putOff(EpochInstances epochInstances, BitSet entries) {
+    BitSet earlier = unopened.putIfAbsent(epochInstances.epoch(), entries);
+    if (earlier != null && !earlier.isEmpty()) {
+      earlier.or(entries);
+    }
+  }
+
+  /** Opens at least one of these entries, and puts off those that must wait. Returns its work. */
+  private long openSome(EpochInstances epochInstances, BitSet entries) {
+    long room = roomBytes.getAsLong();
+    long work = 1;
+    int left = MOST_OPENED_AT_ONCE;
+    for (int entry = entries.nextSetBit(0); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
+      if (left == 0) {
+        entries.clear(0, entry);
+        putOff(epochInstances, entries);
+        return work;
+      }
+      LoadedEpoch known = loadedEpochs.get(epochInstances.epoch());
+      if (epochInstances.isOpen(entry) && (known == null || known.entries[entry] == null)) {
+        work += openIfStored(epochInstances, entry) ? 1 : openFromJournal(epochInstances, entry);
+        left = evaluator.bytes() < room ? left - 1 : 0;
       }
     }
-    return 1L + epoch.size() + missing.length;
+    inHand = null;
+    return work;
+  }
+
+  private boolean openIfStored(EpochInstances epochInstances, int entry) {
+    long epoch = epochInstances.epoch();
+    StoredGroups.Group group = stored.take(epoch, entry, plans.inForceAt(epoch));
+    if (group == null) {
+      return false;
+    }
+    TriggerInstances loaded = start(loadedEpochOf(epochInstances), entry, group.trigger());
+    loaded.isCheckpointed = true;
+    for (int slot = 0; slot < group.residuals().length; slot++) {
+      // A restore of the log can open an instance again. That one starts from its rule.
+      CoreFormula residual = group.residuals()[slot];
+      if (loaded.rules[slot] != null && residual != null) {
+        loaded.setResidual(slot, residual);
+      }
+    }
+    evaluator.open(loaded);
+    return true;
+  }
+
+  /** Returns its work. */
+  private long openFromJournal(EpochInstances epochInstances, int entry) {
+    long epoch = epochInstances.epoch();
+    if (epoch < journal.first()) {
+      throw CannotResume.withoutThePast();
+    }
+    long work = 1;
+    if ((inHand == null || inHand.epoch() != epoch) && epoch < journal.next()) {
+      inHand = journal.read(epoch);
+      work += inHand.events().size();
+    }
+    List<Event> events = inHand == null || epoch >= journal.next() ? List.of() : inHand.events();
+    int index = epochInstances.index(entry);
+    if (index < events.size() && pending.triggers(epochInstances, entry, events.get(index))) {
+      evaluator.openNew(List.of(start(loadedEpochOf(epochInstances), entry, events.get(index))));
+    } else {
+      giveUp(epochInstances, entry);
+    }
+    return work;
   }
 
   /**

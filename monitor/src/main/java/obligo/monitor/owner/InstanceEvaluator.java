@@ -40,8 +40,7 @@ public final class InstanceEvaluator {
   private static final int REVIEW_EVERY_EPOCHS = 4;
   private static final int REVIEW_EVERY_GROUPS = 20_000;
 
-  // About what each takes of the heap, with its share of the tables and of the settler's watches.
-  private static final int BYTES_A_GROUP = 260;
+  /** With its obligation, their places in the tables, and the watch of this node's own settler. */
   private static final int BYTES_A_DEPENDENCY = 300;
 
   /** So many of progression's units of work make one of a monitor's. */
@@ -68,8 +67,8 @@ public final class InstanceEvaluator {
   private long now = -1;
   private long reviewedAt = -1;
   private long openedSinceReview;
-  private long groups;
-  private long subformulaGroups;
+  private long groupBytes;
+  private long groupBytesForOthers;
   private long work;
 
   public InstanceEvaluator(
@@ -125,7 +124,6 @@ public final class InstanceEvaluator {
         new SubformulaInstance(plans.version(asked.template().version()), formula, asked);
     asked.onEnd(() -> close(instance));
     obligations.advanceTo(asked.anchor());
-    subformulaGroups++;
     open(instance);
   }
 
@@ -183,7 +181,7 @@ public final class InstanceEvaluator {
 
   /** An estimate of the heap that its groups take, less {@link #subformulaBytes}. */
   public long bytes() {
-    return BYTES_A_GROUP * groups
+    return groupBytes
         + BYTES_A_DEPENDENCY * obligations.dependencies()
         + matchBytes()
         - subformulaBytes();
@@ -201,7 +199,7 @@ public final class InstanceEvaluator {
    */
   public long subformulaBytes() {
     long all =
-        BYTES_A_GROUP * subformulaGroups
+        groupBytesForOthers
             + BYTES_A_DEPENDENCY * obligations.dependenciesForOthers()
             + obligations.matchBytesForOthers();
     return Math.max(0, all - bytesLentToSubformulas);
@@ -311,17 +309,23 @@ public final class InstanceEvaluator {
     progression.countWork(units);
   }
 
+  /** Counts what an owner's table of groups has gained or lost as a part of those groups. */
+  void countTable(long bytes) {
+    groupBytes += bytes;
+  }
+
   void wake(InstanceGroup group) {
     woken.add(group);
   }
 
   private void open(List<? extends InstanceGroup> bunch) {
-    groups += bunch.size();
     openedSinceReview += bunch.size();
     work += bunch.size();
     requester.askFor(bunch);
     for (InstanceGroup group : bunch) {
       group.isLive = true;
+      group.weigh();
+      count(group, group.bytes);
       if (!progression.awaitFirstAnswers(group)) {
         wake(group);
       }
@@ -332,11 +336,10 @@ public final class InstanceEvaluator {
   void close(InstanceGroup group) {
     if (group.isLive) {
       group.isLive = false;
-      groups--;
+      count(group, 0);
       if (!askedByAtom.isEmpty()) {
         askedByAtom.remove(group);
       }
-      subformulaGroups -= group instanceof SubformulaInstance ? 1 : 0;
       for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
         obligations.release(each);
         obligations.forget(each);
@@ -344,6 +347,12 @@ public final class InstanceEvaluator {
       group.dependencies = null;
       group.onClosed();
     }
+  }
+
+  private void count(InstanceGroup group, long bytes) {
+    groupBytes += bytes - group.bytesCounted;
+    groupBytesForOthers += group instanceof SubformulaInstance ? bytes - group.bytesCounted : 0;
+    group.bytesCounted = bytes;
   }
 
   private void progressCheap(InstanceGroup group) {
@@ -450,6 +459,7 @@ public final class InstanceEvaluator {
       close(group);
       return;
     }
+    count(group, group.bytes);
     progression.finish(group, isWhole);
     Map<NodeSet, Long> awaited = spillStore.stuckOn(group, isWhole);
     if (!awaited.isEmpty()) {

@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Each has a <b>slot</b>.
  */
 abstract class InstanceGroup {
+  /** The object, and its place in its owner's tables and queues. */
+  private static final int BYTES_OF_THE_OBJECT = 96;
+
+  /** A flat rule whose windows end sooner than this is judged without being rewritten. */
+  private static final int REWRITTEN_FROM_EPOCHS = 64;
+
   final Plan plan;
   final long anchor;
   final long[] bindings;
@@ -35,6 +41,11 @@ abstract class InstanceGroup {
 
   /** The earliest origin of the news that it has been woken for. */
   long originMs;
+
+  /** What it takes of the heap, and how much of that is in its evaluator's total. */
+  long bytes;
+
+  long bytesCounted;
 
   boolean isWoken;
   boolean isLive;
@@ -153,6 +164,35 @@ abstract class InstanceGroup {
     return Math.max(0, first);
   }
 
+  /** What it holds besides its bindings, its rules and their residuals. */
+  long otherBytes() {
+    return 0;
+  }
+
+  /** Sets {@link #bytes}. Residuals that are sure to come count already, so they will have room. */
+  final void weigh() {
+    long ofResiduals = 0;
+    for (int slot = 0; slot < rules.length; slot++) {
+      ofResiduals += residualBytes(slot);
+    }
+    bytes =
+        BYTES_OF_THE_OBJECT
+            + otherBytes()
+            + Footprint.ofWords(bindings.length)
+            + 2 * Footprint.ofReferences(rules.length)
+            + ofResiduals;
+  }
+
+  private long residualBytes(int slot) {
+    RulePlan rule = rules[slot];
+    boolean hasOne =
+        rule != null
+            && (isRewritten(slot)
+                || rule.flat() == null
+                || rule.reach().last() >= REWRITTEN_FROM_EPOCHS);
+    return hasOne ? Footprint.of(residual(slot)) : 0;
+  }
+
   /** What the matches that it reads take of the heap. Other groups may read them too. */
   final long matchBytes() {
     long bytes = 0;
@@ -183,7 +223,9 @@ abstract class InstanceGroup {
       if (residuals == null) {
         residuals = new CoreFormula[rules.length];
       }
+      bytes -= residualBytes(slot);
       residuals[slot] = left;
+      bytes += residualBytes(slot);
     }
   }
 
@@ -197,6 +239,7 @@ abstract class InstanceGroup {
   }
 
   final void forget(int slot) {
+    bytes -= residualBytes(slot);
     rules[slot] = null;
     open--;
     if (residuals != null) {

@@ -1,19 +1,15 @@
 package obligo.monitor.owner;
 
+import static java.util.Objects.requireNonNullElse;
 import static obligo.model.Epochs.FOREVER;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
-import obligo.model.Event;
-import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.plan.Plans;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The residuals of old instances, as a checkpoint holds them, so that a deadline of days does not
@@ -21,86 +17,95 @@ import org.jspecify.annotations.Nullable;
  * a slice at a time, and the monitor goes on in between.
  *
  * <pre>
- * instances = (true epoch version index event count (false | true residual)...)... false
+ * instances = (true epoch version {@link StoredGroups group})... false
  * version   = false | true id        the id of its version of the rules, unless the last had it too
  * </pre>
  */
 final class SavedInstances {
-  /** Takes the saved instances of one triggering event, with their residuals by slot. */
-  interface Loader {
-    void accept(
-        EpochInstances epochInstances, int entry, Event trigger, @Nullable CoreFormula[] residuals);
-  }
-
   /** Some milliseconds' worth. */
   private static final int GROUPS_A_SLICE = 4_000;
 
-  private final BatchBytes events;
+  private final Plans plans;
+  private final NavigableMap<Long, EventOwner.LoadedEpoch> loadedEpochs;
+  private final StoredGroups stored;
   private final long oldBefore;
   private final long endEpoch;
+  private final long mostBytes;
   private final ByteWriter out = new ByteWriter();
-  private long room;
   private long nextEpoch;
   private long versionId;
   private long lowWatermark = FOREVER;
 
   /**
-   * Takes on the groups before {@code oldBefore}. Those of earlier checkpoints, which all lie
-   * before {@code endEpoch}, stay however little room there is.
+   * Takes on the groups before {@code oldBefore}, until it has written so many bytes. Those of
+   * earlier checkpoints, which all lie before {@code endEpoch}, stay however little room there is.
    */
-  SavedInstances(BatchBytes events, long oldBefore, long endEpoch, long room) {
-    this.endEpoch = endEpoch;
-    this.events = events;
+  SavedInstances(
+      Plans plans,
+      NavigableMap<Long, EventOwner.LoadedEpoch> loadedEpochs,
+      StoredGroups stored,
+      long oldBefore,
+      long endEpoch,
+      long mostBytes) {
+    this.plans = plans;
+    this.loadedEpochs = loadedEpochs;
+    this.stored = stored;
     this.oldBefore = oldBefore;
-    this.room = room;
+    this.endEpoch = endEpoch;
+    this.mostBytes = mostBytes;
   }
 
-  boolean isWhole() {
-    return nextEpoch == FOREVER;
-  }
-
-  /** The groups to write next: those that it had before, and those that are worth taking on. */
-  List<TriggerInstances> nextSlice(NavigableMap<Long, EventOwner.LoadedEpoch> loadedEpochs) {
-    List<TriggerInstances> slice = new ArrayList<>();
-    int visited = 0;
-    long from = nextEpoch;
-    nextEpoch = FOREVER;
-    for (EventOwner.LoadedEpoch loadedEpoch :
-        loadedEpochs.subMap(Math.min(from, endEpoch), true, endEpoch, false).values()) {
-      // A slice ends between two epochs, so that no group is written twice.
-      if (visited >= GROUPS_A_SLICE) {
-        nextEpoch = loadedEpoch.epochInstances.epoch();
-        break;
+  /** Writes the groups of some more epochs. Returns whether those were the last. */
+  boolean writeSlice(InstanceEvaluator evaluator) {
+    // A slice ends between two epochs, so that no group is written twice.
+    for (int visited = 0; visited < GROUPS_A_SLICE; ) {
+      long epoch = firstFrom(nextEpoch);
+      if (epoch >= endEpoch) {
+        return true;
       }
-      for (TriggerInstances each : loadedEpoch.all()) {
-        visited++;
-        each.isCheckpointed |= each.anchor < oldBefore && room > 0 && isWorthSaving(each);
-        if (each.isCheckpointed) {
-          room--;
-          slice.add(each);
-        }
+      nextEpoch = epoch + 1;
+      EventOwner.LoadedEpoch loadedEpoch = loadedEpochs.get(epoch);
+      List<TriggerInstances> groups = loadedEpoch == null ? List.of() : loadedEpoch.all();
+      // Progress moves their windows on, so that they read as little of the past as they can.
+      groups.stream().filter(this::belongs).forEach(evaluator::wake);
+      evaluator.progress(Long.MAX_VALUE);
+      groups.stream().filter(each -> each.isLive && belongs(each)).forEach(this::write);
+      for (byte[] group : stored.of(epoch)) {
+        lowWatermark = Math.min(lowWatermark, plans.firstReadFrom(epoch));
+        writeHead(epoch);
+        out.writeRaw(group, 0, group.length);
       }
+      visited += groups.size() + stored.of(epoch).size();
     }
-    return slice;
+    return false;
   }
 
-  void write(TriggerInstances old) {
+  private long firstFrom(long epoch) {
+    return Math.min(
+        requireNonNullElse(loadedEpochs.ceilingKey(epoch), FOREVER),
+        requireNonNullElse(stored.epochs().ceiling(epoch), FOREVER));
+  }
+
+  private boolean belongs(TriggerInstances group) {
+    return group.isCheckpointed
+        || (group.anchor < oldBefore && out.size() < mostBytes && isWorthSaving(group));
+  }
+
+  private void write(TriggerInstances old) {
+    old.isCheckpointed = true;
     lowWatermark = Math.min(lowWatermark, old.firstRead());
+    writeHead(old.anchor);
+    stored.write(old, out);
+  }
+
+  private void writeHead(long epoch) {
+    long id = plans.rulebook().inForceAt(epoch).id();
     out.writeBool(true);
-    out.writeVarint(old.anchor);
-    out.writeBool(old.plan.version().id() != versionId);
-    if (old.plan.version().id() != versionId) {
-      versionId = old.plan.version().id();
-      out.writeLong(versionId);
-    }
-    out.writeVarint(old.loadedEpoch.epochInstances.index(old.entry));
-    events.writeEvent(old.trigger, out);
-    out.writeVarint(old.rules.length);
-    for (int slot = 0; slot < old.rules.length; slot++) {
-      out.writeBool(old.rules[slot] != null);
-      if (old.rules[slot] != null) {
-        Residuals.save(old.residual(slot), old.plan, out);
-      }
+    out.writeVarint(epoch);
+    out.writeBool(id != versionId);
+    if (id != versionId) {
+      versionId = id;
+      out.writeLong(id);
     }
   }
 
@@ -111,9 +116,8 @@ final class SavedInstances {
     return lowWatermark;
   }
 
-  /** Reads the groups of a checkpoint, and gives those that the pending set still has open. */
-  static void load(
-      ByteReader in, PendingInstances pending, Plans plans, BatchBytes events, Loader loader) {
+  /** Reads the groups of a checkpoint, and stores those that the pending set still has open. */
+  static void load(ByteReader in, PendingInstances pending, Plans plans, StoredGroups stored) {
     long versionId = 0;
     while (in.readBool()) {
       long epoch = in.readVarint();
@@ -121,16 +125,12 @@ final class SavedInstances {
       if (versionId != plans.rulebook().inForceAt(epoch).id()) {
         return; // A restore has changed the rules of this epoch, and so of all that follow.
       }
-      int index = in.readInt();
-      Event trigger = events.readEvent(in);
-      @Nullable CoreFormula[] residuals = new CoreFormula[in.readCount()];
-      for (int slot = 0; slot < residuals.length; slot++) {
-        residuals[slot] = in.readBool() ? Residuals.load(plans.inForceAt(epoch), in) : null;
-      }
+      int start = in.position();
+      int index = stored.read(plans.inForceAt(epoch), in).index();
       EpochInstances epochInstances = pending.epochInstances(epoch);
       int entry = epochInstances == null ? -1 : entryOf(epochInstances, index);
       if (epochInstances != null && entry >= 0 && epochInstances.isOpen(entry)) {
-        loader.accept(epochInstances, entry, trigger, residuals);
+        stored.add(epoch, entry, in.bytesSince(start));
       }
     }
   }

@@ -67,21 +67,19 @@ final class TriggerInstances extends InstanceGroup {
     return List.of(loadedEpoch.epochInstances.rule(entry, slot));
   }
 
-  /** One that a checkpoint holds stays in its epoch while it is spilled, to be saved again. */
+  @Override
+  long otherBytes() {
+    return Footprint.of(trigger);
+  }
+
   @Override
   void onClosed() {
-    if (open == 0 || !isCheckpointed) {
-      loadedEpoch.remove(this);
-    }
+    loadedEpoch.remove(this);
   }
 
   @Override
   void spill(SpillStore spillStore, NodeSet nodes, long from) {
-    if (isCheckpointed) {
-      super.spill(spillStore, nodes, from);
-    } else {
-      loadedEpoch.owner().spill(this, spillStore.itemsAt(nodes, from));
-    }
+    loadedEpoch.owner().spill(this, spillStore.itemsAt(nodes, from));
   }
 
   /** Whether some part of an open instance is being judged elsewhere. */

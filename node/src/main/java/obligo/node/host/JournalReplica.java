@@ -61,6 +61,7 @@ public final class JournalReplica extends Replica {
   private volatile @Nullable Long originMs;
   private volatile long sendingUntilMs;
   private volatile @Nullable SavedEpochs epochs;
+  private boolean hasReportedOversize;
   private Position counted = Position.START;
   private long events;
   private long batches;
@@ -168,7 +169,7 @@ public final class JournalReplica extends Replica {
                   pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20, HOW_TO_ABANDON);
       case STATE_KEYS ->
           ("it has no room for more keys of its states: with their past they take %d MiB, and the limit"
-                  + " is %d MiB, 15 to 20%% of the heap, as open instances leave room. Turn keys off, or send an empty epoch with"
+                  + " is %d MiB, 10 to 20%% of the heap. Turn keys off, or send an empty epoch with"
                   + " \"restate\"; if another ledger is silent, end its epochs as a gap, so that the past"
                   + " can be dropped; or restart its processes with a larger -Xmx")
               .formatted(pressure.stateBytes() >> 20, pressure.stateRoomBytes() >> 20);
@@ -228,6 +229,22 @@ public final class JournalReplica extends Replica {
 
   public synchronized long batches() {
     return batches;
+  }
+
+  @Override
+  void tend() {
+    NodeMonitor.Pressure pressure =
+        monitors.monitor().orElse(null) instanceof NodeMonitor monitor ? monitor.pressure() : null;
+    boolean isOversized = pressure != null && pressure.isOversized();
+    if (pressure != null && isOversized && !hasReportedOversize) {
+      LOG.error(
+          "{} starts no instances from epoch {} on. Under the rules that were added after that epoch"
+              + " was saved, it has too many for this heap. Restart the node's processes and those"
+              + " of the log with a larger -Xmx, of 32 bytes for each",
+          name(),
+          cluster.offset().external(pressure.nextEpoch()));
+    }
+    hasReportedOversize = isOversized;
   }
 
   @Override

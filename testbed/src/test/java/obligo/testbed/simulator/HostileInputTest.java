@@ -34,9 +34,11 @@ class HostileInputTest {
   }
 
   @Test
-  void withNoLimitOnAnEpochItFillsTheHeap() {
-    var run =
-        new HostileRun(Attack.ENDLESS_EPOCHS.ordinal(), HostileRun.BUDGET, IngestLimits.DEFAULT);
+  void withNoLimitOnAnEpochOrOnOpenInstancesItFillsTheHeap() {
+    Budget usual = HostileRun.BUDGET;
+    var roomy =
+        new Budget(1L << 50, usual.workAStep(), usual.workAnEpoch(), usual.failuresInFlight());
+    var run = new HostileRun(Attack.ENDLESS_EPOCHS.ordinal(), roomy, IngestLimits.DEFAULT);
 
     assertThat(run.run().violations()).anyMatch(each -> each.toString().contains(" holds "));
   }

@@ -46,6 +46,7 @@ final class SmallCluster {
   private final List<Logged> logged = new ArrayList<>();
   private final VirtualTime time = new VirtualTime();
   private final Map<Integer, IngestGate> gates = new HashMap<>();
+  private final Map<Integer, Budget> budgets = new HashMap<>();
   private int term;
 
   SmallCluster(List<String> nodes, String rules, Budget budget) {
@@ -56,6 +57,11 @@ final class SmallCluster {
           @Override
           public Budget budget() {
             return budget;
+          }
+
+          @Override
+          public Budget budgetOf(Address seat) {
+            return budgets.getOrDefault(seat.participant(), budget);
           }
         };
     virtual =
@@ -141,6 +147,12 @@ final class SmallCluster {
     for (int participant = 0; participant < virtual.plan().layout().participants(); participant++) {
       virtual.lead(new Address(participant, 0), term);
     }
+  }
+
+  /** Gives one participant a new monitor, with a budget of its own. */
+  void failOver(int participant, Budget budget) {
+    budgets.put(participant, budget);
+    virtual.lead(new Address(participant, 0), ++term);
   }
 
   NodeMonitor monitor(int node) {

@@ -103,6 +103,15 @@ public final class PendingInstances {
     return announce(nextEpochInstances, epoch, floors);
   }
 
+  /** Whether these events of an epoch would start more than so many instances. */
+  public boolean startsMoreThan(long instances, long epoch, List<Event> events) {
+    Triggers triggers = triggersAt(epoch);
+    if ((long) events.size() * triggers.version().ruleSet().rules().size() <= instances) {
+      return false;
+    }
+    return events.stream().mapToLong(event -> triggers.rulesOf(event).length).sum() > instances;
+  }
+
   /**
    * Declares a hub's rules of {@code on epoch} for its next epoch. Returns null if there are none.
    */

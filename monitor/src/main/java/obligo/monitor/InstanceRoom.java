@@ -1,0 +1,79 @@
+package obligo.monitor;
+
+import java.util.function.LongSupplier;
+import obligo.monitor.owner.EventOwner;
+import obligo.monitor.owner.InstanceEvaluator;
+import obligo.verdicts.pending.PendingInstances;
+
+/**
+ * Holds a node's open instances to their share of the heap. They are opened only while there is
+ * room. If they then grow, or another monitor comes to the process, the newest leave memory again.
+ */
+final class InstanceRoom {
+  /** They may outgrow their room by this part before any must leave. */
+  private static final int SLACK_PART = 8;
+
+  /** Their pending set is compacted once that can free this part of its share. */
+  private static final int COMPACTED_PART = 2;
+
+  private final Budget budget;
+  private final InstanceEvaluator evaluator;
+  private final LongSupplier stateBytes;
+  private long borrowedBytes;
+
+  /** Some have had to leave. None is opened until a quarter is free, or they would only swap. */
+  private boolean hasEvicted;
+
+  InstanceRoom(Budget budget, InstanceEvaluator evaluator, LongSupplier stateBytes) {
+    this.budget = budget;
+    this.evaluator = evaluator;
+    this.stateBytes = stateBytes;
+  }
+
+  /** What the evaluator's groups may take. */
+  long limitBytes() {
+    return budget.instanceBytes(stateBytes.getAsLong());
+  }
+
+  /** What they take, with what the pending set has borrowed beyond its own share. */
+  long heldBytes() {
+    return evaluator.bytes() + borrowedBytes;
+  }
+
+  /** For instances that are declared already. Only their verdicts can shrink the pending set. */
+  boolean hasRoomToOpen() {
+    return !hasEvicted && evaluator.bytes() < limitBytes();
+  }
+
+  boolean hasRoomToDeclare(PendingInstances pending) {
+    weigh(pending);
+    return !hasEvicted && heldBytes() < limitBytes();
+  }
+
+  /** Whether ingest should stop. */
+  boolean isFull() {
+    return hasEvicted || heldBytes() > budget.ingestLimitBytes(stateBytes.getAsLong());
+  }
+
+  /** Makes room if there is too little, and tells the process's other monitors what is held. */
+  void enforce(EventOwner owner, PendingInstances pending) {
+    weigh(pending);
+    if (isFull()) {
+      evaluator.makeRoom();
+    }
+    long limit = limitBytes();
+    if (evaluator.bytes() > limit + limit / SLACK_PART) {
+      hasEvicted |= owner.evictDownTo(limit);
+    }
+    hasEvicted &= evaluator.bytes() > limit / 4 * 3 && owner.hasGroupsInMemory();
+    budget.charge(HeapShare.INSTANCES, heldBytes());
+  }
+
+  private void weigh(PendingInstances pending) {
+    long share = budget.bytesFor(HeapShare.SPILLED_INSTANCES);
+    if (evaluator.bytes() + pending.bytes() - share > limitBytes()) {
+      pending.compactIfOver(Math.max(share, pending.bytes()) / COMPACTED_PART);
+    }
+    borrowedBytes = Math.max(0, pending.bytes() - share);
+  }
+}

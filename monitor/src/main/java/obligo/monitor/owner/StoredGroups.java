@@ -1,0 +1,88 @@
+package obligo.monitor.owner;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import obligo.formats.BatchBytes;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.model.Event;
+import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.plan.Plan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups that a checkpoint holds and that are not in the evaluator. The journal may no longer
+ * have their events, so they are kept as the checkpoint's bytes, at a tenth of their size or less.
+ *
+ * <pre>
+ * group = index event count (false | true residual)...
+ * </pre>
+ */
+final class StoredGroups {
+  /** A triggering event, its place in its epoch, and by slot the residuals that were open. */
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  record Group(int index, Event trigger, @Nullable CoreFormula[] residuals) {}
+
+  private final BatchBytes events;
+  private final NavigableMap<Long, Int2ObjectMap<byte[]>> byEpochAndEntry = new TreeMap<>();
+
+  StoredGroups(BatchBytes events) {
+    this.events = events;
+  }
+
+  void write(TriggerInstances group, ByteWriter out) {
+    out.writeVarint(group.index());
+    events.writeEvent(group.trigger, out);
+    out.writeVarint(group.rules.length);
+    for (int slot = 0; slot < group.rules.length; slot++) {
+      out.writeBool(group.rules[slot] != null);
+      if (group.rules[slot] != null) {
+        Residuals.save(group.residual(slot), group.plan, out);
+      }
+    }
+  }
+
+  Group read(Plan plan, ByteReader in) {
+    int index = in.readInt();
+    Event trigger = events.readEvent(in);
+    @Nullable CoreFormula[] residuals = new CoreFormula[in.readCount()];
+    for (int slot = 0; slot < residuals.length; slot++) {
+      residuals[slot] = in.readBool() ? Residuals.load(plan, in) : null;
+    }
+    return new Group(index, trigger, residuals);
+  }
+
+  void add(TriggerInstances group) {
+    var out = new ByteWriter();
+    write(group, out);
+    add(group.anchor, group.entry, out.toByteArray());
+  }
+
+  void add(long epoch, int entry, byte[] group) {
+    byEpochAndEntry.computeIfAbsent(epoch, _ -> new Int2ObjectOpenHashMap<>(1)).put(entry, group);
+  }
+
+  /** Null if it is not here. */
+  @Nullable Group take(long epoch, int entry, Plan plan) {
+    Int2ObjectMap<byte[]> ofEpoch = byEpochAndEntry.get(epoch);
+    byte[] bytes = ofEpoch == null ? null : ofEpoch.remove(entry);
+    if (ofEpoch != null && ofEpoch.isEmpty()) {
+      byEpochAndEntry.remove(epoch);
+    }
+    return bytes == null ? null : read(plan, new ByteReader(bytes));
+  }
+
+  NavigableSet<Long> epochs() {
+    return byEpochAndEntry.navigableKeySet();
+  }
+
+  Collection<byte[]> of(long epoch) {
+    Int2ObjectMap<byte[]> ofEpoch = byEpochAndEntry.get(epoch);
+    return ofEpoch == null ? List.of() : ofEpoch.values();
+  }
+}

@@ -1,0 +1,220 @@
+package obligo.testbed.simulator;
+
+import static java.util.stream.Collectors.joining;
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import obligo.golden.KnownBug;
+import obligo.model.Batch;
+import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
+import obligo.monitor.ProcessHeap;
+import obligo.testbed.load.Scales;
+import org.junit.jupiter.api.Test;
+
+/** A node's open instances stay within their share at their real size, and all get a verdict. */
+class InstanceHeapTest {
+  private static final long HEAP = 32 << 20;
+  private static final List<String> NODES = List.of("a", "s");
+  private static final int NOTE = 2;
+
+  /** Besides its instances an owner has their pending set, a checkpoint and the epoch in hand. */
+  private static final long MOST_BYTES = HeapShare.INSTANCES.of(HEAP) / 2 * 3;
+
+  @Test
+  void longTextsCount() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            """
+            event note(k: int, body: text)
+            rule kept on n: note at a expect always[0,700] not ack(k == n.k, n > 0) at s
+            """,
+            Budget.forHeap(HEAP));
+    assertFillsAndEmpties(
+        cluster,
+        "kept",
+        first ->
+            LongStream.range(first, first + 50)
+                .mapToObj(
+                    k -> new Event(NOTE, new long[] {k}, new String[] {"n".repeat(3_000) + k}))
+                .toList());
+  }
+
+  @Test
+  void theManyRulesOfOneEventCount() {
+    String rules =
+        IntStream.range(0, 100)
+            .mapToObj(
+                n ->
+                    "rule r%d on r: req at a expect always[0,%d] %s"
+                        .formatted(n, 600 + n, "not ack(k == r.k, n > 0) at s"))
+            .collect(joining("\n"));
+    var cluster = new SmallCluster(NODES, rules, Budget.forHeap(HEAP));
+    assertFillsAndEmpties(cluster, "r99", first -> events(REQ, 50, i -> first + i));
+  }
+
+  @Test
+  void anEpochThatDoesNotFitIsOpenedInSlices() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            """
+            rule wide on r: req at a expect always[0,20] (not ack(k == r.k) at s
+              and not ack(n == r.k) at s and not ack(k == r.k) at here and not ack(n == r.k) at here)
+            """,
+            Budget.forHeap(HEAP));
+    long empty = weigh(cluster, 0);
+    cluster.seal(0, events(REQ, 30_000, i -> i));
+    cluster.idle(3, 1);
+    assertThat(weigh(cluster, 0) - empty).isLessThan(MOST_BYTES);
+
+    cluster.restartAll();
+    cluster.idle(10, 1);
+    assertThat(weigh(cluster, 0) - empty).isLessThan(MOST_BYTES);
+    cluster.idle(60, 0, 1);
+    assertThat(cluster.verdictsOf("wide")).hasSize(30_000).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void aProcessThatComesToLeadTwoFullNodesHoldsNoMoreThanOne() {
+    var process = new ProcessHeap(HEAP, 2);
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "rule lasting on r: req at all expect always[0,1000] not ack(k == r.k) at here",
+            Budget.forHeap(HEAP));
+    cluster.failOver(0, Budget.DEFAULT.drawingOn(process.open()));
+    cluster.idle(10, 0, 1);
+    long empty = weigh(cluster, 0) + weigh(cluster, 1);
+    int saved = 0;
+    for (int epoch = 0; epoch < 700; epoch++) {
+      for (int node = 0; node < NODES.size(); node++) {
+        long first = saved;
+        if (cluster.offer(node, events(REQ, 100, i -> first + i))) {
+          saved += 100;
+        } else {
+          cluster.seal(node, List.of());
+        }
+      }
+      cluster.tick();
+    }
+
+    Budget successor = Budget.DEFAULT.drawingOn(process.open());
+    cluster.failOver(1, successor);
+    cluster.idle(20, 0, 1);
+    assertThat(weigh(cluster, 0) + weigh(cluster, 1) - empty).isLessThan(MOST_BYTES);
+
+    // What waits outside memory must survive further checkpoints, and another failover.
+    cluster.idle(400, 0, 1);
+    cluster.failOver(1, successor);
+    cluster.idle(1_000, 0, 1);
+    assertThat(cluster.verdictsOf("lasting")).hasSize(saved).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void instancesThatOutgrowTheirRoomTakeTurns() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "rule few on r: req at a expect count[0,200](ack(k == r.k) at here) <= 150",
+            Budget.forHeap(HEAP));
+    cluster.idle(1, 0, 1);
+    long empty = weigh(cluster, 0);
+    cluster.seal(0, events(REQ, 10_000, i -> i));
+    for (int epoch = 0; epoch < 100; epoch++) {
+      cluster.seal(0, events(ACK, 10_000, i -> i));
+      cluster.idle(1, 1);
+    }
+    assertThat(weigh(cluster, 0) - empty).isLessThan(MOST_BYTES + HeapShare.HISTORIES.of(HEAP));
+
+    cluster.idle(400, 0, 1);
+    assertThat(cluster.verdictsOf("few")).hasSize(10_000).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void anEpochThatLaterRulesMakeTooLargeLeavesItsNodeAnswering() {
+    SmallCluster cluster = withRulesAddedAfterAnEpochWasSaved();
+    assertThat(cluster.monitor(0).pressure().isOversized()).isTrue();
+    assertThat(weigh(cluster, 0)).isLessThan(MOST_BYTES);
+    assertThat(cluster.verdictsOf("asking")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  @KnownBug("H15")
+  void anEpochThatLaterRulesMakeTooLargeIsJudged() {
+    assertThat(withRulesAddedAfterAnEpochWasSaved().verdictsOf("added0")).hasSize(20_000);
+  }
+
+  @Test
+  void aSuccessorRefusesKeysBeforeItHasHeardFromTheLog() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            """
+            state open(k) from req to ack
+            rule known on r: req at s expect open(k == r.k) at a
+            """,
+            Budget.forHeap(HEAP));
+    Batch more = Batch.sealed(0, events(REQ, 1, _ -> -1));
+    for (long saved = 0; cluster.monitor(0).pressure().hasRoomForStates(more); saved += 20_000) {
+      long first = saved;
+      cluster.seal(0, events(REQ, 20_000, i -> first + i));
+      cluster.tick();
+    }
+    cluster.idle(400, 0);
+
+    cluster.virtual.leader(NODES.size()).orElseThrow().stop();
+    cluster.failOver(0, Budget.forHeap(HEAP));
+    cluster.tick();
+    assertThat(cluster.monitor(0).pressure().hasRoomForStates(more)).isFalse();
+  }
+
+  private static SmallCluster withRulesAddedAfterAnEpochWasSaved() {
+    String first = "rule asking on r: req at s expect once[0,5] req(k == r.k) at a\n";
+    var cluster = new SmallCluster(NODES, first, Budget.forHeap(HEAP));
+    cluster.idle(10, 0, 1);
+    cluster.virtual.save(
+        0, new Batch(10, 0, events(REQ, 20_000, i -> i), Batch.End.MORE, 10, false, false));
+    cluster.virtual.runFor(2_000); // An idle log starts a version at once.
+    cluster.change(
+        IntStream.range(0, 300)
+            .mapToObj(n -> "rule added" + n + " on r: req at a expect not ack(k == r.k) at s")
+            .collect(joining("\n", first, "")));
+    cluster.virtual.save(0, new Batch(10, 20_000, List.of(), Batch.End.SEAL, 10, false, false));
+    cluster.seal(1, events(REQ, 1, _ -> 7));
+    cluster.idle(50, 0, 1);
+    return cluster;
+  }
+
+  /** The ledger sends until it is refused, and then only ends its epochs. */
+  private static void assertFillsAndEmpties(
+      SmallCluster cluster, String rule, LongFunction<List<Event>> eventsFrom) {
+    long empty = weigh(cluster, 0);
+    int saved = 0;
+    while (cluster.offer(0, eventsFrom.apply(saved))) {
+      saved += eventsFrom.apply(saved).size();
+      cluster.idle(1, 1);
+    }
+    cluster.idle(400, 0, 1);
+    // A match that decides nothing has every instance rewritten.
+    cluster.seal(1, events(ACK, saved, i -> i));
+    cluster.idle(10, 0, 1);
+    assertThat(weigh(cluster, 0) - empty).isBetween(MOST_BYTES / 4, MOST_BYTES);
+
+    cluster.idle(800, 0, 1);
+    assertThat(cluster.verdictsOf(rule)).hasSize(saved).containsOnly(Verdict.MET);
+  }
+
+  private static long weigh(SmallCluster cluster, int node) {
+    return Scales.bytesReachedFrom(cluster.monitor(node));
+  }
+}
