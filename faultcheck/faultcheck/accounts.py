@@ -9,7 +9,9 @@ from .logic import Atom, Count, Field, Join, Nodes, Not, Over, Rule, State
 from .workload import EPOCH_S
 
 BUSY = "r1"
-CAMPAIGNS, CAMPAIGN_EPOCHS, REQUEST_EPOCHS = 120, 8, 2
+VISIT_EPOCHS = 200  # so many are open that a checkpoint is costly, and none is taken early
+AUDITS, AUDIT_EPOCHS, AUDITS_AHEAD, AUDITED = 50, 40, 15, 200
+CAMPAIGNS, CAMPAIGN_EPOCHS = 60, 16  # a hub decides every ten epochs which feeds to begin, so each campaign outlasts that
 DECLARATIONS = """\
 event pay(account: int, kind: int)
 event freeze(account: int)
@@ -21,7 +23,12 @@ event leave(session: text)
 state active(session) from enter to leave
 event request(account: int, campaign: int)
 event ack(account: int)
-""" + "".join(f"event approve_{number}(account: int)\n" for number in range(CAMPAIGNS))
+event audit(account: int, number: int)
+""" + "".join(f"event approve_{number}(account: int)\n" for number in range(CAMPAIGNS)) + "".join(f"""\
+event bar_{number}(account: int)
+event clear_{number}(account: int)
+state barred_{number}(account) from bar_{number} to clear_{number}
+""" for number in range(AUDITS))
 
 
 def pays(low, high):
@@ -43,19 +50,20 @@ def account_rules():
     yield Rule("frozen_nowhere", pays(7, 8), Over("always", (0, 30), Nodes(frozen("all"), "<=", 0)))
     yield Rule("not_recalled_while_frozen", pays(8, 9), Over("always", (0, 30), Not(Join(of_account("recall", "all"), "and", frozen("all")))))
     yield Rule("not_recalled", pays(9, 10), Count((0, 300), of_account("recall", "all"), "<=", 0))
+    yield Rule("not_recalled_for_long", pays(4, 6), Count((0, 900), of_account("recall", "s0"), "<=", 0))  # outlives its trigger's other instance
     yield Rule("acknowledged", Atom("request", "regions", ("campaign", "<", 0)), Over("eventually", (0, 10), of_account("ack", "all")))
     for number in range(CAMPAIGNS):
         yield campaign_rule(number)
+    for number in range(AUDITS):
+        barred = State(f"barred_{number}", f"bar_{number}", f"clear_{number}", "all", "account", Field("account"))
+        yield Rule(f"audit_{number}", Atom("audit", "r0", ("number", "==", number)), Over("always", (0, 60), Not(barred)))
 
 
 def campaign_rule(number):
-    """It joins an event that the group is always asked about with one that nobody has asked about before, and is soon decided."""
+    """It joins an event that the group is always asked about with one that nobody has asked about before, and that mostly comes first."""
     acked, approved = of_account("ack", "all"), of_account(f"approve_{number}", "all")
-    window = 0, number % 3
-    if number % 2:
-        formula = Join(Join(Over("eventually", window, acked), "and", Over("eventually", window, approved)), "and", Not(frozen("all")))
-    else:
-        formula = Over("eventually", window, Join(Join(acked, "and", approved), "and", Not(frozen("all"))))
+    approval = (Over("eventually", (0, 0), approved), Over("eventually", (0, 1), approved), Over("once", (0, 2), approved))[number % 3]
+    formula = Join(Join(approval, "and", Over("eventually", (0, 5), acked)), "and", Not(frozen("all")))
     return Rule(f"campaign_{number}", Atom("request", "regions", ("campaign", "==", number)), formula)
 
 
@@ -64,21 +72,21 @@ class AccountEvents:
         self._visits = round(visits * EPOCH_S)
         self._random, self._each = random.Random(f"accounts{seed}"), max(1, round(rate * EPOCH_S))
         self._regions, self._nodes = groups["regions"], groups["regions"] + groups["settlement"]
-        self._accounts = self._epochs = 0
+        self._accounts = self._audits = self._epochs = 0
 
     def plan_epoch(self, plan):
         """`plan(node, delay, type, **fields)` adds an event, so many epochs from now."""
         for _ in range(self._each):
             self._plan_account(plan)
+        while self._audits < min(AUDITS, self._epochs // AUDIT_EPOCHS + AUDITS_AHEAD):
+            self._plan_audit(plan)
         for visit in range(self._visits):
             session = f"visit-{self._epochs}-{visit}"
             plan(BUSY, 0, "enter", session=session, device=f"device-{visit}")
-            plan(BUSY, 5, "leave", session=session)
+            plan(BUSY, VISIT_EPOCHS, "leave", session=session)
         self._plan_request(plan, -1)
-        campaign, age = divmod(self._epochs, CAMPAIGN_EPOCHS)
-        if campaign and age < REQUEST_EPOCHS:
-            for _ in range(self._each):
-                self._plan_request(plan, campaign % CAMPAIGNS)
+        for _ in range(self._each):
+            self._plan_request(plan, self._epochs // CAMPAIGN_EPOCHS % CAMPAIGNS)
         self._epochs += 1
 
     def _new_account(self):
@@ -87,18 +95,28 @@ class AccountEvents:
 
     def _plan_account(self, plan):
         r, account = self._random, self._new_account()
-        node, thawed = BUSY if r.random() < 0.7 else r.choice(self._nodes), r.choice((r.randrange(5, 60), r.randrange(60, 250)))
-        paid = thawed + r.randrange(-3, 30)
+        node, thawed = BUSY if r.random() < 0.7 else r.choice(self._nodes), r.randrange(5, 60)
+        paid = thawed + r.choice((r.randrange(-3, 30), r.randrange(30, 100)))
         plan(node, 0, "freeze", account=account)
         plan(node, thawed, "thaw", account=account)
         plan(r.choice(self._nodes), paid, "pay", account=account, kind=r.randrange(10))
         if r.random() < 0.2:
             plan(r.choice(self._nodes), paid + r.randrange(40), "recall", account=account)
 
+    def _plan_audit(self, plan):
+        """Its accounts are barred now, and cleared just before the first question about that state, which may be a minute away."""
+        number, self._audits = self._audits, self._audits + 1
+        audited = self._audits * AUDIT_EPOCHS - self._epochs
+        for _ in range(AUDITED):
+            account = self._new_account()
+            plan(BUSY, 0, f"bar_{number}", account=account)
+            plan(BUSY, audited - (20 if self._random.random() < 0.9 else -20), f"clear_{number}", account=account)
+            plan("r0", audited, "audit", account=account, number=number)
+
     def _plan_request(self, plan, campaign):
         r, account = self._random, self._new_account()
-        node, acked = r.choice(self._nodes), r.choice((0, 0, 1, 2))
-        plan(r.choice(self._regions), 0, "request", account=account, campaign=campaign)
-        plan(node, acked, "ack", account=account)
-        if campaign >= 0 and r.random() < 0.9:
-            plan(node, acked + r.choice((0, 0, 0, 1)), f"approve_{campaign}", account=account)
+        node, requested = r.choice(self._nodes), 2
+        plan(r.choice(self._regions), requested, "request", account=account, campaign=campaign)
+        plan(node, requested + r.randrange(5), "ack", account=account)
+        if campaign >= 0:
+            plan(node, requested + r.choice((-2, -1, 0, 0, 0, 1)), f"approve_{campaign}", account=account)

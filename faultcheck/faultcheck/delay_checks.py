@@ -1,5 +1,5 @@
 """The record against the promises of time. Without these, a verdict that waits for the next restart or the close would pass."""
-from collections import namedtuple
+from functools import cached_property
 from math import inf
 
 from .deadlines import Deadlines
@@ -9,20 +9,38 @@ from .record import received_by
 PROMISE_S = 0.5  # five epochs
 GRACE_S = 5  # the documents' worst case for a takeover
 LEAVE_S = 10  # for the program's own subscriber to leave a process that has failed, the takeover included
-Wait = namedtuple("Wait", "instance owed owed_from heard_at")
+
+
+class Wait:
+    """One instance's wait for its verdict. From when that was owed takes an evaluation, so it is worked out only where it matters."""
+
+    def __init__(self, deadlines, rule, end, instance, trigger, owed, heard_at):
+        self._deadlines, self._rule, self._end, self._trigger = deadlines, rule, end, trigger
+        self.instance, self.owed, self.heard_at = instance, owed, heard_at
+        self.is_proven = owed.allowed in (("met",), ("broken",))
+
+    @cached_property
+    def owed_from(self):
+        return self._deadlines.owed_from(self._rule, self._end, self.instance, self._trigger, self.owed.allowed)
+
+    def is_overdue_in(self, spell):
+        """A proof is sent before it is saved, so a verdict that came soon after the one is not late by the other."""
+        if self.is_proven and not overdue(self.owed.provable_at, self.heard_at, spell, GRACE_S):
+            return False
+        return overdue(self.owed_from, self.heard_at, spell, GRACE_S)
 
 
 def long_waits(business, record, trace, owed, first_heard):
-    """Every instance that may have come late. One that came within five epochs of its proof cannot have, so it is not evaluated again."""
+    """Every instance that may have come late. One that came within five epochs of its proof cannot have."""
     deadlines = Deadlines(trace, record)
     for rule, start, end in reigns(record, business):
         for instance, trigger in trace.instances(rule, start):
             if not start <= instance.epoch < end or instance not in owed:
                 continue
-            o, heard_at = owed[instance], first_heard[instance].at if instance in first_heard else inf
-            prompt = o.allowed in (("met",), ("broken",)) and heard_at <= min(o.provable_at, o.due_at) + PROMISE_S
-            if not prompt and (instance in first_heard or None not in o.allowed):
-                yield Wait(instance, o, deadlines.owed_from(rule, end, instance, trigger, o.allowed), heard_at)
+            wait = Wait(deadlines, rule, end, instance, trigger, owed[instance], first_heard[instance].at if instance in first_heard else inf)
+            prompt = wait.is_proven and wait.heard_at <= min(wait.owed.provable_at, wait.owed.due_at) + PROMISE_S
+            if not prompt and (instance in first_heard or None not in wait.owed.allowed):
+                yield wait
 
 
 def overdue(owed_from, heard_at, stretch, limit_s):
@@ -35,7 +53,7 @@ def describe(spell):
 
 
 def check_spell(spell, waits, violations):
-    late = [wait for wait in waits if overdue(wait.owed_from, wait.heard_at, spell, GRACE_S)]
+    late = [wait for wait in waits if wait.is_overdue_in(spell)]
     for wait in sorted(late, key=lambda wait: wait.owed_from - wait.heard_at):
         violations.add("undecided-in-time" if "undecided" in wait.owed.allowed else "on-time-again",
                        f"{wait.instance}, {wait.owed.allowed}: owed from {wait.owed_from:.1f} s, and {describe(spell)},"
@@ -44,7 +62,8 @@ def check_spell(spell, waits, violations):
 
 def check_single_fault(fault, partition_of, waits, violations):
     """A silent ledger may hold up what needs it. A leader that fails may hold up nothing for long, since others stand in."""
-    for instance, o, _, heard_at in waits:
+    for wait in waits:
+        instance, o, heard_at = wait.instance, wait.owed, wait.heard_at
         if fault["began"] <= o.due_at <= fault["at"] - GRACE_S and heard_at > o.due_at + GRACE_S and len(set(o.allowed)) == 1:
             logged_there = partition_of[instance.node] in fault["partitions"] if instance.node else fault["partitions"]
             spared = o.spared and not logged_there
@@ -57,10 +76,11 @@ def check_single_fault(fault, partition_of, waits, violations):
 def check_five_epochs(record, waits, violations):
     """Up to the first fault, or the close."""
     until = min([*(fault["began"] for fault in record.read("faults")), *(entry["at"] for entry in record.read("phases"))], default=inf) - 1
-    for instance, o, owed_from, heard_at in waits:
+    for wait in waits:
+        instance, o, heard_at = wait.instance, wait.owed, wait.heard_at
         if 0 < o.due_at < until and len(o.allowed) == 1 and heard_at > max(o.due_at, o.provable_at) + PROMISE_S:
-            violations.add("within-five-epochs", f"{instance}: its proof was sent at {o.provable_at:.2f} s and saved at {owed_from:.2f} s,"
-                                                 f" and it came at {heard_at:.2f} s")
+            violations.add("within-five-epochs", f"{instance}: its proof was sent at {o.provable_at:.2f} s and saved at"
+                                                 f" {wait.owed_from:.2f} s, and it came at {heard_at:.2f} s")
 
 
 def check_follower(name, entries, stretches, first_heard, violations):

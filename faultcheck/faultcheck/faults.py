@@ -181,7 +181,7 @@ class Nemesis:
         seats = self._deployment.seats[accounts.BUSY]
         with self._fault(f"the busy node's leader is killed {times} times", seats):
             for _ in range(times):
-                victim = self._leader_among(seats)
+                victim = next(n.get("served_by") for n in self._status()["nodes"] if n["name"] == accounts.BUSY) or seats[0]
                 self._cluster.kill(victim)
                 self._cluster.start(victim)
                 self._driver.await_listening(victim)

@@ -41,17 +41,17 @@ FAULTS = {  # the longest first
 LIGHT = "--nodes 5 --rate 300 --orders 300 --counts"
 ROUTERS = "--rendezvous ALWAYS --router-threads"
 RANDOM = "--random-rules 600 --nodes 5 --rate 40 --lean --calm 7"
-ACCOUNTS = "--accounts 200 --nodes 5 --rate 200 --lean"
+ACCOUNTS = "--accounts 100 --nodes 5 --rate 200 --lean"
 RESTORED = "--nodes 5 --rate 400 --logins 300"
 # The requests and faults that have shown a bug which the runs above missed.
 REGRESSIONS = {
-    "log-outage": "--scenario log-outage --accounts 1000 --logins 2000 --nodes 6 --rate 200 --lean --rendezvous ALWAYS",
+    "log-outage": f"--scenario log-outage {ACCOUNTS} --logins 500 --rendezvous ALWAYS",
     "return": "--scenario return --nodes 5 --rate 400",
     "restore-partition": f"--scenario restore-partition {RESTORED}",
-    "busy-restart": f"--scenario busy-restart {ACCOUNTS} --visits 6000 --rendezvous ALWAYS --tuning checkpoint_epochs=1000",
+    "busy-restart": f"--scenario busy-restart {ACCOUNTS} --visits 6000 --rendezvous ALWAYS",
     "far-sites": f"--scenario calm {ACCOUNTS} --nodes 6 --sites 2 --latency 25 --out-of-phase --rendezvous ALWAYS --seconds 90",
     "change-after-burst": "--scenario change-after-burst",
-    "restore-log": f"--scenario restore-log {RESTORED} --tuning checkpoint_epochs=40",
+    "restore-log": f"--scenario restore-log {RESTORED} --accounts 50 --tuning checkpoint_epochs=40",
     "restore-log-rules": f"--scenario restore-log-rules {RESTORED} --tuning checkpoint_epochs=6000",
     "restore-log-closed": f"--scenario restore-log-closed {RESTORED} --tuning checkpoint_epochs=6000",
     "cut-source": "--scenario cut-source --nodes 5 --rate 300 --seconds 45",
