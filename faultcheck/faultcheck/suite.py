@@ -43,7 +43,7 @@ ROUTERS = "--rendezvous ALWAYS --router-threads"
 RANDOM = "--random-rules 600 --nodes 5 --rate 40 --lean --calm 7"
 ACCOUNTS = "--accounts 100 --nodes 5 --rate 200 --lean"
 RESTORED = "--nodes 5 --rate 400 --logins 300"
-# The requests and faults that have shown a bug which the runs above missed.
+# The requests and faults behind bugs which the runs above missed.
 REGRESSIONS = {
     "log-outage": f"--scenario log-outage {ACCOUNTS} --logins 500 --rendezvous ALWAYS",
     "return": "--scenario return --nodes 5 --rate 400",
