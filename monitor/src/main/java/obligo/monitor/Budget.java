@@ -94,7 +94,7 @@ public record Budget(
    * What a hub spends on messages in one step, in the units of {@link Monitor#workDone}. It is more
    * than an epoch brings to a hub that keeps up, and little enough for probes to be answered.
    */
-  long routingAStep() {
+  public long routingAStep() {
     return Math.clamp(workAStep / 10, 1, 100_000);
   }
 

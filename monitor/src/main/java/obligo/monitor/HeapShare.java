@@ -32,7 +32,9 @@ public enum HeapShare {
   /** The matches that they have yet to pass on. */
   ROUTED_MATCHES(1, Holder.LOG, Division.EQUAL),
   /** The events that a hub's routers have been fed. */
-  RENDEZVOUS(8, Holder.LOG, Division.EQUAL),
+  RENDEZVOUS(6, Holder.LOG, Division.EQUAL),
+  /** Older ones, which are kept while late obligations ask about them. */
+  PAST_KEYS(2, Holder.LOG, Division.EQUAL),
   /** The packets that a monitor has yet to read. */
   INBOX(2, Holder.ANY, Division.EQUAL),
   /** The bodies of HTTP requests, what they are decoded to, and large answers. */

@@ -505,7 +505,8 @@ public final class NodeMonitor implements Monitor {
    */
   private boolean mayAskAboutThePast() {
     return !transport.lacksCredit(policy.nowMs())
-        && evaluator.deferredObligations() < MOST_DEFERRED;
+        && evaluator.deferredObligations()
+            < (crowded.crowding() == Crowding.FULL ? 1 : MOST_DEFERRED);
   }
 
   /**

@@ -1,6 +1,7 @@
 package obligo.monitor.obligation;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import obligo.model.Epochs;
 import obligo.monitor.plan.Index;
 
 /**
@@ -16,14 +17,33 @@ public interface Feed {
    * @param version a version of the rules that has the index
    * @param partition only the keys that belong to this one of so many {@code partitions} are fed
    * @param from the first epoch
+   * @param until the epoch after the last, or {@code FOREVER} for a live feed
    */
-  record Terms(int version, Index index, int partition, int partitions, long from) {
+  record Terms(int version, Index index, int partition, int partitions, long from, long until) {
+    /** Those of a live feed. */
+    public Terms(int version, Index index, int partition, int partitions, long from) {
+      this(version, index, partition, partitions, from, Epochs.FOREVER);
+    }
+
     public static int partitionOf(int keyLow, int partitions) {
       return Integer.remainderUnsigned(keyLow, partitions);
     }
 
     public Terms startingAt(long epoch) {
-      return new Terms(version, index, partition, partitions, epoch);
+      return between(epoch, until);
+    }
+
+    public Terms between(long first, long end) {
+      return new Terms(version, index, partition, partitions, first, end);
+    }
+
+    public boolean isLive() {
+      return until == Epochs.FOREVER;
+    }
+
+    /** Whether its keys are read from the journal, and so may be behind their watermark. */
+    public boolean comesInSlices() {
+      return !isLive() && !index.ofState();
     }
   }
 
@@ -34,9 +54,14 @@ public interface Feed {
    *     state, the keys then replace all earlier ones
    * @param digests in ascending order
    * @param epochs that of each key. A state has none, since its keys last
+   * @param through they end with this epoch, if that is before the watermark
    */
-  record Keys(long restartsAt, LongArrayList digests, LongArrayList epochs) {
+  record Keys(long restartsAt, LongArrayList digests, LongArrayList epochs, long through) {
     public static final long CONTINUES = -1;
+
+    public Keys(long restartsAt, LongArrayList digests, LongArrayList epochs) {
+      this(restartsAt, digests, epochs, Epochs.FOREVER);
+    }
   }
 
   /** False while the node is still reading the epochs that it must feed. */

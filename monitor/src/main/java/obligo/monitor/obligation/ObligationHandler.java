@@ -25,5 +25,14 @@ public interface ObligationHandler {
   /** Begins a feed. Only a node has any. */
   Feed open(Feed.Terms terms);
 
+  /**
+   * Begins a feed that {@linkplain Feed.Terms#comesInSlices comes in slices}.
+   *
+   * @param onSlice has a message sent. All the feeds of one session must have the same
+   */
+  default Feed openInSlices(Feed.Terms terms, Runnable onSlice) {
+    return open(terms);
+  }
+
   void close(Feed feed);
 }

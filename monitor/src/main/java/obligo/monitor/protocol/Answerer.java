@@ -43,7 +43,7 @@ public final class Answerer implements IncomingObligation.Outbox {
     this.session = session;
     this.policy = policy;
     this.handler = handler;
-    publisher = new Publisher(handler);
+    publisher = new Publisher(handler, () -> session.sendBy(policy.soonMs()));
   }
 
   @Override

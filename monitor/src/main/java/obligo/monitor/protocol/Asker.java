@@ -268,7 +268,8 @@ public final class Asker extends ObligationSource {
     lost.forEach(OutgoingObligation::onLost);
   }
 
-  void sweep() {
+  /** Lets go of the obligations that are over. */
+  public void sweep() {
     open.sweep(watermarks().epoch(), this::isForgotten);
   }
 
@@ -278,7 +279,8 @@ public final class Asker extends ObligationSource {
         || (asked.isOver() && !asked.isFormula() && asked.through() == FOREVER);
   }
 
-  int size() {
+  /** Those that are over count until they are swept out. */
+  public int size() {
     return open.size() + unsent.size();
   }
 

@@ -84,12 +84,12 @@ final class FeedCodec {
   }
 
   /** {@code now} is an epoch that both ends know, and that most keys are near. */
-  void write(int id, boolean ofState, Feed.Keys keys, int bits, long now) {
-    code(id, ofState, keys, bits, now);
+  void write(int id, Feed.Terms terms, Feed.Keys keys, int bits, long now) {
+    code(id, terms, keys, bits, now);
   }
 
-  Feed.Keys read(int id, boolean ofState, int bits, long now) {
-    return code(id, ofState, new Feed.Keys(0, new LongArrayList(), new LongArrayList()), bits, now);
+  Feed.Keys read(int id, Feed.Terms terms, int bits, long now) {
+    return code(id, terms, new Feed.Keys(0, new LongArrayList(), new LongArrayList()), bits, now);
   }
 
   /**
@@ -137,12 +137,14 @@ final class FeedCodec {
     return best;
   }
 
-  private Feed.Keys code(int id, boolean ofState, Feed.Keys given, int bits, long now) {
+  private Feed.Keys code(int id, Feed.Terms terms, Feed.Keys given, int bits, long now) {
+    long through =
+        terms.comesInSlices() ? model.epoch(Field.FED_THROUGH, now, given.through()) : FOREVER;
     long restartsAt = codeRestart(given.restartsAt());
     LongArrayList digests = given.digests();
     int count = codeCount(id, digests.size());
     if (count == 0) {
-      return new Feed.Keys(restartsAt, digests, given.epochs());
+      return new Feed.Keys(restartsAt, digests, given.epochs(), through);
     }
     var coder = new SortedKeyCoder(model, 1, count);
     for (int i = 0; i < count; i++) {
@@ -152,11 +154,11 @@ final class FeedCodec {
         digests.add(digest & -1L << (Long.SIZE - bits));
       }
     }
-    if (!ofState) {
+    if (!terms.index().ofState()) {
       codeEpochs(given.epochs(), count, now);
     }
     inMessage.add(new FedKeys(id, digests, bits));
-    return new Feed.Keys(restartsAt, digests, given.epochs());
+    return new Feed.Keys(restartsAt, digests, given.epochs(), through);
   }
 
   private void codeEpochs(LongArrayList epochs, int count, long now) {
@@ -205,8 +207,15 @@ final class FeedCodec {
             spelling.index(version, terms == null ? null : terms.index()),
             small(terms == null ? 0 : terms.partition()),
             1 + small(terms == null ? 0 : terms.partitions() - 1),
-            model.number(Field.RARE, FROM, terms == null ? 0 : terms.from())),
+            model.number(Field.RARE, FROM, terms == null ? 0 : terms.from()),
+            codeUntil(terms == null ? FOREVER : terms.until())),
         bits);
+  }
+
+  private long codeUntil(long epoch) {
+    return model.flag(Flag.HAS_SUBSCRIPTIONS, 1, epoch < FOREVER)
+        ? model.epoch(Field.FED_THROUGH, 0, epoch)
+        : FOREVER;
   }
 
   private int small(int value) {

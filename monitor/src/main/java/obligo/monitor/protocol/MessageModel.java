@@ -56,6 +56,7 @@ final class MessageModel {
     WIDE_VALUE,
     FED_KEYS,
     FED_EPOCH,
+    FED_THROUGH,
     FED_POSITION,
     FETCHED_FEED,
     FETCHES,

@@ -26,12 +26,14 @@ final class Publisher {
   private record Replies(Feed.Terms terms, List<Fetch> fetches) {}
 
   private final ObligationHandler handler;
+  private final Runnable sendSoon;
   private final SortedMap<Integer, OpenFeed> feeds = new TreeMap<>();
 
   /** For each message that has fetched anything and has had no reply. */
   private final List<List<Replies>> unsent = new ArrayList<>();
 
-  Publisher(ObligationHandler handler) {
+  Publisher(ObligationHandler handler, Runnable sendSoon) {
+    this.sendSoon = sendSoon;
     this.handler = handler;
   }
 
@@ -75,7 +77,7 @@ final class Publisher {
       OpenFeed each = entry.getValue();
       Feed.Keys keys = each.feed.take();
       out.model.charge(Content.FEED, each.terms.index());
-      out.feeds.write(entry.getKey(), each.terms.index().ofState(), keys, each.bits, now);
+      out.feeds.write(entry.getKey(), each.terms, keys, each.bits, now);
       work += keys.digests().size() * Work.SMALL_ITEM;
     }
     return work;
@@ -104,7 +106,9 @@ final class Publisher {
   private void apply(FeedCodec.Change change) {
     Feed.Terms terms = change.terms();
     if (terms != null) {
-      feeds.put(change.id(), new OpenFeed(handler.open(terms), terms));
+      Feed feed =
+          terms.comesInSlices() ? handler.openInSlices(terms, sendSoon) : handler.open(terms);
+      feeds.put(change.id(), new OpenFeed(feed, terms));
     }
     OpenFeed known = feed(change.id());
     known.bits = change.bits();

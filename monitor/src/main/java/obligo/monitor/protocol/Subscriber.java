@@ -24,7 +24,7 @@ public final class Subscriber {
   private record Sent<T>(long message, T what) {}
 
   /** A feed as the peer knows it. */
-  private record Subscribed(int id, Subscription subscription, boolean ofState, int bits) {}
+  private record Subscribed(int id, Subscription subscription, Feed.Terms terms, int bits) {}
 
   private final Asker asker;
   private final Map<Subscription, Integer> ids = new LinkedHashMap<>();
@@ -47,9 +47,7 @@ public final class Subscriber {
   public void subscribe(Subscription subscription) {
     boolean isNew = !ids.containsKey(subscription);
     int id = ids.computeIfAbsent(subscription, _ -> nextId++);
-    var subscribed =
-        new Subscribed(
-            id, subscription, subscription.terms().index().ofState(), subscription.bits());
+    var subscribed = new Subscribed(id, subscription, subscription.terms(), subscription.bits());
     asker.needVersion(subscription.terms().version());
     change(
         new FeedCodec.Change(id, isNew ? subscription.terms() : null, subscribed.bits),
@@ -105,7 +103,7 @@ public final class Subscriber {
     Prefetch.keep(read);
     int work = 0;
     for (Subscribed subscribed : inOrder) {
-      Feed.Keys keys = in.feeds.read(subscribed.id, subscribed.ofState, subscribed.bits, now);
+      Feed.Keys keys = in.feeds.read(subscribed.id, subscribed.terms, subscribed.bits, now);
       subscribed.subscription.accept(keys, subscribed.bits, watermark);
       work += keys.digests().size() * Work.SMALL_ITEM;
     }

@@ -50,6 +50,13 @@ final class ForwardedObligation extends OutgoingObligation {
     link.hold(WatermarkHold.NO_TICK, due(), Math.max(link.watermark(), due() - 1));
   }
 
+  /** Keeps the original deferred until the node has answered, since a watermark covers it. */
+  void deferUntilAnswered() {
+    countedAsDeferred = true;
+    original.countDeferred(1);
+    link.awaitRepeated(this);
+  }
+
   /**
    * A deferral ends silently if the node answers the repeated obligation at once. True once it is
    * known.

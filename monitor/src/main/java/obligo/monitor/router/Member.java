@@ -123,7 +123,9 @@ final class Member implements Subscription {
 
   /** Asks the node about an obligation that has waited, since one of its feeds has had a fit. */
   void forwardWaiting(RoutedObligation routed) {
-    if (routed.tick > link.publishedTick()) {
+    if (routed.isSearched) {
+      link.forwardLate(routed);
+    } else if (routed.tick > link.publishedTick()) {
       // Another of its feeds may have yet to begin, so nothing is ruled out.
       link.forward(routed, 0).holdCoverage();
     } else {

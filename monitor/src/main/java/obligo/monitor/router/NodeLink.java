@@ -12,6 +12,7 @@ import obligo.monitor.obligation.OutgoingObligation;
 import obligo.monitor.obligation.Status;
 import obligo.monitor.obligation.Subscription;
 import obligo.monitor.obligation.Watermarks;
+import obligo.monitor.plan.Digests;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Template;
 import obligo.monitor.protocol.Asker;
@@ -46,11 +47,17 @@ final class NodeLink {
   /** A node that owes so many is away. One stricter hold then stands for all further ones. */
   private static final int MOST_HOLDS = 2_048;
 
+  /** A node that has said nothing for so many reviews may be gone. */
+  private static final int SILENT_REVIEWS = 4;
+
   private final int node;
   private final NodeSet alone;
   private final Asker asker;
   private final FlushPolicy policy;
   private final List<WatermarkHold> holds = new ArrayList<>();
+
+  /** Holds that no message ends. */
+  private final Set<WatermarkHold> standingHolds = new LinkedHashSet<>();
 
   /** Forwards that were deferred, and have been asked again. */
   private final List<ForwardedObligation> repeated = new ArrayList<>();
@@ -66,6 +73,7 @@ final class NodeLink {
   private final Set<Subscription> feeds = new LinkedHashSet<>();
   private final Fetches fetches;
   private int feedsBegun;
+  private int reviewsUnheard;
   private long watermark = -1;
   private long watermarkOriginMs;
 
@@ -142,6 +150,38 @@ final class NodeLink {
   }
 
   /**
+   * Passes on all of an obligation that may have come long ago, unless the node has it already.
+   * Watermarks must not yet have counted for the matches that this finds.
+   */
+  void forwardLate(RoutedObligation routed) {
+    if (!routed.mayGoTo(node)) {
+      return;
+    }
+    if (routed.asked.keyBits() < Digests.KEY_BITS) {
+      routed.askAgain();
+      return;
+    }
+    ForwardedObligation forward = forward(routed, 0);
+    forward.holdCoverage();
+    if (routed.tick <= publishedTick) {
+      forward.holdEpoch();
+      forward.deferUntilAnswered();
+    }
+  }
+
+  void holdUntilReleased(WatermarkHold hold) {
+    standingHolds.add(hold);
+  }
+
+  void release(WatermarkHold hold) {
+    standingHolds.remove(hold);
+  }
+
+  boolean isSilent() {
+    return reviewsUnheard >= SILENT_REVIEWS;
+  }
+
+  /**
    * Holds back watermarks until the node has answered for all that is queued for it. See {@link
    * WatermarkHold}.
    */
@@ -180,6 +220,7 @@ final class NodeLink {
   /** The node's message has been read. */
   void advance() {
     Watermarks told = asker.watermarks();
+    reviewsUnheard = 0;
     catchingUp = catchingUp == null || catchingUp.finishIfAnswered() ? null : catchingUp;
     for (WatermarkHold each : holds) {
       earliestDue = each.message <= told.messages() ? Math.min(earliestDue, each.due) : earliestDue;
@@ -212,6 +253,7 @@ final class NodeLink {
    */
   void review() {
     fetches.review(RendezvousPlanner.WINDOW_EPOCHS);
+    reviewsUnheard = Math.min(SILENT_REVIEWS, reviewsUnheard + 1);
     earliestDueMayRise = true;
     WatermarkHold oldest = holds.isEmpty() ? null : holds.getFirst();
     if (oldest != null
@@ -276,6 +318,7 @@ final class NodeLink {
 
   private List<WatermarkHold> allHolds() {
     List<WatermarkHold> all = new ArrayList<>(holds);
+    all.addAll(standingHolds);
     fetches.forEachHold(all::add);
     return all;
   }

@@ -9,6 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import obligo.model.Prefetch;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.IncomingObligation;
@@ -37,7 +40,30 @@ final class Rendezvous {
   /** What it was fed in some epochs, and how many of those keys it fetched. */
   record Usage(double keysAnEpoch, double fetchedShare) {}
 
+  /** Takes the keys between the search for some obligations and the start of a member's feed. */
+  private final class LeftOut implements PastFeed.Listener {
+    @Override
+    public void fed(NodeLink link, long digest, long epoch) {
+      waiting.find(digest, Feed.LONGEST_FINGERPRINT, found);
+      for (int i = 0; i < found.size(); i++) {
+        RoutedObligation routed = waiting.get(found.getInt(i));
+        if (routed.isSearched && waiting.wants(found.getInt(i), epoch)) {
+          link.forwardLate(routed);
+        }
+      }
+    }
+
+    @Override
+    public void lacks(NodeLink link, long before) {
+      waitingFor(link.node(), 0, before)
+          .filter(routed -> routed.isSearched && routed.searchedUntil < before)
+          .forEach(RoutedObligation::askAgain);
+    }
+  }
+
   private final Feed.Terms terms;
+  private final PastSearch past;
+  private final List<PastFeed> leftOut = new ArrayList<>();
   private final IntFunction<NodeLink> links;
   private final FedEvents events;
   private final FedStateKeys stateKeys = new FedStateKeys();
@@ -53,6 +79,9 @@ final class Rendezvous {
 
   private long firstHeld;
 
+  /** It has forgotten the events before this epoch. */
+  private long firstKept;
+
   /** No member's feed begins after this. */
   private long latestFirst;
 
@@ -65,7 +94,9 @@ final class Rendezvous {
   private boolean isClosed;
 
   /** {@code terms} name the index, the partition and the first epoch to be fed. */
-  Rendezvous(Feed.Terms terms, int bits, IntFunction<NodeLink> links) {
+  Rendezvous(Feed.Terms terms, int bits, IntFunction<NodeLink> links, CatchUpRoom room) {
+    this.past =
+        new PastSearch(terms, room, () -> members.values().stream().map(Member::link).toList());
     this.terms = terms;
     this.bits = bits;
     this.links = links;
@@ -104,19 +135,45 @@ final class Rendezvous {
   }
 
   /**
+   * Makes members of an obligation's nodes, and counts those whose feeds lack its first epoch. If
+   * any does, so will probably those that have yet to begin.
+   */
+  int enrol(RoutedObligation routed, int slot) {
+    NodeSet nodes = routed.asked.nodes();
+    if (groups.add(nodes)) {
+      nodes.stream()
+          .filter(node -> !members.containsKey(node))
+          .forEach(node -> join(node, routed.tick));
+    }
+    long from = routed.asked.first(routed.asked.template().selector(slot));
+    if (from < firstHeld || from >= latestFirst) {
+      return from < firstHeld ? nodes.size() : 0;
+    }
+    return (int)
+        nodes.stream()
+            .mapToObj(members::get)
+            .filter(member -> from < member.first() || member.next() <= from)
+            .count();
+  }
+
+  /** Whether its events do not fit, so that it lacks some of what even this epoch looks back on. */
+  boolean isOverfullAt(long epoch) {
+    return firstKept > Math.max(0, epoch - terms.index().lookBack());
+  }
+
+  /**
    * Searches what has been fed for one selector of a new obligation, and keeps that for the rest.
    */
   void admit(RoutedObligation routed, int slot, Findings findings) {
     IncomingObligation asked = routed.asked;
     Selector selector = asked.template().selector(slot);
     NodeSet nodes = asked.nodes();
-    if (groups.add(nodes)) {
-      nodes.stream()
-          .filter(node -> !members.containsKey(node))
-          .forEach(node -> join(node, routed.tick));
-    }
     long from = asked.first(selector);
-    if (from < Math.max(firstHeld, latestFirst)) {
+    long live = Math.max(firstHeld, latestFirst);
+    if (routed.isSearched) {
+      routed.searchedUntil = Math.min(routed.searchedUntil, live);
+      past.admit(routed, slot, from, asked.last(selector), live);
+    } else if (from < live) {
       nodes.stream()
           .filter(node -> from < Math.max(firstHeld, members.get(node).first()))
           .forEach(findings.toAsk::add);
@@ -139,8 +196,7 @@ final class Rendezvous {
           });
     }
     if (waiting.hasGrown()) {
-      var next = members.values().stream().mapToLong(Member::next).summaryStatistics();
-      waiting.sweep(next.getMin(), next.getMax());
+      waiting.sweep(slowest(), members.values().stream().mapToLong(Member::next).max().orElse(0));
     }
     waiting.add(routed, slot);
   }
@@ -197,14 +253,32 @@ final class Rendezvous {
   void restartFeed(Member member, long epoch) {
     stateKeys.restart(member.node());
     latestFirst = Math.max(latestFirst, epoch);
-    for (int place = 0; epoch > member.next() && place < waiting.size(); place++) {
-      RoutedObligation routed = waiting.get(place);
-      if (waiting.last(place) >= member.next()
-          && routed.asked.from() < epoch
-          && routed.mayGoTo(member.node())) {
+    if (epoch <= member.next()) {
+      return;
+    }
+    long from = epoch;
+    for (RoutedObligation routed : waitingFor(member.node(), member.next(), epoch).toList()) {
+      if (!routed.isSearched) {
         routed.askAgain();
+      } else if (routed.asked.last() >= routed.searchedUntil) {
+        from = Math.min(from, Math.max(member.next(), routed.searchedUntil));
       }
     }
+    // Those that are searched would otherwise come again for each member that begins late.
+    if (from < epoch) {
+      var feed = new PastFeed(member.link(), terms.between(from, epoch), new LeftOut());
+      feed.holdCoverage();
+      leftOut.add(feed);
+    }
+  }
+
+  void step() {
+    past.step();
+  }
+
+  void review() {
+    leftOut.removeIf(PastFeed::isOver);
+    past.review();
   }
 
   void countFed(int keys, long epochs) {
@@ -224,19 +298,39 @@ final class Rendezvous {
   }
 
   void forgetBefore(long epoch) {
-    firstHeld = Math.max(firstHeld, events.forgetBefore(epoch));
+    firstKept = events.forgetBefore(epoch);
+    firstHeld = Math.max(firstHeld, firstKept);
   }
 
   /** Ends the feeds. What waited for them must be asked again. */
   void close() {
     isClosed = true;
-    long slowest = members.values().stream().mapToLong(Member::next).min().orElse(0);
+    long slowest = slowest();
     for (int place = 0; place < waiting.size(); place++) {
       if (waiting.last(place) >= slowest) {
         waiting.get(place).askAgain();
       }
     }
     members.values().forEach(member -> member.link().unsubscribe(member));
+    leftOut.forEach(PastFeed::close);
+    past.close();
+  }
+
+  /** The first epoch that some member has yet to feed. */
+  private long slowest() {
+    return LongStream.concat(
+            members.values().stream().mapToLong(Member::next),
+            leftOut.stream().mapToLong(PastFeed::next))
+        .min()
+        .orElse(0);
+  }
+
+  /** The obligations that rely on a member's feed for some of these epochs. */
+  private Stream<RoutedObligation> waitingFor(int node, long from, long until) {
+    return IntStream.range(0, waiting.size())
+        .filter(place -> waiting.last(place) >= from)
+        .mapToObj(waiting::get)
+        .filter(routed -> routed.asked.from() < until && routed.mayGoTo(node));
   }
 
   private void offer(Member member, FedEvent event, int place) {
@@ -247,7 +341,7 @@ final class Rendezvous {
         || event.epoch() < routed.asked.first(template.selector(slot))) {
       return;
     }
-    if (template.readsState()) {
+    if (template.readsState() || routed.isSearched) {
       member.forwardWaiting(routed);
     } else {
       long originMs = member.link().policy().originMs();
@@ -257,7 +351,8 @@ final class Rendezvous {
 
   private static void note(Candidate candidate, Findings findings) {
     boolean canDecide = candidate.isComplete() || candidate.member().canFetch(candidate.number());
-    if (canDecide && !candidate.routed().asked.template().readsState()) {
+    RoutedObligation routed = candidate.routed();
+    if (canDecide && !routed.isSearched && !routed.asked.template().readsState()) {
       findings.candidates.add(candidate);
     } else {
       findings.toAsk.add(candidate.member().node());
@@ -269,5 +364,6 @@ final class Rendezvous {
     var member = new Member(this, link, link.nextFeed(), firstHeld, bits);
     members.put(node, member);
     link.subscribe(member, tick);
+    past.memberJoined();
   }
 }

@@ -70,6 +70,7 @@ final class RendezvousPlanner {
   private final Index index;
   private final Tuning tuning;
   private final IntFunction<NodeLink> links;
+  private final CatchUpRoom room;
   private final Set<NodeSet> groups = new HashSet<>();
   private final BitSet members = new BitSet();
   private @Nullable Rendezvous rendezvous;
@@ -90,7 +91,9 @@ final class RendezvousPlanner {
   private long firstAsked = FOREVER;
 
   /** {@code terms} name the index and the partition. */
-  RendezvousPlanner(Feed.Terms terms, Tuning tuning, IntFunction<NodeLink> links) {
+  RendezvousPlanner(
+      Feed.Terms terms, Tuning tuning, IntFunction<NodeLink> links, CatchUpRoom room) {
+    this.room = room;
     this.terms = terms;
     this.index = terms.index();
     this.tuning = tuning;
@@ -163,6 +166,7 @@ final class RendezvousPlanner {
           judge(Math.max(saved, savedBefore));
         }
       }
+      open.review();
       open.forgetBefore(epoch < FOREVER ? epoch - index.lookBack() - window.keptEpochs : 0);
       if (windowsWasted >= WINDOWS_TO_CLOSE && tuning.rendezvous() != Tuning.Choice.ALWAYS) {
         open.close();
@@ -178,6 +182,12 @@ final class RendezvousPlanner {
     firstAsked = FOREVER;
   }
 
+  void step() {
+    if (rendezvous != null) {
+      rendezvous.step();
+    }
+  }
+
   void restarted(int node) {
     if (rendezvous != null) {
       rendezvous.restarted(node);
@@ -191,7 +201,8 @@ final class RendezvousPlanner {
               ? Math.min(tuning.fingerprintBits(), Feed.LONGEST_FINGERPRINT)
               : index.ofState() ? STATE_BITS : FIRST_BITS;
       rendezvous =
-          new Rendezvous(terms.startingAt(Math.max(0, firstAsked - MARGIN_EPOCHS)), bits, links);
+          new Rendezvous(
+              terms.startingAt(Math.max(0, firstAsked - MARGIN_EPOCHS)), bits, links, room);
       windowsOpen = 0;
       windowsWasted = 0;
     }

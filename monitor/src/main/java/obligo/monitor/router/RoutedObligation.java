@@ -17,6 +17,15 @@ final class RoutedObligation implements Runnable {
 
   final long originMs;
 
+  /**
+   * Whether its past is searched apart from the live feeds. A member that fits in either is asked
+   * about all its epochs, so nothing is fetched for it, or a match would come twice.
+   */
+  boolean isSearched;
+
+  /** That search covers the epochs before this one. */
+  long searchedUntil = Long.MAX_VALUE;
+
   private @Nullable ForwardedObligation forwards;
   private @Nullable BitSet reached;
   private int count;

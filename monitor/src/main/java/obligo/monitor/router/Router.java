@@ -78,6 +78,7 @@ public final class Router {
 
   private final MatchRoom unsentMatches;
   private final Retention retention;
+  private final CatchUpRoom room;
   private final WatermarkSlack slack = new WatermarkSlack();
   private final KnownDigests known = new KnownDigests();
   private final Rendezvous.Findings findings = new Rendezvous.Findings();
@@ -88,6 +89,9 @@ public final class Router {
   private WatermarkMerger.Merged merged;
   private long tick;
   private long requiredTick;
+
+  /** The latest epoch that the nodes have reached, or that a trigger has asked a group from. */
+  private long present;
 
   private long mergeAtMs = Long.MAX_VALUE;
   private long reviewAtMs = Long.MIN_VALUE;
@@ -126,6 +130,7 @@ public final class Router {
     unsentMatches =
         new MatchRoom(budget.bytesFor(HeapShare.ROUTED_MATCHES) / (1 + tuning.routerThreads()));
     retention = new Retention(tuning);
+    room = new CatchUpRoom(budget, partitions / layout.partitions(), links, this::linkTo);
     byNode = new NodeLink[layout.nodes()];
     merged = new WatermarkMerger.Merged(Watermarks.NONE, -1, new long[layout.nodes()]);
   }
@@ -167,13 +172,19 @@ public final class Router {
   /** Does what is due, and returns when to call again. */
   public long step() {
     long nowMs = policy.nowMs();
+    boolean hasForwarded = room.step();
     if (nowMs >= reviewAtMs) {
       reviewAtMs = nowMs + (long) RendezvousPlanner.WINDOW_EPOCHS * policy.epochMs();
       policy.setOrigin(nowMs);
       review();
+      hasForwarded |= room.review();
     }
-    if (nowMs >= mergeAtMs) {
+    // What was last merged may say more of a node than is true of the late copies.
+    if (nowMs >= mergeAtMs || hasForwarded) {
       merge();
+    }
+    if (hasForwarded) {
+      return nowMs;
     }
     return links.isEmpty() ? mergeAtMs : Math.min(mergeAtMs, reviewAtMs);
   }
@@ -264,15 +275,22 @@ public final class Router {
     retention.asked(asked);
     findings.toAsk.clear();
     findings.candidates.clear();
+    int nodes = asked.nodes().size();
+    if (nodes > 1 && asked.span() <= LONGEST_MEETING_SPAN) {
+      present = Math.max(present, asked.anchor());
+    }
     if (chooseRendezvous(asked, isWhole)) {
+      routed.isSearched = needsSearch(routed);
       for (int slot = 0; slot < chosen.size(); slot++) {
         chosen.get(slot).admit(routed, slot, findings);
       }
       if (isWhole) {
         known.add(asked.keyHigh(), asked.keyLow());
       }
+    } else if (isWhole && nodes > 1 && !room.takeRoomForCopies(nodes) && isLate(asked)) {
+      room.forwardInTurn(routed, asked.nodes());
     } else {
-      for (int i = 0; i < asked.nodes().size(); i++) {
+      for (int i = 0; i < nodes; i++) {
         findings.toAsk.add(asked.nodes().get(i));
       }
     }
@@ -291,6 +309,26 @@ public final class Router {
         each.member().link().fetches().decide(each);
       }
     }
+  }
+
+  /**
+   * Whether the members should feed the epochs of an obligation that the {@link #chosen} lack.
+   * Asking them is quicker, and is kept for a few obligations, and for those that are on time.
+   */
+  private boolean needsSearch(RoutedObligation routed) {
+    int unfed = 0;
+    boolean isOverfull = false;
+    for (int slot = 0; slot < chosen.size(); slot++) {
+      unfed = Math.max(unfed, chosen.get(slot).enrol(routed, slot));
+      isOverfull |= chosen.get(slot).isOverfullAt(present);
+    }
+    return unfed > 1
+        && (!isOverfull || isLate(routed.asked))
+        && !room.takeSpareCopies(routed, unfed);
+  }
+
+  private boolean isLate(IncomingObligation asked) {
+    return asked.anchor() + asked.span() < present - tuning.lagEpochs();
   }
 
   /**
@@ -335,7 +373,7 @@ public final class Router {
     RendezvousPlanner planner = planners.get(plannerKey(index, partition));
     if (planner == null) {
       var terms = new Feed.Terms(template.version(), index, partition, served.partitions(), 0);
-      planner = new RendezvousPlanner(terms, tuning, this::linkTo);
+      planner = new RendezvousPlanner(terms, tuning, this::linkTo, room);
       planners.put(plannerKey(index, partition), planner);
     }
     return planner;
@@ -391,6 +429,8 @@ public final class Router {
   }
 
   private void merge() {
+    policy.setUrgent();
+    planners.values().forEach(RendezvousPlanner::step);
     long dueByMs = policy.dueOriginMs(policy.nowMs()) - slack.ms();
     for (Deadline each : deadlines) {
       requiredTick = each.originMs <= dueByMs ? each.tick : requiredTick;
@@ -402,10 +442,10 @@ public final class Router {
     work += (links.size() + askers.size()) / 8;
     if (merged.watermarks().epoch() < FOREVER) {
       retention.advanceTo(merged.watermarks().epoch());
+      present = Math.max(present, merged.watermarks().epoch());
     }
 
     long nextOriginMs = Long.MAX_VALUE;
-    policy.setUrgent();
     for (AskerLink asker : askers.values()) {
       nextOriginMs = Math.min(nextOriginMs, asker.review(merged, dueByMs));
     }

@@ -46,6 +46,13 @@ final class WaitingObligations {
     return byKey.word(place, 0);
   }
 
+  /** Whether an epoch is in the window of its selector. */
+  boolean wants(int place, long epoch) {
+    IncomingObligation asked = get(place).asked;
+    return epoch == PastFeed.ANY_EPOCH
+        || (epoch >= asked.first(asked.template().selector(slot(place))) && epoch <= last(place));
+  }
+
   int size() {
     return obligations.size();
   }

@@ -61,6 +61,7 @@ public final class Settler implements ObligationHandler {
   private final Backfill testingBackfill;
 
   private final long testsAnEpoch;
+  private final JournalFeeds journalFeeds;
   private final long spareEpochs;
   private final OldStates oldStates;
   private final WatchTable watches = new WatchTable();
@@ -121,6 +122,7 @@ public final class Settler implements ObligationHandler {
     heldMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
     unsentMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
     oldStates = new OldStates(journal, this::awaitTurn);
+    journalFeeds = new JournalFeeds(journal, plans.digests());
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
   }
@@ -257,6 +259,10 @@ public final class Settler implements ObligationHandler {
             + resumeSome(testing, share, () -> true)
             + resumeSome(awaitingRoom, share, () -> !unsentMatches.isFull());
     done += backfill.read(share, next - 1) + testingBackfill.read(share, next - 1);
+    if (journalFeeds.skipTo(firstReadable())) {
+      tellFirstReadable();
+    }
+    done += journalFeeds.read(next, closed, share);
     work += done + resumed / 8;
     return done + resumed > 0;
   }
@@ -292,9 +298,19 @@ public final class Settler implements ObligationHandler {
       var _ = histories.of(index, terms.from(), next, next);
       return feed;
     }
-    var feed = new StateFeed(terms, states, this::through, () -> histories.horizon(index, next));
+    var feed =
+        new StateFeed(
+            terms,
+            states,
+            this::through,
+            () -> terms.isLive() ? histories.horizon(index, next) : 0);
     stateFeeds.add(feed);
     return feed;
+  }
+
+  @Override
+  public Feed openInSlices(Feed.Terms terms, Runnable onSlice) {
+    return journalFeeds.open(terms, onSlice);
   }
 
   @Override
@@ -303,6 +319,8 @@ public final class Settler implements ObligationHandler {
       stateFeeds.remove(known);
     } else if (feed instanceof EventFeed known) {
       eventFeeds.remove(known);
+    } else {
+      journalFeeds.close(feed);
     }
   }
 
@@ -375,9 +393,7 @@ public final class Settler implements ObligationHandler {
     long firstReadable = firstReadable();
     if (watch.cursor < firstReadable) {
       watch.cursor = firstReadable;
-      if (told.getOrDefault(node, Gaps.NONE).firstReadable() < firstReadable) {
-        tellGaps();
-      }
+      tellFirstReadable();
     }
     History loading = null;
     boolean needsJournal = false;
@@ -402,6 +418,12 @@ public final class Settler implements ObligationHandler {
       (watch.testsEvents ? testingBackfill : backfill).add(watch);
     }
     return needsJournal || oldStates.hold(watch, states);
+  }
+
+  private void tellFirstReadable() {
+    if (told.getOrDefault(node, Gaps.NONE).firstReadable() < firstReadable()) {
+      tellGaps();
+    }
   }
 
   private long firstReadable() {

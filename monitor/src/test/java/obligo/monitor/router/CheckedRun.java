@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.Tuning.Choice;
 import obligo.monitor.obligation.Matches;
@@ -150,12 +151,17 @@ final class CheckedRun {
 
   /** The settlers keep few epochs in memory, so that obligations about older ones are deferred. */
   CheckedRun(String name, int fingerprintBits, Choice rendezvous, int hubs) {
+    this(name, fingerprintBits, rendezvous, hubs, Budget.DEFAULT);
+  }
+
+  CheckedRun(String name, int fingerprintBits, Choice rendezvous, int hubs, Budget hubBudget) {
     this.name = name;
-    mayLose = rendezvous != Choice.NEVER;
+    mayLose = rendezvous != Choice.NEVER || hubs > 1;
     cluster =
         new RoutedCluster(
             new Tuning(100, 100, true, fingerprintBits, rendezvous, Choice.NEVER, 1_000, 4, 300, 0),
-            hubs);
+            hubs,
+            hubBudget);
   }
 
   Asked ask(long key, Template template, long anchor, NodeSet nodes) {

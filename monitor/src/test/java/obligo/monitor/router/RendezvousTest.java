@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import obligo.model.Event;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning.Choice;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.plan.Index;
@@ -40,10 +41,27 @@ class RendezvousTest {
   @ParameterizedTest
   @CsvSource({"-1, ALWAYS", "3, ALWAYS", "-1, WHEN_CHEAPER", "3, WHEN_CHEAPER", "0, WHEN_CHEAPER"})
   void eachMatchComesOnceAndBeforeItsWatermark(int bits, Choice rendezvous) {
-    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      var run = new CheckedRun("seed " + seed, bits, rendezvous, HUBS);
+    check(bits, rendezvous, Budget.DEFAULT, 4, SEEDS);
+  }
+
+  /** With no work to spare, a router copies no obligation that a search of the past can serve. */
+  @ParameterizedTest
+  @CsvSource({
+    "-1, ALWAYS, 10000000",
+    "3, ALWAYS, 10000000",
+    "-1, ALWAYS, 20000",
+    "-1, WHEN_CHEAPER, 200000",
+    "-1, NEVER, 200000"
+  })
+  void lateObligationsAreAnsweredAsExactly(int bits, Choice rendezvous, long heapBytes) {
+    check(bits, rendezvous, new Budget(heapBytes, 100, 800, 1), EPOCHS, SEEDS / 3);
+  }
+
+  private static void check(int bits, Choice rendezvous, Budget hubBudget, int mostLag, int seeds) {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + seeds; seed++) {
+      var run = new CheckedRun("seed " + seed, bits, rendezvous, HUBS, hubBudget);
       try {
-        new Scenario(run, new SplittableRandom(seed)).play();
+        new Scenario(run, new SplittableRandom(seed), mostLag).play();
       } catch (RuntimeException e) {
         throw new AssertionError("seed " + seed + ": " + e, e);
       }
@@ -51,7 +69,7 @@ class RendezvousTest {
     }
   }
 
-  private record Scenario(CheckedRun run, SplittableRandom random) {
+  private record Scenario(CheckedRun run, SplittableRandom random, int mostLag) {
     void play() {
       int mostAsks = 0;
       int noise = 0;
@@ -134,7 +152,7 @@ class RendezvousTest {
           random.nextBoolean()
               ? NodeSet.of(random.nextInt(SETTLERS))
               : GROUPS.get(random.nextInt(GROUPS.size()));
-      long anchor = Math.max(0, epoch - random.nextInt(4));
+      long anchor = Math.max(0, epoch - random.nextInt(mostLag));
       int span = random.nextInt(6) == 0 ? random.nextInt(8) : 0;
       run.ask(run.new Asked(asker, partition, key, someTemplate(nodes), anchor, span, nodes));
     }

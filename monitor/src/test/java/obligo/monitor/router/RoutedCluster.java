@@ -180,7 +180,7 @@ final class RoutedCluster {
               layout.partitions(),
               PLANS,
               tuning,
-              Budget.DEFAULT,
+              hubBudget,
               policy,
               gaps,
               sessions::with,
@@ -207,6 +207,7 @@ final class RoutedCluster {
   }
 
   private final Tuning tuning;
+  private final Budget hubBudget;
   private final Layout layout;
   private final List<Journal> journals = new ArrayList<>();
   private final List<Participant> participants = new ArrayList<>();
@@ -214,7 +215,8 @@ final class RoutedCluster {
   private int fencingTokens;
   private long nowMs;
 
-  RoutedCluster(Tuning tuning, int hubs) {
+  RoutedCluster(Tuning tuning, int hubs, Budget hubBudget) {
+    this.hubBudget = hubBudget;
     this.tuning = tuning;
     layout = new Layout(Collections.nCopies(NODES, 0), hubs);
     for (int node = 0; node < NODES; node++) {

@@ -1,0 +1,28 @@
+# H1: late obligations multiplied at a hub
+
+**How it showed.** After a restart of everything, each hub's leader ran out of heap, and then its successor. After the log had been away for 60 s, hubs
+that were usually 27% busy took 450 s to catch up.
+
+**Cause.** There were two multiplications.
+
+- An obligation older than a rendezvous's feeds was copied for every member of its group, with no bound.
+- An owner split each obligation about a group whenever some members lagged, as nodes do that start at different times. The parts stayed apart for the
+  rest of their window. With the first cause gone, a hub still held 2.7 obligations for each instance, and refused ingest.
+
+**Fix.**
+
+- The members feed the old epochs from their journals, once for all obligations, and an obligation is forwarded only to a member that fits.
+  [internals.md](../docs/internals.md#obligations-that-are-older-than-the-feeds) has the protocol.
+- Copies that cannot be avoided wait until the hub has room. While a hub is full, an owner asks about more of the past only once nothing of its own is deferred.
+- When lagging members come back, one obligation replaces the parts, if its window has more than 160 epochs to go.
+
+Bounding the copies alone, gating the owners' catch-up alone and stopping the owners had each been tried, and had failed: they limit memory, and leave the work.
+
+**Tests.** `HubRecoveryTest` has an absence and a restart, each with an event and a state, nodes that come back one by one, and a group with no rendezvous.
+`RendezvousTest.lateObligationsAreAnsweredAsExactly` checks every match and watermark of late obligations under random faults.
+
+**Cost.** `monitor-packets` changed: a feed may have a last epoch. A hub gives 2% of its heap to old keys, taken from the share of its rendezvous. A late obligation waits for the slowest member's
+pass, or 4 s for a silent one, before silence counts for it. Its matches do not wait. With no fault nothing changes but one flag in each subscription.
+
+**What is left.** Where a state's past has been left to `OldStates`, or no rendezvous serves an index, every member is still asked. That is bounded in memory, but its work
+is the group's size times the backlog. Each wave of returning members makes an owner ask its long obligations once more.
