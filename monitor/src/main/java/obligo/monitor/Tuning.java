@@ -70,12 +70,12 @@ public record Tuning(
   /**
    * How late an obligation can be, and still find its past in the memory of settlers and routers.
    */
-  public int historyEpochs() {
-    return 5 * lagEpochs / 2;
+  public long historyEpochs() {
+    return 5L * lagEpochs / 2;
   }
 
   /** They keep more than that for an owner that is behind, but not if it is further than this. */
-  public int longestServedLag() {
-    return 7 * lagEpochs;
+  public long longestServedLag() {
+    return 7L * lagEpochs;
   }
 }

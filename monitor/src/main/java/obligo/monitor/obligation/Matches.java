@@ -15,7 +15,8 @@ import obligo.monitor.plan.Template;
  * epoch. A match of a state gives its value from that epoch on.
  *
  * <pre>
- * match = epoch  node:20 slot:12 amount:32  row...
+ * match  = epoch  source:32 amount:32  row...
+ * source = node slot                       the slot takes as many bits as the template needs
  * </pre>
  */
 public final class Matches {
@@ -36,12 +37,14 @@ public final class Matches {
 
   private final Template template;
   private final int stride;
+  private final int slotBits;
   private long[] words = EMPTY;
   private int size;
 
   public Matches(Template template) {
     this.template = template;
     this.stride = HEAD + template.rowWidth();
+    this.slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(template.selectors());
   }
 
   public int size() {
@@ -63,12 +66,17 @@ public final class Matches {
 
   /** It is 0 unless the selector asks {@linkplain Selector#byNode by node}. */
   public int node(int i) {
-    return (int) (words[i * stride + 1] >>> 44);
+    return source(i) >>> slotBits;
   }
 
   /** The place of its selector in the template. */
   public int slot(int i) {
-    return (int) (words[i * stride + 1] >>> 32) & 0xFFF;
+    return source(i) & ((1 << slotBits) - 1);
+  }
+
+  /** A number that two matches share if they have the same node and slot. */
+  public int source(int i) {
+    return (int) (words[i * stride + 1] >>> Integer.SIZE);
   }
 
   public int amount(int i) {
@@ -87,7 +95,7 @@ public final class Matches {
   /** Adds a match whose row, if its selector wants one, begins at {@code at}. */
   public void add(long epoch, int node, int slot, int amount, long[] rows, int at) {
     Selector selector = template.selector(slot);
-    long who = (long) (selector.byNode() ? node : 0) << 44 | (long) slot << 32;
+    long who = (long) ((selector.byNode() ? node : 0) << slotBits | slot) << Integer.SIZE;
     if (selector.fields() == 0 && !selector.index().ofState() && merge(epoch, who, amount)) {
       return;
     }

@@ -36,7 +36,6 @@ public final class GlobalOwner {
   /** A block is so many times as long as a node may lag. Longer ones are asked for less often. */
   private static final int LAGS_A_BLOCK = 8;
 
-  /** As long as an obligation's span may be. */
   private static final int LONGEST_BLOCK = 1 << 20;
 
   /** A group of instances: its rule, by version and number, and its first epoch. */
@@ -75,7 +74,7 @@ public final class GlobalOwner {
     this.isMine = isMine;
     this.evaluator = evaluator;
     this.heavy = new HeavyGroups(evaluator, groups.values());
-    this.shortestBlock = LAGS_A_BLOCK * lagEpochs;
+    this.shortestBlock = (int) Math.min((long) LAGS_A_BLOCK * lagEpochs, LONGEST_BLOCK);
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
       if (epochInstances.key() >= 0) {
         forEachOpen(epochInstances, group -> group.declared(epochInstances));

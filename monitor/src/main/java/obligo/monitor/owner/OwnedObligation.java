@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import obligo.monitor.obligation.MatchRoom;
 import obligo.monitor.obligation.Matches;
@@ -169,15 +168,14 @@ final class OwnedObligation extends OutgoingObligation {
     if (needed > keptFrom) {
       // Of each state, the value that is in force in that epoch stays.
       var lastBefore = new Int2IntOpenHashMap();
-      IntUnaryOperator stateOf = i -> all.node(i) << 12 | all.slot(i);
       IntStream.range(0, all.size())
           .filter(i -> all.epoch(i) < needed)
-          .forEach(i -> lastBefore.put(stateOf.applyAsInt(i), i));
+          .forEach(i -> lastBefore.put(all.source(i), i));
       all.retain(
           i ->
               all.epoch(i) >= needed
                   || (template().selector(all.slot(i)).index().ofState()
-                      && lastBefore.get(stateOf.applyAsInt(i)) == i));
+                      && lastBefore.get(all.source(i)) == i));
       keptFrom = needed;
     }
   }
@@ -226,7 +224,7 @@ final class OwnedObligation extends OutgoingObligation {
       var states = new IntOpenHashSet();
       for (int i = all.size() - 1; i >= 0; i--) {
         Selector selector = template().selector(all.slot(i));
-        if (selector.index().ofState() && states.add(all.node(i) << 12 | all.slot(i))) {
+        if (selector.index().ofState() && states.add(all.source(i))) {
           // The settler will not mention a state that has the default value.
           all.add(from(), all.node(i), all.slot(i), Matches.DEFAULT, NO_ROW, 0);
         }

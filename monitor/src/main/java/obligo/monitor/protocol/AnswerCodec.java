@@ -106,7 +106,7 @@ final class AnswerCodec {
                 Field.MATCH_EPOCH,
                 fromAnchor ? 1 + (selector.first() < 0 ? 1 : 0) : 0,
                 reading ? 0 : reference - matches.epoch(i));
-    model.require(epoch >= 0 && epoch <= 4 * Epochs.MAX, "an epoch is out of range");
+    model.require(epoch >= 0 && epoch < Epochs.FOREVER, "an epoch is out of range");
     Index index = selector.index();
     int amount = 1;
     if (index.ofState()) {

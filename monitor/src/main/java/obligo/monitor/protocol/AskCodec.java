@@ -43,7 +43,6 @@ final class AskCodec {
   private static final int TEMPLATES = 1024;
   private static final int GROUPS = 512;
   private static final int MOST_ASKS = 1 << 26;
-  private static final int LONGEST_SPAN = 1 << 20;
   private static final int LONGEST_FINGERPRINT = 56;
 
   private final MessageModel model;
@@ -160,8 +159,7 @@ final class AskCodec {
     };
     if (counts[0] + counts[1] + counts[2] > 0) {
       newestAnchor = model.epoch(Field.NEWEST_ANCHOR, newestAnchor, newest);
-      model.require(
-          newestAnchor >= 0 && newestAnchor <= 2 * Epochs.MAX, "an epoch is out of range");
+      model.require(newestAnchor >= 0 && newestAnchor < Epochs.FOREVER, "an epoch is out of range");
     }
     return counts;
   }
@@ -184,7 +182,7 @@ final class AskCodec {
     span = 0;
     if (model.flag(
         Flag.UNUSUAL_WINDOW, rank, given != null && (given.span() > 0 || given.from() > from))) {
-      span = model.atMost(Field.SPAN, 0, LONGEST_SPAN, given == null ? 0 : given.span());
+      span = model.atMost(Field.SPAN, 0, Integer.MAX_VALUE, given == null ? 0 : given.span());
       from += model.number(Field.SPAN, 1, given == null ? 0 : given.from() - from);
     }
     NodeSet asked = given == null ? null : given.nodes();

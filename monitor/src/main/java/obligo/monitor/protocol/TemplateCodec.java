@@ -47,7 +47,9 @@ final class TemplateCodec {
     AtomQuery atom =
         choice(template.atom() != null) ? query(version, template.atom(), AtomQuery.class) : null;
     List<Selector> selectors = new ArrayList<>();
-    int count = model.atMost(Field.RARE, COUNT, 0xFFF, template.selectors());
+    int count = model.atMost(Field.RARE, COUNT, Integer.MAX_VALUE, template.selectors());
+    model.require(
+        count == 0 || count <= plans.version(version).indexes().size(), "a template is too long");
     for (int slot = 0; slot < count; slot++) {
       selectors.add(code(version, given == null ? null : given.selector(slot)));
     }

@@ -77,7 +77,8 @@ final class WatermarkCodec {
     if (!model.flag(Flag.HAS_SERVED, 0, given != served)) {
       return served;
     }
-    int partitions = 1 + model.atMost(Field.RARE, DENSITY, Short.MAX_VALUE, given.partitions() - 1);
+    int partitions =
+        1 + model.atMost(Field.RARE, DENSITY, Integer.MAX_VALUE - 1, given.partitions() - 1);
     int partition = model.atMost(Field.RARE, DENSITY, partitions - 1, given.partition());
     var bits = new Int2IntOpenHashMap(served.eventBits());
     int[] changed =
