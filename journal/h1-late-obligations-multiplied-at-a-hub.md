@@ -14,7 +14,7 @@ that were usually 27% busy took 450 s to catch up.
 - The members feed the old epochs from their journals, once for all obligations, and an obligation is forwarded only to a member that fits.
   [internals.md](../docs/internals.md#obligations-that-are-older-than-the-feeds) has the protocol.
 - Copies that cannot be avoided wait until the hub has room. While a hub is full, an owner asks about more of the past only once nothing of its own is deferred.
-- When lagging members come back, one obligation replaces the parts, if its window has more than 160 epochs to go.
+- The first lagging members to come back wait up to 3 s for the others. One obligation then replaces the parts, if its window has more than 160 epochs to go.
 
 Bounding the copies alone, gating the owners' catch-up alone and stopping the owners had each been tried, and had failed: they limit memory, and leave the work.
 
@@ -23,6 +23,7 @@ Bounding the copies alone, gating the owners' catch-up alone and stopping the ow
 
 **Cost.** `monitor-packets` changed: a feed may have a last epoch. A hub gives 2% of its heap to old keys, taken from the share of its rendezvous. A late obligation waits for the slowest member's
 pass, or 4 s for a silent one, before silence counts for it. Its matches do not wait. With no fault nothing changes but one flag in each subscription.
+An instance that waits for several absent nodes may be 3 s later if only some come back.
 
 **What is left.** Where a state's past has been left to `OldStates`, or no rendezvous serves an index, every member is still asked. That is bounded in memory, but its work
 is the group's size times the backlog. Each wave of returning members makes an owner ask its long obligations once more.

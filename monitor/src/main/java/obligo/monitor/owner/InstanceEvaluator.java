@@ -300,7 +300,7 @@ public final class InstanceEvaluator {
 
   /** See {@link Requester#unpark}. */
   void unpark(Dependency parked) {
-    requester.unpark(parked);
+    requester.unpark(parked, now);
     wake(parked.group);
   }
 

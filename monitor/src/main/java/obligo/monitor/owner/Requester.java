@@ -18,6 +18,8 @@ import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Subformula;
 import obligo.monitor.plan.Template;
 import obligo.monitor.plan.TemplateCache;
+import obligo.monitor.protocol.Asker;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a group of instances must ask, and of which nodes. All that its rules want of one
@@ -86,13 +88,38 @@ final class Requester {
     flush();
   }
 
-  /** Sends a parked obligation to those of its nodes that are now near enough. */
-  void unpark(Dependency parked) {
-    InstanceGroup group = parked.group;
-    remove(parked);
+  /**
+   * Sends a parked obligation to those of its nodes that are now near enough. If the group's other
+   * members will be asked for long after {@code now}, one obligation replaces both. Otherwise a hub
+   * would hold another for the instance each time that some of its nodes came back.
+   */
+  void unpark(Dependency parked, long now) {
     OwnedObligation unsent = parked.obligation;
-    request(group, parked.join, unsent.template(), unsent.nodes(), unsent.from());
+    NodeSet nodes = unsent.nodes();
+    Dependency others = lastingSiblingOf(parked, now);
+    if (others != null) {
+      nodes = plans.intern(nodes.union(others.obligation.nodes()));
+      remove(others);
+    }
+    remove(parked);
+    request(parked.group, parked.join, unsent.template(), nodes, unsent.from());
     flush();
+  }
+
+  private static @Nullable Dependency lastingSiblingOf(Dependency parked, long now) {
+    for (Dependency each = parked.group.dependencies; each != null; each = each.nextOfGroup) {
+      OwnedObligation asked = each.obligation;
+      if (each.join.equals(parked.join)
+          && asked.template().equals(parked.obligation.template())
+          && !each.isReleased
+          && !asked.isParked
+          && !asked.isOver()
+          && asked.toRendezvous
+          && asked.last() - now > Asker.SHORT_WINDOW) {
+        return each;
+      }
+    }
+    return null;
   }
 
   /**

@@ -58,6 +58,9 @@ final class SpillStore {
     /** The keys of the items that were put aside for their matches. */
     final Set<Long> overfull = new HashSet<>();
 
+    /** Since when only some of its nodes have been near enough for what waits longest. */
+    long partlyNearMs = Long.MAX_VALUE;
+
     Section(NodeSet nodes) {
       this.nodes = nodes;
     }
@@ -72,6 +75,8 @@ final class SpillStore {
 
   /** Such groups get so long, when they come back, to ask again and to use their answers. */
   private static final int GRACE_MS = 2_000;
+
+  private static final int WAIT_FOR_THE_OTHERS_MS = 3_000;
 
   private final LaggingNodes laggingNodes;
   private final FlushPolicy policy;
@@ -151,7 +156,7 @@ final class SpillStore {
     sections.values().removeIf(section -> section.firstWanted() == Long.MAX_VALUE);
     for (Section section : List.copyOf(sections.values())) {
       NodeSet nodes = section.nodes;
-      long limit = nodes.stream().mapToLong(laggingNodes::limitOf).max().orElseThrow();
+      long limit = limitOf(section);
       while (work < budget && section.parked.firstDue() <= Math.min(limit, FOREVER)) {
         for (Dependency parked : section.parked.poll(limit, budget - work)) {
           evaluator.unpark(parked);
@@ -171,7 +176,9 @@ final class SpillStore {
       }
       long wanted = hasRoom ? section.firstWanted() : section.parked.firstDue();
       if (wanted > limit) {
-        nodes.stream().forEach(node -> laggingNodes.want(node, wanted));
+        nodes.stream()
+            .filter(node -> laggingNodes.limitOf(node) < wanted)
+            .forEach(node -> laggingNodes.want(node, wanted));
       }
     }
     return work;
@@ -192,6 +199,22 @@ final class SpillStore {
               .filter(laggingNodes::contains)
               .forEach(node -> waits.add(node, laggingNodes.watermarkOf(node), byRule));
         });
+  }
+
+  /**
+   * The last epoch for which a section may be resumed. Nodes that were away together mostly come
+   * back together, so the first waits a little for the others. To ask each as it came would
+   * multiply the obligations. A single one is not waited for, since it may well be dead.
+   */
+  private long limitOf(Section section) {
+    var limits = section.nodes.stream().mapToLong(laggingNodes::limitOf).summaryStatistics();
+    long wanted = section.firstWanted();
+    long nowMs = policy.nowMs();
+    boolean isPartlyNear = limits.getMin() < wanted && wanted <= limits.getMax();
+    section.partlyNearMs = isPartlyNear ? Math.min(section.partlyNearMs, nowMs) : Long.MAX_VALUE;
+    boolean hasWaited = section.partlyNearMs <= nowMs - WAIT_FOR_THE_OTHERS_MS;
+    long far = section.nodes.stream().filter(node -> laggingNodes.limitOf(node) < wanted).count();
+    return hasWaited || far == 1 ? limits.getMax() : limits.getMin();
   }
 
   /**

@@ -1,6 +1,7 @@
 package obligo.monitor.plan;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,14 @@ public final class NodeSet {
 
   public IntStream stream() {
     return Arrays.stream(nodes);
+  }
+
+  public NodeSet union(NodeSet other) {
+    var all = BitSet.valueOf(members);
+    all.or(BitSet.valueOf(other.members));
+    all.set(first);
+    all.set(other.first);
+    return new NodeSet(all.stream().toArray());
   }
 
   /** Those that pass a test, or null if none does. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The half of a session that sends obligations and takes their answers. */
 public final class Asker extends ObligationSource {
   /** An obligation that will end by itself within this many epochs is not worth cancelling. */
-  private static final long SHORT_WINDOW = 160;
+  public static final long SHORT_WINDOW = 160;
 
   /** So many that were cancelled before they were sent are not worth a pass over the rest. */
   private static final int FEW_CANCELLED = 16;
