@@ -161,7 +161,8 @@ final class CheckedRun {
         new RoutedCluster(
             new Tuning(100, 100, true, fingerprintBits, rendezvous, Choice.NEVER, 1_000, 4, 300, 0),
             hubs,
-            hubBudget);
+            hubBudget,
+            SamplePlans.PLANS);
   }
 
   Asked ask(long key, Template template, long anchor, NodeSet nodes) {

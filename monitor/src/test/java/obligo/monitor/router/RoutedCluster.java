@@ -1,12 +1,11 @@
 package obligo.monitor.router;
 
-import static obligo.monitor.plan.SamplePlans.PLANS;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
@@ -17,6 +16,7 @@ import obligo.monitor.Tuning;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.obligation.OutgoingObligation;
+import obligo.monitor.plan.Plans;
 import obligo.monitor.protocol.Answerer;
 import obligo.monitor.protocol.Notices;
 import obligo.monitor.protocol.Session;
@@ -99,7 +99,7 @@ final class RoutedCluster {
           new Sessions(
               layout,
               self,
-              PLANS,
+              plans,
               policy,
               gaps,
               tuning.fingerprintBits(),
@@ -136,7 +136,7 @@ final class RoutedCluster {
     Node(int self) {
       super(self);
       journal = journals.get(self);
-      settler = new Settler(self, journal, PLANS, tuning, Budget.DEFAULT, _ -> {});
+      settler = new Settler(self, journal, plans, tuning, Budget.DEFAULT, _ -> {});
     }
 
     @Override
@@ -178,7 +178,7 @@ final class RoutedCluster {
               layout,
               partition,
               layout.partitions(),
-              PLANS,
+              plans,
               tuning,
               hubBudget,
               policy,
@@ -206,6 +206,10 @@ final class RoutedCluster {
     }
   }
 
+  /** What becomes of each packet on its way. */
+  UnaryOperator<byte[]> damage = UnaryOperator.identity();
+
+  private final Plans plans;
   private final Tuning tuning;
   private final Budget hubBudget;
   private final Layout layout;
@@ -215,7 +219,8 @@ final class RoutedCluster {
   private int fencingTokens;
   private long nowMs;
 
-  RoutedCluster(Tuning tuning, int hubs, Budget hubBudget) {
+  RoutedCluster(Tuning tuning, int hubs, Budget hubBudget, Plans plans) {
+    this.plans = plans;
     this.hubBudget = hubBudget;
     this.tuning = tuning;
     layout = new Layout(Collections.nCopies(NODES, 0), hubs);
@@ -268,7 +273,7 @@ final class RoutedCluster {
             .get(each.to)
             .sessions
             .transport()
-            .receive(new Address(each.from, 0), each.packet);
+            .receive(new Address(each.from, 0), damage.apply(each.packet));
       }
     }
     participants.forEach(Participant::step);
