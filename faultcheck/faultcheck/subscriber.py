@@ -13,8 +13,6 @@ from urllib.parse import urlencode
 
 from .web import FAILURES, bearer, connect
 
-MISSING = re.compile(r' *\{"title":"Service Unavailable","status":503,')  # a partition is out of reach, and the read goes on
-
 
 class Subscriber(threading.Thread):
     """Leaves a process after `stay_s`, or when it fails or is silent for `silence_s`. With `stall_s`, it first stops reading for that long.
@@ -82,9 +80,6 @@ class Subscriber(threading.Thread):
                 return True
             whole, _, rest = (rest + data).rpartition(b"\n")
             lines = [line for line in whole.decode().split("\n") if line.strip()]
-            if notices := [line for line in lines if MISSING.match(line)]:
-                self._recorder.write(self._stream, process=process, notices=notices)
-                lines = [line for line in lines if line not in notices]
             if lines:
                 leaving = leave_at is not None and time.monotonic() >= leave_at
                 if leaving:  # so that cursors from the middle of a burst are used too
