@@ -1,0 +1,12 @@
+# A later first epoch made every monitor seem far behind
+
+**How it showed.** It was found by reading. Ingest refuses a ledger that is 600 epochs ahead of a monitor which is working flat out. With `--first-epoch now` that distance was always billions,
+so any second of steady work got the ledger a 429.
+
+**Cause.** `JournalReplica` took the journal's epoch in the ledgers' numbering, and the monitor's in its own.
+
+**Fix.** It translates the first.
+
+**Test.** None yet: the refusal depends on how busy a real thread is.
+
+**Cost.** None.
