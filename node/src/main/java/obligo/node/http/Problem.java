@@ -121,6 +121,11 @@ final class Problem extends RuntimeException {
   }
 
   String json() {
+    return json(Map.of());
+  }
+
+  /** With these members besides its own. */
+  String json(Map<String, Integer> more) {
     return Json.write(
         out -> {
           out.writeStartObject()
@@ -134,6 +139,7 @@ final class Problem extends RuntimeException {
             out.writeNumberProperty("epoch", position.epoch())
                 .writeNumberProperty("offset", position.offset());
           }
+          more.forEach(out::writeNumberProperty);
           out.writeEndObject();
         });
   }

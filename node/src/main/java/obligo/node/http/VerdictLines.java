@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Map;
 import obligo.formats.Cursor;
 import obligo.formats.VerdictFrame;
 import obligo.formats.VerdictJson;
@@ -35,13 +36,13 @@ final class VerdictLines {
         !(frame instanceof VerdictFrame.End);
         frame = subscription.next()) {
       if (frame instanceof VerdictFrame.Refusal(String reason)) {
-        write(Problem.gone(reason));
+        write(Problem.gone(reason).json());
         throw Problem.gone(reason);
       } else if (frame instanceof VerdictFrame.Missing missing) {
         if (subscription.isCutOff()) {
           throw Problem.unavailable(missing.reason());
         }
-        write(Problem.unavailable(missing.reason()));
+        write(Problem.unavailable(missing.reason()).json(Map.of("partition", missing.partition())));
       } else if (frame instanceof VerdictFrame.Version version) {
         versions.add(version);
       } else if (frame instanceof VerdictFrame.Verdicts verdicts) {
@@ -56,9 +57,9 @@ final class VerdictLines {
     lines.flush();
   }
 
-  private void write(Problem problem) throws IOException {
+  private void write(String problem) throws IOException {
     lines.flush();
-    out.write((problem.json().strip() + "\n").getBytes(UTF_8));
+    out.write((problem.strip() + "\n").getBytes(UTF_8));
     out.flush();
   }
 

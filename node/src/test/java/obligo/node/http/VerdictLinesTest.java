@@ -66,7 +66,8 @@ class VerdictLinesTest {
     assertThatThrownBy(this::send).hasMessage("undone");
 
     List<String> lines = out.toString(UTF_8).lines().toList();
-    assertThat(lines.getFirst()).contains("\"status\":503", "partition 1", "log-1 does not know");
+    assertThat(lines.getFirst())
+        .contains("\"status\":503", "\"partition\":1", "log-1 does not know");
     assertThat(lines).anyMatch(line -> line.contains("\"epoch\":7"));
     assertThat(lines.getLast()).contains("\"status\":410", "undone");
   }
