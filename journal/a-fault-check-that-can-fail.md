@@ -27,14 +27,19 @@ them, as is said below, so that seed now gives other events there.
 | `restore-log-closed` | **failed**: over 10,000 verdicts were overdue, and the cluster never settled | W9 |
 | `restore-partition` | **failed**: verdicts stopped, and the next change of rules was never answered | W10 |
 | `log-outage` | **failed**: six instances that were met were logged as `broken`. No process died, and verdicts were on time again | W2. It did **not** show H1 |
-| `busy-restart` | **failed**: one false `broken`, and verdicts over three minutes late. The cores were full, in part with other work, so the lateness proves little | W2. It did **not** show W1 |
+| `busy-restart` | **held** with its cores to itself. Beside another cluster, which filled them, it **failed**: one false `broken`, and lateness that proves nothing | W2. It has **not** shown W1, for which it was meant |
 | `far-sites` | **held**, in four runs with four shapes of load | it was meant for W2, and has not shown it |
 
 The bugs are matched by their symptoms, from outside. One run of `jabs` with router threads, seed 4101, held; no run with router threads has shown a bug.
 
 ## What did not work
 
-- `busy-restart` held five times while its load was being shaped. It was killing the leader of another node that has the same three seats.
+- `busy-restart` held five times while its load was being shaped. It was killing the leader of another node that has the same three seats. The table has the runs since.
 - `log-outage` first had five times the load. That filled the cores before any fault, so its failure said nothing. H1 needs a group of some twenty nodes.
 - `restore-log` first missed W8, which needs a trigger with one short instance and one that outlasts the restore. `--accounts` now has those.
 - `obligo verdicts` took 9 s to start on busy cores, which counted as silence. The load now waits until it has connected.
+
+## After the first fixes, at ffec0c9
+
+`return` held, and so did a short run of `jabs` with random rules and racing operators. `log-outage`, with the same events as above, and `restore-partition` gave
+no wrong or missing verdict. Both **failed** `on-time-again`, with waits of 6 and 13 s, in spells in which another cluster filled the same cores. They have yet to be run alone.
