@@ -105,11 +105,12 @@ final class GroupProgression {
     return true;
   }
 
-  /** Whether some node has dropped epochs that the group reads. Only a restore leads to that. */
-  boolean lacksThePast(InstanceGroup group) {
-    return group.anchor - group.plan.lookBack() < gaps.firstReadable()
-        && gaps.firstReadable() > 0
-        && group.firstRead() < gaps.firstReadable();
+  /** Whether some node has dropped epochs that an instance reads. Only a restore leads to that. */
+  boolean lacksThePast(InstanceGroup group, int slot) {
+    long readable = gaps.firstReadable();
+    return readable > 0
+        && group.anchor - requireNonNull(group.rules[slot]).lookBack() < readable
+        && group.firstRead(slot) < readable;
   }
 
   /** Rewrites an instance's residual by all that is known, and decides it if it can be. */

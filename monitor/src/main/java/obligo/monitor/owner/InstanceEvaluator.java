@@ -429,7 +429,7 @@ public final class InstanceEvaluator {
       if (group.rules[slot] == null && group.open > 0) {
         wake(group); // Only a turn of all that are left shows which obligations nobody reads.
       }
-    } else if (progression.lacksThePast(group)) {
+    } else if (progression.lacksThePast(group, slot)) {
       group.lackThePast(slot);
     } else {
       group.progress(slot, progression);

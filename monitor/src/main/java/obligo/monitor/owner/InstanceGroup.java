@@ -202,6 +202,11 @@ abstract class InstanceGroup {
     return bytes;
   }
 
+  /** The same for one of them. */
+  final long firstRead(int slot) {
+    return isGlobal() ? firstRead() : anchor + Reach.of(residual(slot)).first();
+  }
+
   /** What is left of an open instance. */
   final CoreFormula residual(int slot) {
     CoreFormula left = residuals == null ? null : residuals[slot];

@@ -189,7 +189,7 @@ public final class Plan {
   }
 
   /** How many epochs before its own an instance can read. */
-  public long lookBack() {
+  long lookBack() {
     return rules.stream().mapToLong(RulePlan::lookBack).max().orElse(0);
   }
 
