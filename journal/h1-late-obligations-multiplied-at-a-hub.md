@@ -27,3 +27,7 @@ An instance that waits for several absent nodes may be 3 s later if only some co
 
 **What is left.** Where a state's past has been left to `OldStates`, or no rendezvous serves an index, every member is still asked. That is bounded in memory, but its work
 is the group's size times the backlog. Each wave of returning members makes an owner ask its long obligations once more.
+
+On `random` with seed 9125, 20 nodes and 20,000 events a second, an absence of all hubs for 55 s still makes owners ask about twice as much as usual, since they take
+every node for lagging and split their groups. With 23 real processes on four cores, which were behind even before the pause, no process ended and the hubs' live heaps
+were under 100 MiB, but the cluster had not caught up after 110 s. In the simulator, at 3,000 events a second and a load of about 15%, it was on time again after 11 s.

@@ -12,6 +12,7 @@ slot as many bits as the template needs. A span may be any `int`, a block of `on
 
 The bounds that remain are beyond what a heap holds: 2^26 obligations or 2^28 fed keys in one message, and 2^31 for a group's nodes times a template's selectors.
 
-**Tests.** `CoderLimitsTest` has each case. `MessagesFuzzTest` damages the packets of an exchange that has every kind of message, and requires that each is read or refused.
+**Tests.** `CoderLimitsTest` has each case. That of the far state passes since the fix of W1 alone, after which a settler reports no epoch that it has not reached.
+`MessagesFuzzTest` damages the packets of an exchange that has every kind of message, and requires that each is read or refused.
 
 **Cost.** None. No message that could be written before has changed.

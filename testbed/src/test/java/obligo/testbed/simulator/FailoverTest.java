@@ -1,0 +1,113 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import obligo.backtest.Capacity;
+import obligo.backtest.Conditions;
+import obligo.backtest.VirtualCluster;
+import obligo.backtest.VirtualTime;
+import obligo.golden.KnownBug;
+import obligo.language.Rules;
+import obligo.model.Batch;
+import obligo.model.Layout;
+import obligo.model.Topology;
+import obligo.monitor.Address;
+import obligo.monitor.Budget;
+import obligo.monitor.Tuning;
+import org.junit.jupiter.api.Test;
+
+/** Node a has many open holds at node s, and a quick rule runs between the same two. */
+class FailoverTest {
+  private static final int A = 0;
+  private static final int S = 1;
+  private static final int HOLD = 0;
+  private static final int PING = 1;
+  private static final int PONG = 2;
+  private static final int CAPTURE = 3;
+  private static final int HOLDS_AN_EPOCH = 200;
+  private static final int LOADED_EPOCHS = 300;
+
+  /** Processors and budgets are this many times smaller than usual, as the holds are fewer. */
+  private static final int SCALE = 100;
+
+  private static final String RULES =
+      """
+      event hold(id: int, n: int)
+      event ping(id: int, n: int)
+      event pong(id: int, n: int)
+      event capture(id: int, n: int)
+      rule quick on p: ping at a expect eventually[0,2] pong(id == p.id) at s
+      rule long on h: hold at a expect eventually[0,864000] capture(id == h.id) at s
+      """;
+
+  private final int[] verdicts = new int[2];
+
+  @Test
+  @KnownBug("P2")
+  void anOwnersFailoverHardlyDelaysAnUnrelatedRule() {
+    failOver(A);
+  }
+
+  @Test
+  @KnownBug("P2")
+  void norDoesItsSettlers() {
+    failOver(S);
+  }
+
+  private void failOver(int victim) {
+    VirtualCluster cluster = start();
+    int epoch = 0;
+    for (; epoch < LOADED_EPOCHS; epoch++) {
+      long first = (long) epoch * HOLDS_AN_EPOCH;
+      cluster.save(
+          A, Batch.sealed(epoch, SmallCluster.events(HOLD, HOLDS_AN_EPOCH, i -> first + i)));
+      cluster.save(S, Batch.sealed(epoch, List.of()));
+      cluster.runFor(100);
+    }
+    int mostBehind = 0;
+    for (int pings = 0; pings < 700; pings++, epoch++) {
+      if (pings == 200) {
+        cluster.lead(new Address(victim, 0), 1);
+      }
+      long id = epoch;
+      cluster.save(A, Batch.sealed(epoch, SmallCluster.events(PING, 1, _ -> id)));
+      cluster.save(S, Batch.sealed(epoch, SmallCluster.events(PONG, 1, _ -> id)));
+      cluster.runFor(100);
+      mostBehind = pings < 200 ? 0 : Math.max(mostBehind, pings - verdicts[0]);
+    }
+    cluster.save(
+        S,
+        Batch.sealed(epoch, SmallCluster.events(CAPTURE, LOADED_EPOCHS, i -> i * HOLDS_AN_EPOCH)));
+    cluster.runFor(3_000);
+
+    assertThat(mostBehind).isLessThan(25);
+    assertThat(verdicts).containsExactly(700, LOADED_EPOCHS);
+  }
+
+  private VirtualCluster start() {
+    var rules = Rules.compile(RULES, new Topology(List.of("a", "s"), Map.of()));
+    var cluster =
+        new VirtualCluster(
+            new VirtualCluster.Plan(rules, new Layout(List.of(0, 0), 1), Tuning.DEFAULT, 0, false),
+            new VirtualTime(),
+            new Conditions() {
+              @Override
+              public Capacity capacityOf(Address seat) {
+                return new Capacity(
+                    1_500.0 * SCALE, 0, 0, Double.POSITIVE_INFINITY, Long.MAX_VALUE);
+              }
+
+              @Override
+              public Budget budget() {
+                return new Budget(3L << 30, 1_000_000 / SCALE, 8_000_000 / SCALE, 32_000);
+              }
+            },
+            (rule, _, _, _, _, _) ->
+                verdicts[rules.rules().get(rule).name().equals("quick") ? 0 : 1]++);
+    cluster.start();
+    cluster.runFor(1_000);
+    return cluster;
+  }
+}
