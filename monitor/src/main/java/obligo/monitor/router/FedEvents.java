@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 /** The events that one rendezvous has been fed, in blocks of epochs that can be dropped whole. */
 final class FedEvents {
   private static final int LEAST_BLOCK_EPOCHS = 16;
-  private static final int MOST_EVENTS = 1 << 21;
 
   private record Block(long number, FingerprintTable table) {}
 
@@ -19,7 +18,6 @@ final class FedEvents {
 
   private final IntArrayList found = new IntArrayList();
   private long first;
-  private long size;
 
   FedEvents(long lookBack) {
     blockEpochs = Math.max(LEAST_BLOCK_EPOCHS, lookBack / 2);
@@ -29,7 +27,6 @@ final class FedEvents {
   FedEvent add(int node, long digest, int bits, long epoch, long number) {
     FingerprintTable table =
         epoch < first ? new FingerprintTable(FedEvent.WORDS, 1) : tableOf(epoch / blockEpochs);
-    size += epoch < first ? 0 : 1;
     return new FedEvent(table, FedEvent.add(table, node, digest, bits, epoch, number));
   }
 
@@ -61,15 +58,26 @@ final class FedEvents {
     return sum;
   }
 
-  /** Forgets what is older than this epoch, or does not fit. Returns the first epoch still held. */
+  /** Forgets what is older than this epoch. Returns the first epoch still held. */
   long forgetBefore(long epoch) {
-    while (!blocks.isEmpty()
-        && ((blocks.getFirst().number + 1) * blockEpochs <= epoch || size > MOST_EVENTS)) {
-      Block oldest = blocks.removeFirst();
-      first = (oldest.number + 1) * blockEpochs;
-      size -= oldest.table.size();
+    while (!blocks.isEmpty() && endOfOldest() <= epoch) {
+      first = endOfOldest();
+      blocks.removeFirst();
     }
     return first;
+  }
+
+  /** The epoch after its oldest block. It must have one. */
+  long endOfOldest() {
+    return (blocks.getFirst().number + 1) * blockEpochs;
+  }
+
+  long bytes() {
+    long bytes = 0;
+    for (Block block : blocks) {
+      bytes += block.table.bytes();
+    }
+    return bytes;
   }
 
   private FingerprintTable tableOf(long number) {

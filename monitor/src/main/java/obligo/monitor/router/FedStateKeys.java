@@ -36,6 +36,11 @@ final class FedStateKeys {
     }
   }
 
+  /** The lists have room for up to half as many keys again. */
+  long bytes() {
+    return table.bytes() + 3L * Long.BYTES * live / 2;
+  }
+
   /** Gives each node that may have this key, perhaps more than once. */
   void forEachNode(long digest, IntConsumer visitor) {
     table.find(digest, Long.SIZE, found);

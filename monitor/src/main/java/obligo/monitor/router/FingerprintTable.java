@@ -38,6 +38,10 @@ final class FingerprintTable {
     return size;
   }
 
+  long bytes() {
+    return (long) Long.BYTES * entries.length + (long) Integer.BYTES * buckets.length;
+  }
+
   /** Adds an entry whose key is the first {@code bits} of a digest, and returns its number. */
   int add(long digest, int bits, int tag) {
     if (stride * size == entries.length) {

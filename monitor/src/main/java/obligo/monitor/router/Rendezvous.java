@@ -302,6 +302,16 @@ final class Rendezvous {
     firstHeld = Math.max(firstHeld, firstKept);
   }
 
+  /** What its tables take of the heap. */
+  long bytes() {
+    return terms.index().ofState() ? stateKeys.bytes() : events.bytes();
+  }
+
+  /** For a rendezvous of events that holds some. */
+  void forgetOldest() {
+    forgetBefore(events.endOfOldest());
+  }
+
   /** Ends the feeds. What waited for them must be asked again. */
   void close() {
     isClosed = true;

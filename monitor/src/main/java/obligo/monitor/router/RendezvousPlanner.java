@@ -1,5 +1,6 @@
 package obligo.monitor.router;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.monitor.router.KnownDigests.log2;
 
@@ -53,6 +54,11 @@ final class RendezvousPlanner {
   /** Obligations of other owners may be about epochs this much earlier than any seen so far. */
   private static final int MARGIN_EPOCHS = 8;
 
+  /**
+   * One that was closed for its size stays so for this long, since its keys will hardly be fewer.
+   */
+  private static final int WINDOWS_BARRED = 600;
+
   private static final long LONGEST_COUNTED_WINDOW = 256;
 
   /**
@@ -81,6 +87,7 @@ final class RendezvousPlanner {
   private boolean wantsWholeKeys;
   private int windowsOpen;
   private int windowsWasted;
+  private int windowsBarred;
 
   // In this window: the bytes that a rendezvous saves or would save, and what is asked.
   private double savedAtGroups;
@@ -173,6 +180,7 @@ final class RendezvousPlanner {
         rendezvous = null;
       }
     }
+    windowsBarred = Math.max(0, windowsBarred - 1);
     savedBefore = saved;
     savedAtGroups = 0;
     savedAtNodes = 0;
@@ -194,8 +202,24 @@ final class RendezvousPlanner {
     }
   }
 
+  long bytes() {
+    return rendezvous == null ? 0 : rendezvous.bytes();
+  }
+
+  /** Frees some of those. A state's keys are of use only if it has them all, so that one closes. */
+  void shrink() {
+    Rendezvous open = requireNonNull(rendezvous);
+    if (index.ofState()) {
+      open.close();
+      rendezvous = null;
+      windowsBarred = WINDOWS_BARRED;
+    } else {
+      open.forgetOldest();
+    }
+  }
+
   private void open() {
-    if (tuning.rendezvous() != Tuning.Choice.NEVER) {
+    if (tuning.rendezvous() != Tuning.Choice.NEVER && windowsBarred == 0) {
       int bits =
           tuning.fingerprintBits() > 0
               ? Math.min(tuning.fingerprintBits(), Feed.LONGEST_FINGERPRINT)

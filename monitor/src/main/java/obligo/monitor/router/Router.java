@@ -79,6 +79,7 @@ public final class Router {
   private final MatchRoom unsentMatches;
   private final Retention retention;
   private final CatchUpRoom room;
+  private final RendezvousRoom tables;
   private final WatermarkSlack slack = new WatermarkSlack();
   private final KnownDigests known = new KnownDigests();
   private final Rendezvous.Findings findings = new Rendezvous.Findings();
@@ -126,6 +127,7 @@ public final class Router {
     this.subformulas = subformulas;
 
     served = new ServedIndexes(partition, partitions, Int2IntMaps.EMPTY_MAP);
+    tables = new RendezvousRoom(budget, tuning);
     singletons = plans.singletons(layout.nodes());
     unsentMatches =
         new MatchRoom(budget.bytesFor(HeapShare.ROUTED_MATCHES) / (1 + tuning.routerThreads()));
@@ -172,6 +174,8 @@ public final class Router {
   /** Does what is due, and returns when to call again. */
   public long step() {
     long nowMs = policy.nowMs();
+    tables.enforce(planners.values(), nowMs);
+
     boolean hasForwarded = room.step();
     if (nowMs >= reviewAtMs) {
       reviewAtMs = nowMs + (long) RendezvousPlanner.WINDOW_EPOCHS * policy.epochMs();

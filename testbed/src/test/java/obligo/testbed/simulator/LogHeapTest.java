@@ -17,6 +17,8 @@ import obligo.monitor.HeapShare;
 import obligo.testbed.load.Scales;
 import obligo.verdicts.VerdictStateMachine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a process of the log holds stays within its shares, and what does not fit comes later. */
 class LogHeapTest {
@@ -117,6 +119,37 @@ class LogHeapTest {
           .hasSize(1_400)
           .containsOnly(Verdict.MET);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"once[0,36000] ack(k == r.k) at others", "acked(k == r.k) at others"})
+  void whatARendezvousIsFedStaysWithinItsShare(String formula) {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "s", "t", "u"),
+            "state acked(k) from ack to req\nrule seen on r: req at a expect " + formula,
+            Budget.DEFAULT);
+    cluster.failOver(cluster.virtual.plan().layout().hub(0), BUDGET);
+    cluster.idle(20, 0, 1, 2, 3);
+    long empty = hubBytes(cluster);
+    int epochs = 300;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      long first = 900L * epoch;
+      // Every other key has come at some member, long ago or just now.
+      cluster.seal(0, events(REQ, 300, i -> i % 2 == 0 ? (first + 900) * i / 300 : -first - i));
+      for (int node = 1; node <= 3; node++) {
+        long own = first + 300L * (node - 1);
+        cluster.seal(node, events(ACK, 300, i -> own + i));
+      }
+      cluster.tick();
+    }
+    assertThat(hubBytes(cluster) - empty).isLessThan(HeapShare.RENDEZVOUS.of(HEAP) + (3 << 20));
+
+    cluster.idle(50, 0, 1, 2, 3);
+    assertThat(cluster.verdictsOf("seen"))
+        .hasSize(300 * epochs)
+        .filteredOn(Verdict.MET::equals)
+        .hasSize(150 * epochs);
   }
 
   /** So many rules, each with its number after its name and in place of any {@code #}. */
