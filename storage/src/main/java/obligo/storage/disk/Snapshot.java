@@ -13,8 +13,8 @@ import obligo.model.BadInput;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * A machine as it was after one entry. It names its chunks and does not hold them, so its cost does
- * not grow with the archive.
+ * A machine as it was after one entry. It names its chunks and does not hold them, so the archive
+ * adds only some twenty bytes for each.
  *
  * <pre>
  * file = checksum (8 bytes) header term (index + 1) count (first end bytes checksum)* length state

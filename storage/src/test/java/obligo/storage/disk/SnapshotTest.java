@@ -8,6 +8,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import obligo.golden.KnownBug;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,16 @@ class SnapshotTest {
     assertThat(allocatedBytes() - saved).isLessThan(3L * state.length / 2);
     assertThat(saved - start).isLessThan(state.length / 2);
     assertThat(loaded.state().toByteArray()).isEqualTo(state);
+  }
+
+  @Test
+  @KnownBug("U9")
+  void aSnapshotDoesNotGrowWithTheArchive() {
+    List<Chunk> chunks =
+        LongStream.range(0, 10_000).mapToObj(n -> new Chunk(n, n + 1, 16 << 20, n)).toList();
+    var snapshot = new Snapshot(TermIndex.valueOf(1, 1), chunks, new byte[0]);
+
+    assertThat(snapshot.encode().size()).isLessThan(10_000);
   }
 
   private static long allocatedBytes() {
