@@ -59,7 +59,7 @@ def parse_options():
     option("--counts", action="store_true", help="with --orders: add rules that ask every node")
     option("--accounts", type=int, default=0, metavar="RATE", help="add this many accounts a second: states at a group, and ever new questions")
     option("--visits", type=int, default=0, metavar="RATE", help="with --accounts: add this many visits a second, all to the journal of r1")
-    option("--random-rules", type=int, default=0, metavar="RATE", help="add 60 rules that the seed draws, and this many events a second")
+    option("--random-rules", type=int, default=0, metavar="RATE", help="add 66 rules that the seed draws, and this many events a second")
     option("--bursts", type=int, default=0, metavar="PAYMENTS", help="add this many at once, about every 5 s, at nodes marked busy")
     option("--first-epoch", type=int, default=0)
     option("--sites", type=int, default=1, help="each has a partition of the log")

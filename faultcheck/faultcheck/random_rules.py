@@ -5,7 +5,7 @@ from functools import cache, lru_cache
 from .logic import COMPARE, NEVER, UNKNOWN, Atom, Count, Field, Join, Nodes, Not, Over, Rule, Span, State, every, some
 from .workload import EPOCH_S
 
-LASTING_RULES, CHANGING_RULES = 60, 4
+LASTING_RULES, NESTED_RULES, CHANGING_RULES = 60, 6, 4
 DEEPEST, LONGEST_WINDOW = 3, 90
 SIGNS = ("==", "!=", "<", "<=", ">", ">=")
 DECLARATIONS = """\
@@ -108,6 +108,14 @@ class RuleDrawer:
         self._triggered, depth = isinstance(trigger, Atom), self._pick(0, 1, 1, 2, 2, DEEPEST)
         return Rule(name, trigger, self._without_deadline(depth) if trigger == "start" and depth else self._formula(depth))
 
+    def nested_rule(self, name):
+        """A rule of `on start` that has an operator with no deadline inside another operator."""
+        self._triggered = False
+        inner, other = Remembered(self._without_deadline(1)), Remembered(self._formula(1))
+        return Rule(name, "start", self._pick(
+            Join(inner, self._pick("and", "or"), other), Over(self._pick("eventually", "always"), self._window(), inner),
+            Span(other, "until", self._window(), inner), EndlessOver(self._pick("eventually", "always"), None, inner)))
+
     def _window(self):
         r, start = self._random, self._pick(0, 0, 0, 1, 2, 9)
         return start, start + self._pick(*[r.randint(0, 8)] * 7, r.randint(9, 30), r.randint(60, LONGEST_WINDOW - 10))
@@ -148,7 +156,8 @@ class RuleDrawer:
 
 def lasting_rules(nodes, seed):
     drawer = RuleDrawer(nodes, seed)
-    return [drawer.rule(f"drawn_{number}") for number in range(LASTING_RULES)]
+    return [*(drawer.rule(f"drawn_{number}") for number in range(LASTING_RULES)),
+            *(drawer.nested_rule(f"nested_{number}") for number in range(NESTED_RULES))]
 
 
 def changing_rules(nodes, seed, version):
