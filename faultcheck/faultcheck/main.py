@@ -21,7 +21,7 @@ from .cluster import Cluster
 from .delay_checks import GRACE_S
 from .deployment import Deployment, prepare
 from .driver import Driver, Stuck
-from .faults import ONLY_WITH, SCENARIOS, SPELL_S, Nemesis
+from .faults import CALM_S, ONLY_WITH, SCENARIOS, SPELL_S, Nemesis
 from .figures import figures
 from .oracle import Oracle
 from .record import Record, Recorder
@@ -50,6 +50,7 @@ def parse_options():
     option("--seed", type=int, default=random.randrange(10**6))
     option("--seconds", type=int, default=20, help="go on for at least this long")
     option("--calm", type=float, default=SPELL_S, metavar="SECONDS", help="leave the cluster alone for this long after each fault")
+    option("--hurried", action="store_true", help=f"strike again after {CALM_S} s instead, while the last fault's work may still be under way")
     option("--halts", action="store_true", help="and stop the ledgers meanwhile, so that no later epoch can free a verdict")
     option("--timed", action="store_true", help="hold every verdict before the first fault to five epochs, which needs idle cores")
     option("--nodes", type=int, default=8)
@@ -86,6 +87,7 @@ def parse_options():
         parser.error(f"{options.scenario} needs --journal {ONLY_WITH[options.scenario]}")
     if options.calm <= GRACE_S:
         parser.error(f"--calm must be over {GRACE_S} s, or no verdict could be late in it")
+    options.calm = CALM_S if options.hurried else options.calm
     if (options.counts and not options.orders) or (options.visits and not options.accounts):
         parser.error("--counts needs --orders, and --visits needs --accounts")
     if options.scenario in RESTORES and (options.change_rules or options.rivals or options.orders or options.client or options.explain):

@@ -77,6 +77,8 @@ TUNINGS = {
 }
 SUITES = {"faults": {scenario: f"--scenario {scenario} {load}" for scenario, load in FAULTS.items()},
           "hostile": {attack: f"--scenario {attack}" for attack in ATTACKS}, "regressions": REGRESSIONS, "tunings": TUNINGS}
+# A long calm shows a verdict that is stuck, but lets each recovery end. These runs strike again before it has.
+SUITES["hurried"] = {f"{name}-hurried": f"{options} --hurried" for suite in ("faults", "hostile") for name, options in SUITES[suite].items()}
 SUITES["suite"] = {name: options for runs in SUITES.values() for name, options in runs.items()}
 
 
