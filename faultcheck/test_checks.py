@@ -152,8 +152,13 @@ class ChecksTest(Spoiling):
     def test_only_a_follower_may_be_told_that_a_partition_is_away(self):
         for request, caught in [({"follow": "true"}, ()), ({}, ["cursors-work-anywhere"])]:
             self.streams["subscriber-told"] = [{"query": {}, "partial": True}, {"request": request, "status": 200},
-                                               {"at": 100, "process": "p", "lines": ['{"status": 503}']}]
+                                               {"at": 100, "process": "p", "lines": ['{"status": 503, "partition": 1}']}]
             self.assert_caught(*caught)
+
+    def test_an_error_in_a_followed_read_that_names_no_partition(self):
+        self.streams["subscriber-told"] = [{"query": {}, "partial": True}, {"request": {"follow": "true"}, "status": 200},
+                                           {"at": 100, "process": "p", "lines": ['{"status": 503}']}]
+        self.assert_caught("cursors-work-anywhere")
 
     def test_evidence_of_another_event(self):
         broken = next(line for line in self.lines if line["verdict"] == "broken" and line["node"])

@@ -85,6 +85,12 @@ class DelayChecksTest(test_checks.Spoiling):
         self.subscribe("loyal", delay=lambda at: 40 if 30 < at < 40 else at)
         self.assert_caught("subscribers-keep-up")
 
+    def test_a_notice_that_a_partition_is_away_while_all_is_healthy(self):
+        for at, caught in [(29, ()), (31, ["subscribers-keep-up"])]:
+            self.streams["subscriber-steady-0"] = [{"query": {}, "partial": True}, {"request": {"follow": "true"}, "status": 200},
+                                                   {"at": at, "process": "p", "lines": ['{"status": 503, "partition": 0}']}]
+            self.assert_caught(*caught)
+
     def test_the_programs_subscriber_stays_at_a_process_that_is_cut_off(self):
         self.make_all_prompt()
         self.streams["faults"] = [{**KILL, "began": 5, "at": 24}]

@@ -81,7 +81,7 @@ def _check_status(node, exchange, may_conflict, violations):
 
 def _says_partition_is_away(line):
     """A read that follows goes on without it, and misses nothing. One that does not follow must fail instead."""
-    return line.get("status") == 503
+    return line.get("status") == 503 and isinstance(line.get("partition"), int) and "cursor" not in line
 
 
 def check_subscriber(name, entries, owed, starts, complete, first_heard, violations):

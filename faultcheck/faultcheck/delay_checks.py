@@ -96,6 +96,15 @@ def check_follower(name, entries, stretches, first_heard, violations):
                                                   f" It got {first.instance} at {at:.1f} s, and another had it at {first.at:.1f} s")
 
 
+def check_notices(name, entries, spells, violations):
+    """Once all has been healthy for a while, no partition is out of reach, so a notice that one is would be false."""
+    for entry in entries:
+        for line in (line for line in entry.get("lines", ()) if '"verdict"' not in line):
+            for spell in spells:
+                if spell["began"] + GRACE_S < entry["at"] < spell["at"]:
+                    violations.add("subscribers-keep-up", f"{name} was told {line} at {entry['at']:.1f} s, though {describe(spell)}")
+
+
 def check_delays(deployment, record, trace, owed, first_heard, violations):
     spells, faults = record.read("spells"), record.read("faults")
     waits = list(long_waits(deployment.business, record, trace, owed, first_heard))
@@ -111,3 +120,5 @@ def check_delays(deployment, record, trace, owed, first_heard, violations):
     for stream, stretches in (("subscriber-loyal", healthy), ("subscriber-command", healthy + takeovers)):
         if entries := record.read(stream):
             check_follower(stream, entries, stretches, first_heard, violations)
+    for stream in ["subscriber-loyal", *record.streams("subscriber-steady")]:
+        check_notices(stream, record.read(stream), spells, violations)
