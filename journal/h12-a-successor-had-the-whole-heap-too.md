@@ -10,4 +10,4 @@ as the bytes of the checkpoint (`StoredGroups`). A successor opens its own in sl
 **Tests.** `InstanceHeapTest.aProcessThatComesToLeadTwoFullNodesHoldsNoMoreThanOne`, and `HeapShareTest`.
 
 **Cost.** With replicated journals a node has 10% of the heap for states, where it had 15 to 20, and a third of the small shares for older events. While one process leads two full nodes,
-some of their instances are judged late. Obligations are never turned away, so three nodes that are full of those and of states can still be too much for one process.
+some of their instances are judged late, and they start no new ones of any rule. Obligations are never turned away, so three nodes that are full of those and of states can still be too much for one process.

@@ -106,12 +106,16 @@ public record Budget(
 
   /**
    * What open instances may take while states take so much. They can wait in the journal, so they
-   * also give way to what a failover has brought to this process and cannot wait.
+   * also give way to what a failover has brought to this process and cannot wait, if that does not
+   * fit in its own shares.
    */
   long instanceBytes(long stateBytes) {
     long lent = Math.clamp(stateBytes - HeapShare.STATES.of(heapBytes()), 0, mostLent());
     long brought = heap.heldByOthers(HeapShare.STATES) + heap.heldByOthers(HeapShare.OBLIGATIONS);
-    return heap.roomIn(HeapShare.INSTANCES, lent + brought);
+    long unused =
+        Math.max(0, HeapShare.STATES.of(heapBytes()) - stateBytes)
+            + Math.max(0, HeapShare.OBLIGATIONS.of(heapBytes()) - heap.held(HeapShare.OBLIGATIONS));
+    return heap.roomIn(HeapShare.INSTANCES, lent + Math.max(0, brought - unused));
   }
 
   /**

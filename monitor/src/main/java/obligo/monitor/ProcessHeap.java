@@ -79,6 +79,12 @@ public final class ProcessHeap {
       return Math.max(reserve, share.of(bytes) - less - taken);
     }
 
+    long held(HeapShare share) {
+      synchronized (ProcessHeap.this) {
+        return held[share.ordinal()];
+      }
+    }
+
     long heldByOthers(HeapShare share) {
       return ofOthers(each -> each.held[share.ordinal()]);
     }

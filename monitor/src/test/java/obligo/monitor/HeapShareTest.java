@@ -42,8 +42,13 @@ class HeapShareTest {
       Budget successor = Budget.DEFAULT.drawingOn(account);
       assertThat(successor.instanceBytes(0)).isEqualTo(share / 6);
       assertThat(first.instanceBytes(0) + successor.instanceBytes(0)).isEqualTo(share);
+
+      // Instances give way only to what does not fit in its own shares.
       successor.charge(HeapShare.STATES, HEAP / 10);
-      assertThat(first.instanceBytes(0)).isEqualTo(share - share / 6 - HEAP / 10);
+      assertThat(first.instanceBytes(0)).isEqualTo(share - share / 6);
+      first.charge(HeapShare.OBLIGATIONS, HeapShare.OBLIGATIONS.of(HEAP));
+      assertThat(first.instanceBytes(HeapShare.STATES.of(HEAP)))
+          .isEqualTo(share - share / 6 - HEAP / 10);
     }
     assertThat(first.instanceBytes(0)).isEqualTo(share);
   }
