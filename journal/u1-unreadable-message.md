@@ -10,9 +10,16 @@ one, and nothing restarted them.
 last watermarks. If that recurs, the pause doubles up to 64 s. A hub's messages to its own shards have no stream, so there the monitor is replaced.
 `obligo_malformed_messages_total` keeps the alert firing once the stream has healed.
 
-This does not help with a message that is unreadable each time that it is written, and what a message said before the place of its fault has been acted on.
+**A message that is read in part.** The simulator spoils a message's first byte, so none of it was ever read. A trial in which the reader failed at a random field gave
+wrong verdicts in 10 of 100 runs of the mode `groups`. There were two causes, both older than the fix.
+
+- The reader counted the message as taken, and went on answering. Its next watermark vouched for obligations that it had never admitted. Such a session now says nothing until it restarts.
+- An asker forgot an obligation as soon as it had decoded its last answer. If a later answer could not be read, the first was neither applied nor asked again. It is now forgotten when the answer is applied.
+
+With both mended, 1,000 such runs held, so nothing is counted twice either. Two limits remain. A message that is unreadable each time that it is written keeps its verdicts waiting.
+And a defect that makes a message decode to something else is noticed only where that is impossible, and what was decoded before has been believed.
 
 **Tests.** `TransportTest.aSpoiledStreamBeginsAgainByItselfAndLessOftenWhileThatRecurs`. The simulator's modes `groups` and `skewed` make messages
-unreadable in a fifth of their runs.
+unreadable in a fifth of their runs. `MultiplexerTest` has the two cases of a message that is read in part.
 
-**Cost.** None while messages can be read. No format changed.
+**Cost.** None while messages can be read. During the pause, a session that has read part of a message is silent in both directions. No format changed.

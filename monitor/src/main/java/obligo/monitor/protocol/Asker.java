@@ -390,9 +390,6 @@ public final class Asker extends ObligationSource {
       Status status = in.answers.readStatus(asked, matches != null);
       in.model.require(
           status != Status.REPEAT || !session.peerIsNode(), "an answer is of the wrong kind");
-      if (status.isFinal()) {
-        open.put(asked.id(), null);
-      }
       answers.add(new Answer(asked, matches, status, matches != null && asked.takeUnchecked()));
     }
     return answers;
@@ -420,6 +417,10 @@ public final class Asker extends ObligationSource {
 
   private void apply(Answer answer, boolean keysAgree) {
     OutgoingObligation asked = answer.asked;
+    // Not while answers are being read: if one cannot be, a restart must find all that are open.
+    if (answer.status.isFinal()) {
+      open.put(asked.id(), null);
+    }
     if (answer.status != Status.REPEAT && (keysAgree || !answer.isChecked)) {
       answer(asked, answer.matches, answer.status);
       return;

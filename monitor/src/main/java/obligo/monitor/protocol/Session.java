@@ -3,6 +3,7 @@ package obligo.monitor.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import obligo.language.Rulebook;
+import obligo.model.BadInput;
 import obligo.monitor.protocol.MessageModel.Field;
 import obligo.monitor.protocol.MessageModel.Flag;
 import obligo.monitor.time.FlushPolicy;
@@ -31,6 +32,12 @@ public final class Session {
   private long heardConsumed;
   private int toldVersion = 1;
   private long dueMs = Long.MAX_VALUE;
+
+  /**
+   * Whether a message has been read only in part. It says nothing more until it restarts, since its
+   * next watermark would vouch for obligations that it never took.
+   */
+  private boolean isSpoiled;
 
   private final List<Notices.Lease> leases = new ArrayList<>();
   private long lowWatermark = Notices.NO_LOW_WATERMARK;
@@ -130,7 +137,7 @@ public final class Session {
   }
 
   boolean hasMessage() {
-    return dueMs != Long.MAX_VALUE;
+    return dueMs != Long.MAX_VALUE && !isSpoiled;
   }
 
   long dueMs() {
@@ -197,6 +204,15 @@ public final class Session {
 
   /** Acts on a message. The {@linkplain #canBeRead version that it needs} must be known. */
   void read(byte[] message) {
+    try {
+      decodeAndApply(message);
+    } catch (BadInput malformed) {
+      isSpoiled = true;
+      throw malformed;
+    }
+  }
+
+  private void decodeAndApply(byte[] message) {
     Coder coder = Coder.reader(message);
     codeVersion(coder, 0, all.rulebook());
     in.model.begin(coder);
@@ -225,6 +241,7 @@ public final class Session {
   }
 
   void restart() {
+    isSpoiled = false;
     answerer.close();
     answerer = all.newAnswerer(this);
     out = all.newCodec(peer);

@@ -23,6 +23,7 @@ import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.obligation.OutgoingObligation;
 import obligo.monitor.obligation.Status;
+import obligo.monitor.obligation.Subscription;
 import obligo.monitor.obligation.Watermarks;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.SamplePlans;
@@ -63,12 +64,18 @@ class MultiplexerTest {
     }
   }
 
-  private record Recorder(int shard, Session session, List<Admitted> admitted)
-      implements ObligationHandler {
+  /** A {@link Recorder} refuses it, after it has read the obligations of the same message. */
+  private record Unwanted(Feed.Terms terms, int bits) implements Subscription {
+    @Override
+    public void accept(Feed.Keys keys, int bits, long watermark) {}
+  }
+
+  private record Recorder(int shard, Session session, Participant at) implements ObligationHandler {
     @Override
     public void admit(List<IncomingObligation> obligations, long message) {
       for (IncomingObligation each : obligations) {
-        admitted.add(new Admitted(shard, session.peer(), session.peerShard(), each.anchor()));
+        at.incoming.add(each);
+        at.admitted.add(new Admitted(shard, session.peer(), session.peerShard(), each.anchor()));
       }
     }
 
@@ -98,6 +105,7 @@ class MultiplexerTest {
 
   private static final class Participant implements Sessions.Host {
     final List<Admitted> admitted = new ArrayList<>();
+    final List<IncomingObligation> incoming = new ArrayList<>();
     final List<Shard> shards = new ArrayList<>();
     final int self;
     final FlushPolicy policy;
@@ -145,7 +153,7 @@ class MultiplexerTest {
 
     @Override
     public ObligationHandler newHandler(Session session) {
-      return new Recorder(Shard.MAIN, session, admitted);
+      return new Recorder(Shard.MAIN, session, this);
     }
 
     @Override
@@ -164,7 +172,7 @@ class MultiplexerTest {
       return new Sessions.Handlers() {
         @Override
         public ObligationHandler newHandler(Session session) {
-          return new Recorder(shard, session, admitted);
+          return new Recorder(shard, session, Participant.this);
         }
 
         @Override
@@ -267,6 +275,43 @@ class MultiplexerTest {
     hub.runShards();
     assertThat(hub.sessions.transport().spoiled()).isEmpty();
     assertThat(hub.admitted).hasSize(2).endsWith(new Admitted(1, NODE, Shard.MAIN, 10));
+  }
+
+  /** Its next watermark would say that an obligation which it never took has had no match. */
+  @Test
+  void aSessionThatHasReadHalfAMessageSaysNothingUntilARestart() {
+    Session asking = hub.sessions.with(NODE);
+    ask(asking, 10);
+    var terms =
+        new Feed.Terms(1, SamplePlans.captures(0, 5, 0, false).selector(0).index(), 0, 1, 0);
+    asking.asker().subscriber().subscribe(new Unwanted(terms, Feed.LONGEST_FINGERPRINT));
+    assertThatThrownBy(() -> hub.sendTo(node)).isInstanceOf(BadInput.class);
+    assertThat(node.admitted).isEmpty();
+
+    node.sessions.with(HUB).tellLowWatermark(1);
+    assertThat(node.multiplexer.hasMessage(HUB)).isFalse();
+
+    restartStream();
+    hub.sendTo(node);
+    assertThat(node.admitted).extracting(Admitted::anchor).containsExactly(10L);
+    assertThat(node.multiplexer.hasMessage(HUB)).isTrue();
+  }
+
+  /** No node may give an obligation back, so the second answer cannot be read. */
+  @Test
+  void anObligationWhoseLastAnswerCameInAnUnreadableMessageIsAskedAgain() {
+    ask(hub.sessions.with(NODE), 10);
+    ask(hub.sessions.with(NODE), 11);
+    hub.sendTo(node);
+    node.incoming.getFirst().setStatus(Status.FINISHED);
+    node.incoming.getLast().setStatus(Status.REPEAT);
+    assertThatThrownBy(() -> node.sendTo(hub)).isInstanceOf(BadInput.class);
+
+    restartStream();
+    node.admitted.clear();
+    hub.sendTo(node);
+
+    assertThat(node.admitted).extracting(Admitted::anchor).containsExactlyInAnyOrder(10L, 11L);
   }
 
   @Test
