@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.storage.ReplicaStatus.Phase;
 import obligo.storage.raft.Gate;
 import obligo.storage.raft.Standing;
@@ -92,6 +94,25 @@ class GateTest {
       cluster.start(0);
       feed(cluster, 6, 9);
       assertHolds(cluster, 0, 0, 9);
+    }
+  }
+
+  @Test
+  @KnownBug("P6")
+  void withOneDeadARestartOfASecondDoesNotHaltTheGroup() {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 3);
+      cluster.kill(2);
+      feed(cluster, 3, 6);
+
+      cluster.kill(1);
+      cluster.start(1);
+
+      long enough = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+      await(
+          "it has had time", () -> cluster.at(1).status().serving() || System.nanoTime() > enough);
+      assertThat(cluster.at(1).status().serving()).as("it has passed the gate").isTrue();
+      feed(cluster, 6, 9);
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import obligo.golden.KnownBug;
 import obligo.node.host.ClockThrottle.Reach;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +76,18 @@ class ClockThrottleTest {
 
     assertThat(run(throttle, 200)).isLessThan(1000);
     assertThat(run(throttle, 200)).isEqualTo(FAR);
+  }
+
+  /** A change of rules begins after the last epoch that any owner has started. */
+  @Test
+  @KnownBug("U8")
+  void aLeapDuringASilenceDoesNotLeaveItsOwnerFarAheadOnceTheOthersSendAgain() {
+    ClockThrottle throttle = throttle(0);
+    others = () -> open(5);
+    run(throttle, 20);
+    others = () -> open(now);
+
+    assertThat(run(throttle, 100)).isLessThan(now + 3 * BURST_EPOCHS);
   }
 
   private ClockThrottle throttle(int participant) {
