@@ -11,6 +11,11 @@ The damaged entry was itself trimmed, so the 6,000 sound epochs after it need no
   it may have sealed epochs that the ledger now declares a gap.
 - `Salvage` looks past damage in trimmed entries for the first one that still counts.
 
+The winding back was then lost once: the view of the journal that renumbers added event types did not pass on whether the checkpoint may be ahead, and the default said no.
+On real processes, a ledger that declared 40 of the lost epochs a gap then had 200 verdicts `met` that the gap leaves `undecided`. A test now holds every view to every method.
+
+If the states' past had outgrown memory, the settler goes back only as far as its older snapshot. Nobody asks about the epochs before that, and it keeps what their acknowledged events said.
+
 **Tests.** `JournalTest.aLoneReplicaLosesNothingToDamageInEntriesThatItHasTrimmed` and `aLoneReplicaKeepsTheCheckpointThatLetItTrimWhateverItLoses`; `SettlerCheckpointTest`.
 
 **Cost.** The checkpoint is written once more at each trim, every 1,500 epochs by default. No format changes.

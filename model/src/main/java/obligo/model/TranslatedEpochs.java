@@ -43,6 +43,11 @@ public record TranslatedEpochs(SavedEpochs journal, UnaryOperator<Batch> transla
   }
 
   @Override
+  public boolean mayCheckpointBeAhead() {
+    return journal.mayCheckpointBeAhead();
+  }
+
+  @Override
   public void saveCheckpoint(byte[] checkpoint, Runnable whenSaved) {
     journal.saveCheckpoint(checkpoint, whenSaved);
   }

@@ -11,13 +11,17 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Event;
 import obligo.model.SavedEpochs;
 import obligo.model.Topology;
+import obligo.model.TranslatedEpochs;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.plan.Plans;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A checkpoint of epoch 30 is all that is left of a journal that had been trimmed to epoch 10. */
 class SettlerCheckpointTest {
@@ -67,6 +71,48 @@ class SettlerCheckpointTest {
     assertThat(save(restarted)).isEqualTo(save(unharmed));
   }
 
+  /** The states had left the epochs up to 25 to the journal, with a snapshot at this one. */
+  @ParameterizedTest
+  @CsvSource({"9, 10", "15, 16"})
+  void aPastThatHadOutgrownMemoryIsWoundBackToAnEpochThatIsKept(int released, int next) {
+    SettlerCheckpoint whole = read(after(30));
+    States old = whole.states().at(released);
+    whole.states().dropBefore(25);
+    var older = new SettlerCheckpoint(old.firstHeld() + 1, old.firstHeld(), old, null);
+    var out = new ByteWriter();
+    new SettlerCheckpoint(30, 29, whole.states(), older).write(out);
+    Settler restarted = settler(new Journal(FIRST, true));
+
+    restarted.load(RULES.states(), new ByteReader(out.toByteArray()));
+
+    assertThat(restarted.next()).isEqualTo(next);
+    assertThat(latestStates(restarted)).isEqualTo(latestStates(after(next)));
+  }
+
+  /** A method with a default is easily forgotten in a view, which then answers in its place. */
+  @Test
+  void everyViewOfAJournalPassesEveryQuestionOn() {
+    var journal = new Journal(0, true);
+    for (SavedEpochs view : List.of(translated(journal), new EpochOffset(7).internal(journal))) {
+      assertThat(view.getClass().getMethods())
+          .noneMatch(method -> method.getDeclaringClass() == SavedEpochs.class);
+    }
+  }
+
+  private static SavedEpochs translated(SavedEpochs journal) {
+    return new TranslatedEpochs(journal, batch -> batch);
+  }
+
+  private static SettlerCheckpoint read(Settler settler) {
+    return SettlerCheckpoint.read(RULES.states(), new ByteReader(save(settler)));
+  }
+
+  private static byte[] latestStates(Settler settler) {
+    var out = new ByteWriter();
+    read(settler).states().at(settler.next() - 1).save(out);
+    return out.toByteArray();
+  }
+
   /** Each epoch turns a key on, and the one of three epochs before off. */
   private static Settler after(int epochs) {
     Settler settler = settler(new Journal(0, false));
@@ -85,7 +131,12 @@ class SettlerCheckpointTest {
 
   private static Settler settler(Journal journal) {
     return new Settler(
-        0, journal, new Plans(Rulebook.of(RULES)), Tuning.DEFAULT, Budget.DEFAULT, _ -> {});
+        0,
+        translated(journal),
+        new Plans(Rulebook.of(RULES)),
+        Tuning.DEFAULT,
+        Budget.DEFAULT,
+        _ -> {});
   }
 
   private static byte[] save(Settler settler) {
