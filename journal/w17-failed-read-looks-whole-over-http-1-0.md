@@ -6,6 +6,6 @@
 
 **Fix.** From the start of such a stream until its last byte is written, the socket closes with a reset, and without the farewell of TLS. That also holds if the process is killed.
 
-**Test.** `HttpPortTest.anOldClientsStreamThatFailsEndsInAReset`.
+**Tests.** `HttpPortTest.anOldClientsStreamThatFailsEndsInAReset` and `overTlsTooOnlyAnOldClientsWholeStreamEndsCleanly`.
 
 **Cost.** A reset may discard what the client has not read yet, such as a last line that says why. It gets the reason when it resumes.

@@ -5,6 +5,7 @@ import static obligo.node.RawHttp.head;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,9 +24,13 @@ import java.util.stream.Stream;
 import obligo.node.Await;
 import obligo.node.RawHttp;
 import obligo.node.Unreadable;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.Settings;
 import obligo.node.security.Grant;
+import obligo.node.security.Identity;
 import obligo.node.security.Secrets;
 import obligo.node.security.Tokens;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -263,6 +269,33 @@ class HttpPortTest {
   }
 
   @Test
+  void overTlsTooOnlyAnOldClientsWholeStreamEndsCleanly(@TempDir Path folder) throws IOException {
+    var secrets = new Secrets(folder);
+    secrets.certifyMissing(
+        Placement.onThisMachine(
+                ".",
+                List.of("a"),
+                Set.of(),
+                Settings.DEFAULT.withJournal(Settings.JournalMode.LOCAL))
+            .processes());
+    Identity identity = Identity.load(secrets, "a");
+    listen(LONG, LONG, CONNECTIONS, HttpPort.tls(identity));
+
+    assertThat(readOverTls(identity, "/short")).endsWith("all");
+    assertThatIOException().isThrownBy(() -> readOverTls(identity, "/failing"));
+  }
+
+  private String readOverTls(Identity identity, String path) throws IOException {
+    var sockets = identity.httpsContext().getSocketFactory();
+    try (Socket client = sockets.createSocket(InetAddress.getLoopbackAddress(), port)) {
+      client
+          .getOutputStream()
+          .write(head("GET " + path, token).replace("1.1", "1.0").getBytes(UTF_8));
+      return new String(client.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  @Test
   void aStreamSendsNothingOnceItsTokenIsRevoked() throws IOException {
     listen(LONG, LONG);
 
@@ -338,10 +371,15 @@ class HttpPortTest {
   }
 
   private void listen(Duration anonymous, Duration known, int connections) {
+    listen(anonymous, known, connections, null);
+  }
+
+  private void listen(
+      Duration anonymous, Duration known, int connections, @Nullable SslContext tls) {
     var limits = new HttpLimits(connections, connections, anonymous, known, known, MEMORY);
     var http = new HttpPort(limits, tokens, this::answer);
     opened.add(http);
-    var bound = http.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+    var bound = http.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
     port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
