@@ -3,14 +3,13 @@ package obligo.monitor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /**
  * One process's heap, and what each of the monitors that run there holds of it. Any thread may call
  * it.
  */
 public final class ProcessHeap {
-  /** The monitors that do not lead yet can count on this part of a pooled share between them. */
+  /** The seats can count on this part of a pooled share between them. */
   private static final int RESERVED_PART = 2;
 
   private final long bytes;
@@ -75,8 +74,7 @@ public final class ProcessHeap {
       }
       // However much the others hold, a successor has room to get on with its work.
       long reserve = partOf(share) / RESERVED_PART;
-      long taken = ofOthers(each -> Math.max(reserve, each.held[share.ordinal()]));
-      return Math.max(reserve, share.of(bytes) - less - taken);
+      return Math.max(reserve, share.of(bytes) - less - heldByOthers(share));
     }
 
     long held(HeapShare share) {
@@ -86,14 +84,10 @@ public final class ProcessHeap {
     }
 
     long heldByOthers(HeapShare share) {
-      return ofOthers(each -> each.held[share.ordinal()]);
-    }
-
-    private long ofOthers(ToLongFunction<Account> amount) {
       synchronized (ProcessHeap.this) {
         long sum = 0;
         for (Account each : accounts) {
-          sum += each.equals(this) ? 0 : amount.applyAsLong(each);
+          sum += each.equals(this) ? 0 : each.held[share.ordinal()];
         }
         return sum;
       }

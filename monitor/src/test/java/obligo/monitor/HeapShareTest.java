@@ -41,6 +41,8 @@ class HeapShareTest {
     try (ProcessHeap.Account account = heap.open()) {
       Budget successor = Budget.DEFAULT.drawingOn(account);
       assertThat(successor.instanceBytes(0)).isEqualTo(share / 6);
+      assertThat(first.instanceBytes(0)).isEqualTo(share);
+      successor.charge(HeapShare.INSTANCES, share / 6);
       assertThat(first.instanceBytes(0) + successor.instanceBytes(0)).isEqualTo(share);
 
       // Instances give way only to what does not fit in its own shares.
