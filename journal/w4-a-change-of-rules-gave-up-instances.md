@@ -8,6 +8,9 @@
 version has the request, and `Plans.isAbandoned` is a function of the log alone. It covers each form of the rule that was changed or removed by then.
 Instances in the spill store are brought back to be ended, and a new leader asks nothing for those that are abandoned.
 
+At first an instance outside memory could end only by being opened, which takes room. If another rule kept all the room, as after a failover to a small heap, 3,067 of 5,000
+abandoned instances stayed open. `EventOwner.endAbandoned` now ends them where they are, from the journal or the checkpoint.
+
 Seed 1312 was then right, but 736 ms late. Its rule was costly for a bad reason: in every turn an instance unfolded its whole past, for up to 30 million units of work, found the
 residual too large and threw it away. `Progression` now stops unfolding after 200,000 units, and leaves the rest for a later turn.
 

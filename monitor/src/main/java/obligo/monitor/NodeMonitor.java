@@ -319,6 +319,7 @@ public final class NodeMonitor implements Monitor {
     isLeft |= repeat(() -> mayAskAboutThePast() ? catchUp(owner) : 0);
     isLeft |= progress();
     progressCostly();
+    isLeft |= repeat(() -> producer.congested() ? 0 : owner.endAbandoned(settler.through()));
 
     if (policy.nowMs() >= reviewAtMs) {
       reviewAtMs = policy.nowMs() + REVIEW_EVERY_MS;

@@ -11,10 +11,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -125,6 +129,10 @@ public final class EventOwner {
   private final NavigableMap<Long, BitSet> unopened = new TreeMap<>();
 
   private final NavigableMap<Long, Integer> spilledEpochs = new TreeMap<>();
+
+  /** The epochs that may have abandoned instances outside the evaluator. */
+  private final NavigableSet<Long> toSweep = new TreeSet<>();
+
   private final StoredGroups stored;
   private final LongSupplier roomBytes;
 
@@ -206,6 +214,68 @@ public final class EventOwner {
     return epochInstances == null ? 1 : openSome(epochInstances, entries);
   }
 
+  /**
+   * Ends some of the abandoned instances that are outside the evaluator. They cannot wait to be
+   * opened, since other rules may keep its room for days. They take only half of the {@link
+   * FailureWindow}, so that they hold up no other verdicts.
+   *
+   * @param settled the last epoch that this node's settler has taken
+   * @return its work, or 0 if there is nothing to do yet
+   */
+  public long endAbandoned(long settled) {
+    Long epoch = toSweep.floor(settled);
+    if (epoch == null || failures.isHalfFull()) {
+      return 0;
+    }
+    long work = 1;
+    EpochInstances epochInstances = pending.epochInstances(epoch);
+    for (int entry = 0; epochInstances != null && entry < epochInstances.size(); entry++) {
+      if (isOutside(epochInstances, entry) && hasAbandoned(epochInstances, entry)) {
+        if (failures.isHalfFull()) {
+          return work;
+        }
+        TriggerInstances group = takeStored(epochInstances, entry);
+        if (group == null) {
+          work += readFromJournal(epochInstances, entry, this::endAbandoned);
+        } else {
+          endAbandoned(group);
+          work++;
+        }
+      }
+    }
+    toSweep.remove(epoch);
+    inHand = null;
+    if (pending.epochInstances(epoch) == null) {
+      unopened.remove(epoch); // Or it would keep the journals from being trimmed.
+    }
+    return work;
+  }
+
+  private void endAbandoned(TriggerInstances group) {
+    for (int slot = 0; slot < group.rules.length; slot++) {
+      if (group.isAbandoned(slot, plans)) {
+        group.decide(slot, CoreFormula.Truth.UNKNOWN, Reasons.ABANDONED);
+        group.forget(slot);
+      }
+    }
+    group.loadedEpoch.remove(group);
+  }
+
+  private boolean hasAbandoned(EpochInstances epochInstances, int entry) {
+    Plan plan = plans.inForceAt(epochInstances.epoch());
+    return IntStream.range(0, epochInstances.slots(entry))
+        .anyMatch(
+            slot ->
+                epochInstances.isOpen(entry, slot)
+                    && plans.isAbandoned(plan, epochInstances.rule(entry, slot)));
+  }
+
+  private void sweepIfAbandoned(long epoch) {
+    if (plans.rulebook().inForceAt(epoch).number() < plans.lastAbandoning()) {
+      toSweep.add(epoch);
+    }
+  }
+
   public boolean hasGroupsInMemory() {
     return !loadedEpochs.isEmpty();
   }
@@ -240,6 +310,8 @@ public final class EventOwner {
       loadedEpochs.values().stream()
           .filter(loadedEpoch -> plans.mayRetire(loadedEpoch.plan))
           .forEach(loadedEpoch -> loadedEpoch.all().forEach(evaluator::wake));
+      unopened.keySet().forEach(this::sweepIfAbandoned);
+      spilledEpochs.keySet().forEach(this::sweepIfAbandoned);
     }
   }
 
@@ -381,6 +453,7 @@ public final class EventOwner {
   }
 
   private void putOff(EpochInstances epochInstances, BitSet entries) {
+    sweepIfAbandoned(epochInstances.epoch());
     BitSet earlier = unopened.putIfAbsent(epochInstances.epoch(), entries);
     if (earlier != null && !earlier.isEmpty()) {
       earlier.or(entries);
@@ -398,9 +471,11 @@ public final class EventOwner {
         putOff(epochInstances, entries);
         return work;
       }
-      LoadedEpoch known = loadedEpochs.get(epochInstances.epoch());
-      if (epochInstances.isOpen(entry) && (known == null || known.entries[entry] == null)) {
-        work += openIfStored(epochInstances, entry) ? 1 : openFromJournal(epochInstances, entry);
+      if (isOutside(epochInstances, entry)) {
+        work +=
+            openIfStored(epochInstances, entry)
+                ? 1
+                : readFromJournal(epochInstances, entry, read -> evaluator.openNew(List.of(read)));
         left = evaluator.bytes() < room ? left - 1 : 0;
       }
     }
@@ -408,11 +483,25 @@ public final class EventOwner {
     return work;
   }
 
+  /** Whether an entry is open, and not in the evaluator. */
+  private boolean isOutside(EpochInstances epochInstances, int entry) {
+    LoadedEpoch known = loadedEpochs.get(epochInstances.epoch());
+    return epochInstances.isOpen(entry) && (known == null || known.entries[entry] == null);
+  }
+
   private boolean openIfStored(EpochInstances epochInstances, int entry) {
+    TriggerInstances group = takeStored(epochInstances, entry);
+    if (group != null) {
+      evaluator.open(group);
+    }
+    return group != null;
+  }
+
+  private @Nullable TriggerInstances takeStored(EpochInstances epochInstances, int entry) {
     long epoch = epochInstances.epoch();
     StoredGroups.Group group = stored.take(epoch, entry, plans.inForceAt(epoch));
     if (group == null) {
-      return false;
+      return null;
     }
     TriggerInstances loaded = start(loadedEpochOf(epochInstances), entry, group.trigger());
     loaded.isCheckpointed = true;
@@ -423,12 +512,12 @@ public final class EventOwner {
         loaded.setResidual(slot, residual);
       }
     }
-    evaluator.open(loaded);
-    return true;
+    return loaded;
   }
 
-  /** Returns its work. */
-  private long openFromJournal(EpochInstances epochInstances, int entry) {
+  /** Hands an entry's group to {@code then}, unless its event is lost. Returns its work. */
+  private long readFromJournal(
+      EpochInstances epochInstances, int entry, Consumer<TriggerInstances> then) {
     long epoch = epochInstances.epoch();
     if (epoch < journal.first()) {
       throw CannotResume.withoutThePast();
@@ -441,7 +530,7 @@ public final class EventOwner {
     List<Event> events = inHand == null || epoch >= journal.next() ? List.of() : inHand.events();
     int index = epochInstances.index(entry);
     if (index < events.size() && pending.triggers(epochInstances, entry, events.get(index))) {
-      evaluator.openNew(List.of(start(loadedEpochOf(epochInstances), entry, events.get(index))));
+      then.accept(start(loadedEpochOf(epochInstances), entry, events.get(index)));
     } else {
       giveUp(epochInstances, entry);
     }

@@ -133,6 +133,32 @@ class AbandoningTest {
     assertThat(cluster.verdictsOf("daily")).hasSize(50 * epochs).containsOnly(Verdict.UNDECIDED);
   }
 
+  /** After 700 epochs a checkpoint holds them, and the journal no longer has their events. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700})
+  void instancesThatHaveLeftMemoryEndThoughAnotherRuleKeepsAllTheRoom(int age) {
+    String kept = lasting("kept", 1_500);
+    var cluster = new SmallCluster(NODES, kept + DAILY, Budget.DEFAULT);
+    int epochs = 100;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      cluster.seal(A, keysOf(epoch));
+      cluster.idle(1, B);
+    }
+    cluster.idle(age, A, B);
+    cluster.failOver(A, Budget.forHeap(4 << 20));
+    cluster.idle(20, A, B);
+
+    cluster.change(kept, "daily");
+    cluster.idle(50, A, B);
+    assertThat(cluster.verdictsOf("daily")).hasSize(50 * epochs).containsOnly(Verdict.UNDECIDED);
+    assertThat(cluster.verdictsOf("kept")).isEmpty();
+
+    cluster.idle(700, A, B);
+    cluster.restartAll();
+    cluster.idle(1_000, A, B);
+    assertThat(cluster.verdictsOf("kept")).hasSize(50 * epochs).containsOnly(Verdict.MET);
+  }
+
   private static String lasting(String name, int epochs) {
     return "rule %s on r: req at a expect always[0,%d] not ack(k == r.k) at b\n"
         .formatted(name, epochs);
