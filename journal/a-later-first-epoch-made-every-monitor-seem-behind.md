@@ -7,6 +7,6 @@ so any second of steady work got the ledger a 429.
 
 **Fix.** It translates the first.
 
-**Test.** None yet: the refusal depends on how busy a real thread is.
+**Test.** `JournalReplicaTest`, which fails without the translation. It tests the distance alone, since the refusal also depends on how busy a real thread is.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import obligo.formats.AddedTypes;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
+import obligo.model.EpochOffset;
 import obligo.model.Epochs;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
@@ -102,9 +103,8 @@ public final class JournalReplica extends Replica {
         return busy(explain(shortage.get(), pressure));
       }
       // One that waits for other nodes must not hold up ingest: their ledgers may wait for ours.
-      long lagEpochs =
-          cluster.offset().internal(journal.savedHere().next().epoch()) - pressure.nextEpoch();
-      if (lagEpochs > MAX_LAG_EPOCHS && monitors.workingFor().toSeconds() >= 1) {
+      if (isFarAhead(journal.savedHere().next(), cluster.offset(), pressure.nextEpoch())
+          && monitors.workingFor().toSeconds() >= 1) {
         return busy("its monitor is more than " + MAX_LAG_EPOCHS + " epochs behind its ledger");
       }
     }
@@ -119,6 +119,11 @@ public final class JournalReplica extends Replica {
               }
               return outcome;
             });
+  }
+
+  /** The journal's position is in the ledgers' numbering, and the monitor's epoch in its own. */
+  static boolean isFarAhead(Position saved, EpochOffset offset, long monitorsEpoch) {
+    return offset.internal(saved.epoch()) - monitorsEpoch > MAX_LAG_EPOCHS;
   }
 
   /** See {@link CentralEstimate#sample}. */
