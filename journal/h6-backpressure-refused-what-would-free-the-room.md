@@ -18,6 +18,9 @@ We did not want to spare only the node that is furthest behind: with level ledge
 **U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
 its ledgers ignore refusals, and its rules may have no deadline. Instances that never end can fill any heap, and what is behind them waits until they are abandoned.
 
+That is still open: `BackpressureTest.instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules` is marked as expected to fail. If such instances read their own node, a ledger that insists
+is let in, so its events are saved and then wait, and its journal grows. No fix was tried. Old instances would have to leave memory and take turns with new ones, each turn reading the journal again.
+
 **Tests.** `BackpressureTest`, and `cramped` in `SimulatorTest`. `SmallHeapTest` now waits for room with an event that needs some.
 
 **Cost.** A ledger that insists gets late verdicts for its whole node, where it used to get none, and its journal grows by the length of the deadline. An owner that one settler

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -108,6 +109,23 @@ class BackpressureTest {
     insist(cluster, 500, A, B);
 
     assertThat(cluster.verdictsOf("long", 0, 150)).hasSize(RATE * 150);
+  }
+
+  @Test
+  @KnownBug("U11")
+  void instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules() {
+    SmallCluster cluster =
+        start(
+            """
+            at a expect eventually ack(k == r.k) at here
+            rule prompt on r: req at a expect not ack(k == r.k) at here
+            """);
+
+    insist(cluster, 200, A, B);
+    long saved = cluster.nextEpoch(A);
+    cluster.idle(300, A, B);
+
+    assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * saved);
   }
 
   /** For so many epochs' time, these ledgers send requests, and send again what is refused. */
