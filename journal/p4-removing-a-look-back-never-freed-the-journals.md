@@ -8,4 +8,4 @@
 
 **Test.** `LookBackTest`. Its first case fails without the fix, and its second guards the look-back that returns.
 
-**Cost.** None.
+**Cost.** None while the cluster runs. A copy of the log from before the removal needs the long past, so it can no longer be put back alone once that is trimmed.
