@@ -199,10 +199,21 @@ class SmallHeapTest {
     assertThat(status().costly()).isEmpty();
   }
 
-  /** It seals an empty epoch after each refusal, since a ledger that insists may need no room. */
+  /**
+   * A ledger that insists may be let in with no room, so an event that triggers nothing moves the
+   * position before each try. That ends no epoch, which would let more deadlines pass.
+   */
   private static void awaitRoom(String node, String type) throws Exception {
-    while (save(node, 1, events(type, 1, _ -> -1, 0)).statusCode() != 200) {
-      save(node, 1, "");
+    long epoch = NEXT_EPOCHS.getOrDefault(node, 0L);
+    String part = "{\"node\":\"%s\",\"epoch\":%d,\"offset\":%d,\"end\":\"%s\",\"events\":[%s]}";
+    for (int offset = 0; ; offset++) {
+      String harmless = part.formatted(node, epoch, offset, "more", events("ack", 1, _ -> 0, 0));
+      assertThat(post(node, harmless).statusCode()).isEqualTo(200);
+      String last = part.formatted(node, epoch, offset + 1, "seal", events(type, 1, _ -> -1, 0));
+      if (post(node, last).statusCode() == 200) {
+        NEXT_EPOCHS.put(node, epoch + 1);
+        return;
+      }
       Thread.sleep(100);
     }
   }
@@ -252,13 +263,18 @@ class SmallHeapTest {
                         + events
                         + "]}")
             .collect(joining("\n"));
+    HttpResponse<String> answer = post(node, body);
+    if (answer.statusCode() == 200) {
+      NEXT_EPOCHS.put(node, first + epochs);
+    }
+    return answer;
+  }
+
+  private static HttpResponse<String> post(String node, String body) throws Exception {
     while (true) {
       var answer =
           send(request(node, "/v1/batches").POST(HttpRequest.BodyPublishers.ofString(body)));
-      if (answer.statusCode() == 200) {
-        NEXT_EPOCHS.put(node, first + epochs);
-        return answer;
-      } else if (answer.body().contains("no room for ")) {
+      if (answer.statusCode() == 200 || answer.body().contains("no room for ")) {
         return answer;
       }
       assertThat(answer.statusCode()).as(answer.body()).isIn(429, 503);
