@@ -68,6 +68,19 @@ class ReplacedMachineTest {
     assertThatThrownBy(() -> cluster.start("a")).hasMessageContaining("is of generation 0");
   }
 
+  @Test
+  void aPeerThatHasKnownOfTheSuccessorNeverStartsFromAnOlderFile() throws IOException {
+    Path oldFile = Files.copy(cluster.file, cluster.file.resolveSibling("older.json"));
+    cluster.start("b");
+    replaceM1();
+    cluster.server("b").host().tend();
+    cluster.stop("b");
+
+    assertThatThrownBy(() -> cluster.start("b", oldFile))
+        .hasMessageContaining("from before the machine of a was replaced");
+    cluster.start("b");
+  }
+
   private Deployment replaceM1() throws IOException {
     var ports = PortPlan.free().next(Machine.LOCAL);
     Deployment replaced =

@@ -22,6 +22,7 @@ import obligo.monitor.metrics.ObligationCounts;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
+import obligo.node.deployment.Seats;
 import obligo.node.link.Credentials;
 import obligo.node.link.Links;
 import obligo.node.link.PacketProtocol;
@@ -59,6 +60,8 @@ public final class Host implements AutoCloseable {
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final CompletableFuture<BadInput> fatal = new CompletableFuture<>();
   private final Replacements replacements;
+  private final RpcProtocol calls;
+  private final WakeBarrier barrier;
   private volatile @Nullable Store store;
   private boolean settledIn;
   private long notServingNanos = System.nanoTime();
@@ -79,10 +82,24 @@ public final class Host implements AutoCloseable {
     copy =
         new Links(
             credentials, process -> directory.process(process).copyPort(), replacements, false);
+    calls = new RpcProtocol(copy);
+    barrier = new WakeBarrier(witnesses(), calls::ping, System::currentTimeMillis);
     List<String> hubs =
         directory.deployment().partitions().stream().map(it -> it.seats().getFirst()).toList();
     hubsDialledAhead = hubs.size() > MOST_HUBS_DIALLED_AHEAD ? List.of() : hubs;
     monitoring.expectTrafficWith(peer -> hubs.contains(peer) || hubs.contains(name));
+  }
+
+  /** The other seats of the partition that logs this process's local journal, if it has one. */
+  private List<String> witnesses() {
+    Seats seats = cluster.seats();
+    return seats.heldBy(name).stream()
+        .map(Address::participant)
+        .filter(held -> !cluster.layout().isHub(held) && seats.of(held).size() == 1)
+        .limit(1)
+        .flatMap(node -> seats.of(cluster.layout().hubOf(node)).stream())
+        .filter(process -> !process.equals(name))
+        .toList();
   }
 
   /** Listens, and starts the replicas. It does not wait for other processes. */
@@ -94,7 +111,7 @@ public final class Host implements AutoCloseable {
     Path folder = Path.of(deployment.process(name).data());
     makePrivate(folder);
     FolderClaim.claim(folder, name, cluster.digest());
-    RpcProtocol calls = new RpcProtocol(copy);
+    replacements.review();
     Store opened = new Store(storeSettings(folder, deployment), calls);
     store = opened;
     var _ = opened.unreadable().thenAccept(this::cannotRead);
@@ -113,6 +130,13 @@ public final class Host implements AutoCloseable {
     for (Replica replica : replicas.values()) {
       var _ = replica.monitors.unreadable().thenAccept(this::cannotRead);
     }
+  }
+
+  /**
+   * Whether it may answer ledgers, having not been replaced while it was away. It waits briefly.
+   */
+  public boolean confirmSeats() {
+    return barrier.awaitOpen();
   }
 
   /** Waits until this process must stop, and says why. */
@@ -202,7 +226,8 @@ public final class Host implements AutoCloseable {
   public synchronized boolean serving() {
     List<Replica> own =
         replicas().stream().filter(replica -> replica.address.replica() == 0).toList();
-    if (!(own.isEmpty() ? replicas() : own).stream().allMatch(Replica::serving)) {
+    if (!barrier.isOpen()
+        || !(own.isEmpty() ? replicas() : own).stream().allMatch(Replica::serving)) {
       notServingNanos = System.nanoTime();
       return false;
     }
@@ -233,6 +258,7 @@ public final class Host implements AutoCloseable {
       LOG.warn("Keeping the deployment as it was. {}", unusable.getMessage());
     }
     replacements.review();
+    var _ = barrier.isOpen();
     replicas.values().forEach(Replica::tend);
     if (replicas.values().stream().anyMatch(Replica::leading)) {
       hubsDialledAhead.stream().filter(hub -> !hub.equals(name)).forEach(monitoring::prepare);

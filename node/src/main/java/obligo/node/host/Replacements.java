@@ -3,10 +3,13 @@ package obligo.node.host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import obligo.formats.DurableFiles;
 import obligo.model.BadInput;
 import obligo.node.deployment.Directory;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.link.Generations;
 import obligo.node.security.Identity;
 import org.slf4j.Logger;
@@ -24,15 +27,20 @@ final class Replacements implements Generations {
   private final Directory directory;
   private final Consumer<BadInput> stop;
 
-  /** Is there once this generation has been told, since its deployment file may never say so. */
-  private final Path marker;
+  /**
+   * Has an empty file for each generation of a process that is known to be over. The deployment
+   * file may never say so, or an older one may be put back.
+   */
+  private final Path marks;
+
+  private final Set<Path> noted = new HashSet<>();
 
   Replacements(Identity identity, Directory directory, Consumer<BadInput> stop) {
     this.name = identity.process();
     this.own = identity.generation();
     this.directory = directory;
     this.stop = stop;
-    this.marker = Path.of(directory.process(name).data(), "replaced-generation-" + own);
+    this.marks = Path.of(directory.process(name).data(), "replaced");
   }
 
   @Override
@@ -43,29 +51,56 @@ final class Replacements implements Generations {
   @Override
   public synchronized void replacedBy(int generation) {
     if (generation > own) {
-      try {
-        DurableFiles.replace(marker, "");
-      } catch (IOException e) {
-        LOG.warn("Cannot note in {} that this process has been replaced: {}", marker, e.toString());
-      }
+      noteOver(name, own);
       stop.accept(replaced());
     }
   }
 
-  /** Stops the process if its own deployment file has come to name a successor. */
-  void review() {
+  /** Notes whom the deployment file has replaced, and stops this process if it is among them. */
+  synchronized void review() {
     replacedBy(of(name));
+    for (ProcessSpec process : directory.deployment().processes()) {
+      for (int earlier = 0; earlier < process.generation(); earlier++) {
+        noteOver(process.name(), earlier);
+      }
+    }
+  }
+
+  private void noteOver(String process, int generation) {
+    Path mark = mark(process, generation);
+    try {
+      if (!noted.contains(mark) && !Files.exists(mark)) {
+        Files.createDirectories(marks);
+        DurableFiles.sync(marks.resolve(".."));
+        DurableFiles.replace(mark, "");
+      }
+      noted.add(mark);
+    } catch (IOException e) {
+      LOG.warn("Cannot note in {} that {} has been replaced: {}", marks, process, e.toString());
+    }
+  }
+
+  private Path mark(String process, int generation) {
+    return marks.resolve(process + "." + generation);
   }
 
   /** Throws {@link BadInput} unless this process may start. */
   void requireCurrent() {
-    if (Files.exists(marker)) {
+    if (Files.exists(mark(name, own))) {
       throw replaced();
     } else if (of(name) != own) {
       throw new BadInput(
           ("the certificate of %s is of generation %d, and the deployment file says %d. Copy both as"
                   + " `obligo replace` left them. On the machine that was replaced, start nothing")
               .formatted(name, own, of(name)));
+    }
+    for (ProcessSpec process : directory.deployment().processes()) {
+      if (Files.exists(mark(process.name(), process.generation()))) {
+        throw new BadInput(
+            "the deployment file is from before the machine of "
+                + process.name()
+                + " was replaced. Copy the one that `obligo replace` left");
+      }
     }
   }
 

@@ -170,8 +170,14 @@ final class Ingest {
   }
 
   private JournalReplica journal(Request request, int node) {
-    return host.journal(node)
-        .orElseThrow(() -> moved(request, host.cluster().seats().of(node).getFirst()));
+    JournalReplica journal =
+        host.journal(node)
+            .orElseThrow(() -> moved(request, host.cluster().seats().of(node).getFirst()));
+    if (!host.confirmSeats()) {
+      throw Problem.unavailable(
+          "this process has been away, and waits to hear from a majority of the verdict log that its machine has not been replaced");
+    }
+    return journal;
   }
 
   private void answer(Request request, Outcome outcome) throws IOException {

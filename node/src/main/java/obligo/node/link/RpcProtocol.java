@@ -21,6 +21,7 @@ public final class RpcProtocol implements Transport {
   private static final int REPLY = 1;
   private static final int FAILURE = 2;
   private static final int MAX_OPEN_CALLS = 4096;
+  private static final byte[] EMPTY = {};
 
   /** Answers the calls of other processes. It must not block. */
   @FunctionalInterface
@@ -48,6 +49,15 @@ public final class RpcProtocol implements Transport {
 
   @Override
   public CompletableFuture<byte[]> call(String process, int participant, byte[] request) {
+    return call(process, request);
+  }
+
+  /** An empty call, which every process answers that hears this one. */
+  public CompletableFuture<byte[]> ping(String process) {
+    return call(process, EMPTY);
+  }
+
+  private CompletableFuture<byte[]> call(String process, byte[] request) {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     if (!links.run(() -> send(process, request, reply))) {
       reply.completeExceptionally(new IOException("this process is stopping"));
@@ -102,8 +112,9 @@ public final class RpcProtocol implements Transport {
 
     private void serve(String peer, Connection via, long number, byte[] request) {
       var _ =
-          service
-              .serve(peer, request)
+          (request.length == 0
+                  ? CompletableFuture.completedFuture(EMPTY)
+                  : service.serve(peer, request))
               .handle(
                   (reply, failure) ->
                       failure == null
