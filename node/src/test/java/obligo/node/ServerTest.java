@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -29,6 +28,7 @@ import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
+import obligo.node.subscription.Subscription;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,13 +125,14 @@ class ServerTest {
         cluster.http.send(request, HttpResponse.BodyHandlers.ofLines()).body().iterator();
     assertThat(cursor(followed.next())).isEqualTo(undone);
 
+    long stoppedNanos = System.nanoTime();
     whileTheLogIsStopped(
         partition -> {
           Files.move(partition, partition.resolveSibling("undone"));
           Files.move(partition.resolveSibling("copy"), partition);
         });
 
-    assertThat(nextOrResumed(followed, undone))
+    assertThat(nextOrResumed(followed, undone, stoppedNanos))
         .contains("\"status\":410", "partition 0", "restored");
     List<String> nodes = List.of("a", "b", "c");
     nodes.parallelStream().forEach(cluster::stop);
@@ -144,20 +145,18 @@ class ServerTest {
     assertThat(read("a", "partition=1&after=" + undone)).isEmpty();
   }
 
-  /** On a slow machine the log is away for so long that the read is cut short, or says so first. */
-  private String nextOrResumed(Iterator<String> followed, String cursor) {
-    List<String> lines = new ArrayList<>();
-    Await.until(
-        "the log answers",
-        () -> {
-          try {
-            lines.add(followed.next());
-          } catch (UncheckedIOException | NoSuchElementException cutShort) {
-            lines.add(cluster.get("c", "/v1/verdicts?after=" + cursor).body());
-          }
-          return !lines.getLast().contains("\"status\":503");
-        });
-    return lines.getLast();
+  /** A read may be cut short instead of refused only if the log has been away for seconds. */
+  private String nextOrResumed(Iterator<String> followed, String cursor, long stoppedNanos) {
+    try {
+      String line = followed.next();
+      return line.contains("\"status\":503") ? nextOrResumed(followed, cursor, stoppedNanos) : line;
+    } catch (UncheckedIOException cutShort) {
+      assertThat(Duration.ofNanos(System.nanoTime() - stoppedNanos))
+          .isGreaterThan(Subscription.MISSING_AFTER.dividedBy(2));
+      String path = "/v1/verdicts?after=" + cursor;
+      Await.until("the log answers", () -> cluster.get("c", path).statusCode() != 503);
+      return cluster.get("c", path).body();
+    }
   }
 
   /** Changes each replica's folder of partition 0. */

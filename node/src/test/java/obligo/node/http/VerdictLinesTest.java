@@ -37,7 +37,9 @@ class VerdictLinesTest {
         throw new UnknownToken("log-1");
       };
 
-  @AutoClose private final Subscription subscription = new Subscription(2, Duration.ofSeconds(2));
+  /** A pause of the JVM counts as a second at most, which must be under half of this. */
+  @AutoClose private final Subscription subscription = new Subscription(2, Duration.ofSeconds(3));
+
   private final ByteArrayOutputStream out = new ByteArrayOutputStream();
 
   @Test
