@@ -1,13 +1,18 @@
 package obligo.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -17,6 +22,8 @@ import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import obligo.node.host.LateNotice;
 import obligo.node.host.Replica;
+import obligo.node.report.ReportJson;
+import obligo.node.watch.RuleCatalog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +83,46 @@ class DeposedLeaderTest {
           assertThat(cluster.get("a", "/v1/instances?key=77&node=a").body())
               .containsAnyOf("\"id\"", "No answer came from a");
         });
+  }
+
+  /** A change is acknowledged once partition 0 has it. A stand-in plays the leader of that one. */
+  @Test
+  void theLeaderOfAnotherPartitionNeverGivesAnOlderCatalogThanPartition0() throws IOException {
+    byte[] newer = ReportJson.write(new RuleCatalog(2, List.of())).getBytes(UTF_8);
+    var standIn = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    standIn.createContext(
+        "/v1/catalog",
+        exchange -> {
+          exchange.sendResponseHeaders(200, newer.length);
+          exchange.getResponseBody().write(newer);
+          exchange.close();
+        });
+    standIn.start();
+    try {
+      int port = standIn.getAddress().getPort();
+      DeploymentFile.write(
+          cluster
+              .deployment()
+              .withProcesses(
+                  it ->
+                      it.name().equals("log-0")
+                          ? it.withPorts(
+                              new ProcessSpec.Ports(
+                                  port, it.ports().monitoring(), it.ports().copy()))
+                          : it),
+          ownFile);
+      List.of("log-0", "log-2").forEach(cluster::start);
+      cluster.start("log-1", ownFile);
+      var host = cluster.server("log-1").host();
+
+      Await.until(
+          "log-1 leads only its own partition, and gives the newer catalog",
+          () ->
+              host.partition(1).orElseThrow().leading()
+                  && cluster.get("log-1", "/v1/catalog").body().contains("\"version\":2"));
+    } finally {
+      standIn.stop(0);
+    }
   }
 
   private Optional<String> successorOfLog0() {

@@ -5,8 +5,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,26 +53,32 @@ final class Overviews {
             : counts.get(() -> allCounts(request.token())));
   }
 
-  /** Only the log knows the later versions. */
+  /**
+   * Only the log knows the later versions, and partition 0 has them first. Any other stands in
+   * while that has no leader, so that alerts keep their labels.
+   */
   void catalog(Request request) throws IOException {
-    Stream<RuleCatalog> elsewhere =
-        request.relayed()
-            ? Stream.empty()
-            : logProcesses()
-                .flatMap(
-                    process ->
-                        peers
-                            .ask(process, "/v1/catalog", request.token(), RuleCatalog.class)
-                            .stream());
-    Optional<RuleCatalog> own =
-        partitions()
-            .filter(PartitionReplica::confirmLead)
-            .map(partition -> RuleCatalog.of(partition.log().rulebook()))
-            .max(Comparator.comparingInt(RuleCatalog::version));
-    request.json(
-        ReportJson.write(
-            own.or(elsewhere::findFirst)
-                .orElseThrow(() -> Problem.unavailable("no leader of the verdict log answers"))));
+    List<PartitionReplica> led = partitions().filter(PartitionReplica::confirmLead).toList();
+    boolean asksNobody = request.relayed() || led.stream().anyMatch(it -> it.number() == 0);
+    List<String> seatsOfFirst = directory.deployment().partitions().getFirst().seats();
+    Function<String, Stream<RuleCatalog>> ask =
+        process ->
+            asksNobody || process.equals(host.name())
+                ? Stream.empty()
+                : peers.ask(process, "/v1/catalog", request.token(), RuleCatalog.class).stream();
+    RuleCatalog newest =
+        Stream.concat(
+                led.stream().map(partition -> RuleCatalog.of(partition.log().rulebook())),
+                seatsOfFirst.stream().flatMap(ask))
+            .max(Comparator.comparingInt(RuleCatalog::version))
+            .or(
+                () ->
+                    logProcesses()
+                        .filter(it -> !seatsOfFirst.contains(it))
+                        .flatMap(ask)
+                        .findFirst())
+            .orElseThrow(() -> Problem.unavailable("no leader of the verdict log answers"));
+    request.json(ReportJson.write(newest));
   }
 
   private Record look(String token) {
