@@ -12,3 +12,14 @@ already spent three epochs on its way waited 1.9 more for a record to ride in.
 **Test.** `SimulatorTest.whatARestateDecidesIsOnTime`.
 
 **Cost.** Such a verdict may now take a packet of its own. No format changed.
+
+## Still open: a change of rules just as idle ledgers begin
+
+Seed 2800 of `changing_healthy` now passes, but only because timings have moved. Its [cause](late-in-the-simulator.md) is another one, and is still there. A partition that has had no record
+for a second names a limit with no margin. If its ledgers end an epoch before the owners have heard of the version, the owners give up their leases and start again.
+
+Of 120 runs with a change within 300 ms of the first epoch, 41 had such a restart and none was late. With 40 ms between all machines, the first verdict takes up to 644 ms and not 431,
+if the change comes within about 50 ms of the first epoch's end. With 25 ms it takes 437. A cluster whose ledgers are running has a margin, even if no rule is triggered.
+
+We made no fix. A margin on an idle cluster would judge the first seconds of whatever is sent next by the old rules. To do without one, every owner would have to vote on a change.
+`ChangeAsLedgersBeginTest` is expected to fail.

@@ -11,6 +11,6 @@ Such a packet always comes: the hub briefs each new holder, and probes until it 
 
 Terms that rise with each start were not an option, since a local journal's disk may be lost, and its count with it.
 
-**Test.** `LateLeaseTest`.
+**Test.** `LateLeaseTest`. Its case also held with four late requests, with the hub replaced meanwhile, and with the node cut off for 70 s.
 
 **Cost.** The node is away until the next probe, up to 2.5 s, and for one more start of its monitor. No format changed.

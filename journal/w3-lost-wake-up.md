@@ -10,5 +10,6 @@ as much as another rose.
 last saw, and wakes if any that matters differs from the present one. Both sides are worked out for the same nodes.
 
 **Test.** `WakingTest` has the three cases. Without the fix, seeds 2002, 3436 and 3778 of the first 4,000 of the simulator's mode `groups` failed.
+The simulator's audit of sleepers leaves out the rules of `on epoch` and `on start`. A trial woke those again and again in 500 runs of `skewed`, and that brought out no `met` or `broken`.
 
 **Cost.** While some node of the group is behind, each watermark lists the slowest nodes twice and not once. No format changed.

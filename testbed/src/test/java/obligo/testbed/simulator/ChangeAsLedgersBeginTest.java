@@ -1,0 +1,64 @@
+package obligo.testbed.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import obligo.golden.KnownBug;
+import obligo.language.Amendment;
+import obligo.language.RuleFile;
+import obligo.language.RuleSet;
+import obligo.language.Rulebook;
+import obligo.model.Topology;
+import obligo.model.Verdict;
+import obligo.monitor.Tuning;
+import obligo.monitor.plan.Plans;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An idle cluster starts a new version at its next epoch, which its ledgers may be about to end.
+ */
+class ChangeAsLedgersBeginTest {
+  private static final int LATENCY_MS = 40;
+  private static final int PROMISED_EPOCHS = 5;
+
+  private final ScriptedCluster run =
+      new ScriptedCluster(
+          new Topology(List.of("a", "b", "c"), Map.of()),
+          Tuning.DEFAULT,
+          "rule r on p: pay at a expect once[0,10] approve(k == p.k) at all");
+
+  @Test
+  void theFirstVerdictIsOnTimeAfterAnEarlierChange() {
+    assertThat(verdictsInTime(2_500)).containsExactly(Verdict.MET);
+  }
+
+  /** The owners are past the version's first epoch when they hear of it, and must start again. */
+  @Test
+  @KnownBug("P7")
+  void theFirstVerdictIsOnTimeAfterAChangeAtThatVeryMoment() {
+    assertThat(verdictsInTime(0)).containsExactly(Verdict.MET);
+  }
+
+  private List<Verdict> verdictsInTime(long changeLeadsByMs) {
+    run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(LATENCY_MS);
+    run.runFor(5_000 - changeLeadsByMs);
+    addRule("rule q on p: ping at a expect ack(k == p.k) at b");
+    run.runFor(changeLeadsByMs);
+    for (int epoch = 0; epoch < PROMISED_EPOCHS; epoch++) {
+      run.seal("a", epoch, epoch, run.event(epoch == 0 ? "pay" : "ack", 7));
+      run.seal("b", epoch, epoch, run.event("approve", 7));
+      run.seal("c", epoch, epoch);
+      run.runFor(Ledger.EPOCH_MS);
+    }
+    return run.verdicts;
+  }
+
+  private void addRule(String rule) {
+    Rulebook.Version base = run.cluster.rulebook(0).versions().getLast();
+    RuleSet rules = base.ruleSet();
+    var source = new RuleFile("more", rules.sources().getFirst().text() + "\n" + rule);
+    run.cluster.amend(
+        Plans.propose(base, Amendment.of(rules, List.of(source), rules.topology())), _ -> {});
+  }
+}
