@@ -37,6 +37,7 @@ tests:
       - {series: 'up{job="obligo", instance="a"}', values: 0x20}
       - {series: 'obligo_serving{replica="b"}', values: 0x20}
       - {series: 'obligo_monitor_failures_total{replica="b"}', values: 0x10 1x10}
+      - {series: 'obligo_malformed_messages_total{replica="b"}', values: 0x10 1x10}
       - {series: 'obligo_late_matches_total{replica="b"}', values: 0x10 1x10}
       - {series: 'obligo_saved_epoch{node="b"}', values: 7x20}
       - {series: 'obligo_saved_epoch{node="c"}', values: 7x20}
@@ -50,6 +51,7 @@ tests:
           - {labels: '{alertname="ObligoProcessDown"}', value: 1}
           - {labels: '{alertname="ObligoReplicaNotServing"}', value: 1}
           - {labels: '{alertname="ObligoMonitorFailed"}', value: 1}
+          - {labels: '{alertname="ObligoStreamSpoiled"}', value: 1}
           - {labels: '{alertname="ObligoLateMatch"}', value: 1}
           - {labels: '{alertname="ObligoNoEpochs"}', value: 1}
           - {labels: '{alertname="ObligoVerdictsLate"}', value: 1}
