@@ -192,7 +192,11 @@ public final class HubMonitor implements Monitor {
     }
     // A version that is on its way may bring instances of "on start", whatever the ledgers do.
     boolean hasAllVersions = logServer.isSettledAt(producer.pending().started());
-    return Reports.status(producer, evaluator, hasAllVersions && logServer.hasCheckedEveryNode());
+    return Reports.status(
+        producer,
+        evaluator,
+        owner.costlyRules(),
+        hasAllVersions && logServer.hasCheckedEveryNode());
   }
 
   /** For the simulator: see {@link InstanceEvaluator#auditSleepers}. */

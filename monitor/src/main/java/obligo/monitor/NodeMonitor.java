@@ -262,7 +262,8 @@ public final class NodeMonitor implements Monitor {
   public MonitorStatus status() {
     return owner == null
         ? Reports.recovering()
-        : Reports.status(producer, evaluator, /* knowsAllInstances= */ true);
+        : Reports.status(
+            producer, evaluator, evaluator.costlyRules(), /* knowsAllInstances= */ true);
   }
 
   /** See {@link EventOwner#subformulasSent}. */

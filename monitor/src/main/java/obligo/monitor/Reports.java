@@ -30,7 +30,10 @@ final class Reports {
   }
 
   static MonitorStatus status(
-      VerdictProducer producer, InstanceEvaluator evaluator, boolean knowsAllInstances) {
+      VerdictProducer producer,
+      InstanceEvaluator evaluator,
+      Map<String, Long> costly,
+      boolean knowsAllInstances) {
     List<MonitorStatus.Wait> behind =
         evaluator.waits().all().stream()
             .map(each -> new MonitorStatus.Wait(each.node(), each.watermark(), each.instances()))
@@ -41,7 +44,7 @@ final class Reports {
         producer.pending().openInstances(),
         knowsAllInstances && producer.logged(producer.newsStamp()),
         behind,
-        evaluator.costlyRules());
+        costly);
   }
 
   static MonitorStatus recovering() {

@@ -31,6 +31,9 @@ abstract sealed class GlobalInstances extends InstanceGroup {
   final RulePlan rule;
   final PendingInstances pending;
 
+  /** The hub's next epoch when {@link HeavyGroups} last found that it does not fit by itself. */
+  long lostItsTurnAt;
+
   private GlobalInstances(Plan plan, int number, long anchor, PendingInstances pending) {
     super(plan, anchor, NO_VALUES, new RulePlan[] {plan.rules().get(number)});
     this.number = number;

@@ -126,6 +126,13 @@ public final class GlobalOwner {
     heavy.fitIn(roomBytes, nowMs);
   }
 
+  /** The rules that are late because of what they cost, each with the instances that wait. */
+  public Map<String, Long> costlyRules() {
+    Map<String, Long> counts = evaluator.costlyRules();
+    heavy.countWaits(counts);
+    return counts;
+  }
+
   /**
    * Saves the residuals of the rules of {@code on start}.
    *

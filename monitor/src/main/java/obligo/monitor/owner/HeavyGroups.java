@@ -1,15 +1,20 @@
 package obligo.monitor.owner;
 
-import java.util.ArrayList;
+import static obligo.model.Epochs.FOREVER;
+
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import obligo.monitor.logic.EpochSet;
 
 /**
  * Keeps the matches of a hub's own instances within their room. A group that does not fit drops its
  * obligations, and asks again later: the journals keep what it reads for as long as it is open. The
- * group that reads the oldest epoch goes first. Once it has decided what it can, it is no longer
+ * group with the oldest open instance goes first. Once it has decided what it can, it is no longer
  * that group, so all get their turn.
  */
 final class HeavyGroups {
@@ -17,12 +22,11 @@ final class HeavyGroups {
   private static final int REOPEN_EVERY_MS = 500;
 
   private static final Comparator<GlobalInstances> OLDEST_FIRST =
-      Comparator.<GlobalInstances>comparingLong(InstanceGroup::firstRead)
-          .thenComparingInt(group -> group.number);
+      Comparator.comparingLong(HeavyGroups::waitsSince).thenComparingInt(group -> group.number);
 
   private final InstanceEvaluator evaluator;
   private final Collection<GlobalInstances> all;
-  private final List<GlobalInstances> putAside = new ArrayList<>();
+  private final Set<GlobalInstances> putAside = new LinkedHashSet<>();
   private long reopenAtMs;
 
   /** {@code all} is a view of the hub's groups. */
@@ -36,6 +40,8 @@ final class HeavyGroups {
     if (evaluator.matchBytes() > roomBytes) {
       shed(roomBytes / 8 * 7);
     }
+    // The spill store may have opened one meanwhile. Opened twice, it would count each event twice.
+    putAside.removeIf(group -> group.isLive || group.open == 0);
     if (!putAside.isEmpty() && nowMs >= reopenAtMs) {
       reopenAtMs = nowMs + REOPEN_EVERY_MS;
       GlobalInstances oldest = Collections.min(putAside, OLDEST_FIRST);
@@ -46,17 +52,41 @@ final class HeavyGroups {
     }
   }
 
+  /** Adds the open instances of the groups that are aside to their rules' counts. */
+  void countWaits(Map<String, Long> byRule) {
+    putAside.forEach(group -> group.countWaits(-1, FOREVER, byRule));
+  }
+
+  /**
+   * A group with no open instance comes last, however far it looks back. It cannot move until
+   * another epoch is declared, and the log may have no room for that before the others are judged.
+   */
+  private static long waitsSince(GlobalInstances group) {
+    EpochSet open = group.openEpochs();
+    return open.isEmpty()
+        ? FOREVER
+        : Math.max(Math.max(open.start(0), group.firstRead()), group.lostItsTurnAt);
+  }
+
   /** Light groups all stay, so that cheap rules are on time. */
   private void shed(long mostBytes) {
-    List<GlobalInstances> live = new ArrayList<>(all);
-    live.removeIf(group -> !group.isLive);
-    live.sort(OLDEST_FIRST.reversed());
+    List<GlobalInstances> live = all.stream().filter(group -> group.isLive).toList();
     long average = live.stream().mapToLong(InstanceGroup::matchBytes).sum() / (live.size() + 1);
-    for (GlobalInstances group : live) {
-      if (evaluator.matchBytes() > mostBytes && group.matchBytes() > average / 4) {
-        evaluator.close(group);
-        putAside.add(group);
+    List<GlobalInstances> heavy =
+        live.stream()
+            .filter(group -> group.matchBytes() > average / 4)
+            .sorted(OLDEST_FIRST.reversed())
+            .toList();
+    for (GlobalInstances group : heavy) {
+      if (evaluator.matchBytes() <= mostBytes) {
+        return;
       }
+      if (group.matchBytes() > mostBytes || group.equals(heavy.getLast())) {
+        // It does not fit by itself. If it kept its place, no younger one would have a turn again.
+        group.lostItsTurnAt = group.pending.next();
+      }
+      evaluator.close(group);
+      putAside.add(group);
     }
   }
 

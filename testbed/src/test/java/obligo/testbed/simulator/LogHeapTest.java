@@ -153,7 +153,7 @@ class LogHeapTest {
   }
 
   /** So many rules, each with its number after its name and in place of any {@code #}. */
-  private static String copies(int count, String name, String rule) {
+  static String copies(int count, String name, String rule) {
     return IntStream.range(0, count)
         .mapToObj(n -> ("rule " + name + "# " + rule).replace("#", String.valueOf(n)))
         .collect(joining("\n"));

@@ -1,0 +1,115 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.LogHeapTest.copies;
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import obligo.monitor.Monitor;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Rules of {@code on epoch} that take turns with their hub's heap get all their verdicts, and
+ * right.
+ */
+class HeavyGroupsTest {
+  private static final Budget BUDGET = Budget.forHeap(4 << 20);
+  private static final int EPOCHS_A_TICK = 20;
+
+  private static final String FITTING =
+      "rule fitting on epoch expect always[0,300] nodes(ack(k == 0, n >= 0) at others) >= 20\n";
+  private static final String TOO_LARGE =
+      "rule large on epoch expect always[0,3000] nodes(ack(n >= 0) at others) >= 20\n";
+
+  @Test
+  void aGroupThatIsAsideWhenASilentLedgerReturnsCountsEachEventOnce() {
+    int rules = 60;
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b", "c"),
+            copies(
+                rules,
+                "both",
+                "on epoch expect count[0,300](ack(k == #, n >= 0) at b) <= 301"
+                    + " and always[0,300] not req(k == #) at c"),
+            BUDGET);
+    cluster.idle(1_100, 0);
+    IntStream.range(0, 1_100).forEach(_ -> cluster.seal(1, events(ACK, rules, i -> i)));
+    cluster.idle(50, 0);
+    IntStream.range(0, 700).forEach(_ -> cluster.seal(2, List.of()));
+    cluster.idle(500, 0);
+
+    for (int key = 0; key < rules; key++) {
+      assertThat(cluster.verdictsOf("both" + key)).containsOnly(Verdict.MET).hasSize(400);
+    }
+  }
+
+  @Test
+  void rulesThatLookBackDoNotKeepTheRoomOfThoseThatFillTheLog() {
+    var cluster =
+        new SmallCluster(
+            List.of("a"),
+            copies(8, "back", "on epoch expect count[-6000,0](ack(k == #, n >= 0) at a) <= 6001")
+                + "\n"
+                + copies(
+                    8, "ahead", "on epoch expect count[0,1000](ack(k == 1#, n >= 0) at a) <= 1001"),
+            BUDGET);
+    run(cluster, 7_000, 18, 0);
+    cluster.idle(100, 0);
+
+    for (int key = 0; key < 8; key++) {
+      assertThat(cluster.verdictsOf("back" + key, 0, 7_000)).hasSize(7_000);
+      assertThat(cluster.verdictsOf("ahead" + key, 0, 6_000)).hasSize(6_000);
+    }
+  }
+
+  @Test
+  void aRuleThatDoesNotFitByItselfLeavesTheOthersTheirTurns() {
+    SmallCluster cluster = withARuleThatDoesNotFit();
+
+    assertThat(cluster.verdictsOf("fitting", 0, 2_900)).hasSize(2_900).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void aRuleThatDoesNotFitByItselfIsNamedAndCanBeAbandoned() {
+    SmallCluster cluster = withARuleThatDoesNotFit();
+    Monitor hub = cluster.virtual.leader(21).orElseThrow().monitor();
+    assertThat(hub.status().costly()).containsKey("large");
+
+    long start = cluster.change(FITTING, "large");
+    run(cluster, 200, 1, IntStream.range(0, 21).toArray());
+    cluster.idle(50);
+    assertThat(cluster.verdictsOf("large")).hasSize((int) start);
+  }
+
+  @Test
+  @KnownBug("H3")
+  void aRuleThatDoesNotFitByItselfIsJudged() {
+    assertThat(withARuleThatDoesNotFit().verdictsOf("large")).hasSize(200);
+  }
+
+  private static SmallCluster withARuleThatDoesNotFit() {
+    List<String> nodes = IntStream.range(0, 21).mapToObj(node -> "n" + node).toList();
+    var cluster = new SmallCluster(nodes, FITTING + TOO_LARGE, BUDGET);
+    run(cluster, 3_200, 1, IntStream.range(0, 21).toArray());
+    cluster.idle(50);
+    return cluster;
+  }
+
+  /** These nodes have one event for each key in every epoch. */
+  private static void run(SmallCluster cluster, int epochs, int keys, int... nodes) {
+    for (int epoch = 1; epoch <= epochs; epoch++) {
+      for (int node : nodes) {
+        cluster.seal(node, events(ACK, keys, i -> i));
+      }
+      if (epoch % EPOCHS_A_TICK == 0) {
+        cluster.tick();
+      }
+    }
+  }
+}
