@@ -281,24 +281,29 @@ public final class EventOwner {
   }
 
   /**
-   * Takes the newest groups out of the evaluator until that holds no more than this. The oldest
-   * stays, however large it is, so that all are judged in the end. Returns whether any left.
+   * Takes the newest groups out of the evaluator, as long as the others alone fill so much. The one
+   * that crosses that line stays, or it would be opened again at once and never be answered. So
+   * does the oldest, so that all are judged in the end. Returns whether any left.
    */
   public boolean evictDownTo(long bytes) {
     boolean hasEvicted = false;
     for (LoadedEpoch loadedEpoch : List.copyOf(loadedEpochs.reversed().values())) {
       var evicted = new BitSet();
       for (TriggerInstances group : loadedEpoch.all().reversed()) {
-        if (evaluator.bytes() > bytes && (loadedEpochs.size() > 1 || loadedEpoch.size > 1)) {
-          evicted.set(group.entry);
-          evaluator.close(group);
+        boolean isOldest = loadedEpochs.size() == 1 && loadedEpoch.size == 1;
+        if (isOldest || evaluator.bytesWithout(group) < bytes) {
+          break;
         }
+        evicted.set(group.entry);
+        evaluator.close(group);
       }
-      if (evicted.isEmpty()) {
+      if (!evicted.isEmpty()) {
+        putOff(loadedEpoch.epochInstances, evicted);
+        hasEvicted = true;
+      }
+      if (loadedEpoch.size > 0) {
         break;
       }
-      putOff(loadedEpoch.epochInstances, evicted);
-      hasEvicted = true;
     }
     return hasEvicted;
   }

@@ -187,6 +187,15 @@ public final class InstanceEvaluator {
         - subformulaBytes();
   }
 
+  /** The least that {@link #bytes} would be if a group were closed. */
+  long bytesWithout(InstanceGroup group) {
+    long rest = bytes() - group.bytesCounted - group.matchBytes();
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      rest -= BYTES_A_DEPENDENCY;
+    }
+    return rest;
+  }
+
   /** What the matches that their obligations have brought take of the heap. */
   public long matchBytes() {
     return obligations.matchBytes();

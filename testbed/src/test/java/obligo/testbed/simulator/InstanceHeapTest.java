@@ -141,6 +141,26 @@ class InstanceHeapTest {
   }
 
   @Test
+  void theInstanceThatFillsTheRoomStaysUntilItIsAnswered() {
+    int heap = 1 << 20;
+    var cluster =
+        new SmallCluster(
+            NODES,
+            """
+            event note(k: int, body: text)
+            rule lasting on r: req at a expect always[0,9000] not ack(k == r.k) at s
+            rule quick on n: note at a expect once[0,9] req(k == n.k) at s
+            """,
+            Budget.forHeap(heap));
+    cluster.seal(0, events(REQ, 1, _ -> 1));
+    cluster.seal(1, events(REQ, 1, _ -> 7));
+    cluster.idle(2, 0, 1);
+    cluster.seal(0, List.of(new Event(NOTE, new long[] {7}, new String[] {"n".repeat(heap / 2)})));
+    cluster.idle(20, 0, 1);
+    assertThat(cluster.verdictsOf("quick")).containsExactly(Verdict.MET);
+  }
+
+  @Test
   void anEpochThatLaterRulesMakeTooLargeLeavesItsNodeAnswering() {
     SmallCluster cluster = withRulesAddedAfterAnEpochWasSaved();
     assertThat(cluster.monitor(0).pressure().isOversized()).isTrue();
