@@ -14,7 +14,11 @@ and so does `aHubDoesNotPileUpCountsForAnOwnerThatHasPaused`.
 
 With heaps of 3 GiB, 60 requests about 3.9 million acks had their verdicts in about 10 s.
 
-**Cost.** Hubs give 1% of the heap to this. Counts that do not fit at once take several passes through the journal. While an owner does not read its answers, they can fill the room,
-and then other owners' counts of more than 256 epochs wait, for at most the 30 s after which a settler drops a silent peer.
+**Cost.** Hubs give 1% of the heap to this. Counts that do not fit at once take several passes through the journal.
 
-**What is not bounded.** Counts take 16 bytes for each epoch that has a match. One obligation may always have all of its own. An owner takes all the counts that it has asked for, and charges them to its instances.
+**A bug in the fix.** Counts waited for room in one queue. So one owner's backlog held up every other asker's counts of a long past, for as long as that owner was paused and then until
+its backlog was sent: 24 s in the test. Now the askers take turns in `DeferredWatches`. If one has stopped reading while another waits, its unsent matches are dropped as `TOO_LARGE`, and it asks again.
+`countsForAnOwnerThatHasPausedHoldUpNobodyElse` shows both. Owners that ask through one hub are one asker, and still share a queue.
+
+**What is not bounded.** Counts take 16 bytes for each epoch that has a match. One obligation may always have all of its own. An owner takes all the counts that it has asked for, and can only evict instances afterwards.
+`theCountsOfOneObligationStayWithinTheHeap` shows the first, and is expected to fail.

@@ -17,5 +17,8 @@ Sending the fields in slices was the other choice. It would have needed flow con
 **Tests.** `SettlerHeapTest.instancesWhoseMatchesCannotFitGetTheirVerdicts` and `aRuleOfOnEpochReadsAHotKeysPastAfterAFailover`. The first replaces a test which asserted that the instance waits.
 `testingAHotKeyMakesOnlyItsOwnRuleLateAndThatIsNamed` has a canary beside 1,500 such instances.
 
+An obligation that was too large drops its matches. After a settler's restart it still claimed to have had all those of the epochs before, so evidence could have called an event absent.
+That was found by reading, and `ObligationSourceTest` has the case. `anInstanceWhoseEventsTheSettlerTestsEndsWithItsRule` keeps what the replaced test checked about abandoning.
+
 **Cost.** `monitor-packets` changed: a template can name an atom. The first search is wasted. Instances that shared an obligation no longer do, so the settler goes through the key's events
 once for each of them. The readers of an obligation are all asked again in one step.

@@ -146,6 +146,18 @@ public final class IncomingObligation extends Obligation {
     return MatchRoom.weigh(unsent) > 0 && room != null && room.isFull() && outbox.isBackedUp();
   }
 
+  /** Drops its unsent matches, even if they were its last, so that its asker must ask again. */
+  void giveBack() {
+    takeMatches();
+    status = Status.TOO_LARGE;
+    deferred = false;
+    end();
+  }
+
+  public Outbox outbox() {
+    return outbox;
+  }
+
   public void setStatus(Status next) {
     if (over) {
       return;
@@ -208,7 +220,7 @@ public final class IncomingObligation extends Obligation {
     Matches taken = unsent;
     unsent = null;
     if (room != null && taken != null && taken.size() > MatchRoom.FEW) {
-      room.add(-MatchRoom.weigh(taken));
+      room.recount(this, MatchRoom.weigh(taken), 0);
     }
     return taken;
   }
@@ -232,7 +244,7 @@ public final class IncomingObligation extends Obligation {
     enqueue();
     long bytes = MatchRoom.weigh(unsent);
     if (bytes > bytesBefore && room != null) {
-      room.add(bytes - bytesBefore);
+      room.recount(this, bytesBefore, bytes);
       if (withFields && room.isFull()) {
         setStatus(Status.TOO_LARGE);
       }

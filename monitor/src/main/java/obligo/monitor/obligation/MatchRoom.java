@@ -1,5 +1,8 @@
 package obligo.monitor.obligation;
 
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,9 @@ public final class MatchRoom {
 
   private final long mostBytes;
   private long bytes;
+
+  /** The obligations whose unsent matches are counted here, the oldest first. */
+  private final Set<IncomingObligation> senders = new LinkedHashSet<>();
 
   public MatchRoom(long mostBytes) {
     this.mostBytes = mostBytes;
@@ -24,6 +30,28 @@ public final class MatchRoom {
   /** The change may be negative. */
   public void add(long change) {
     bytes += change;
+  }
+
+  /** Ends obligations whose askers have stopped reading, for as long as it is full. */
+  public void giveBackWhatPilesUp() {
+    while (isFull()) {
+      Optional<IncomingObligation> oldest =
+          senders.stream().filter(IncomingObligation::isPilingUp).findFirst();
+      if (oldest.isEmpty()) {
+        return;
+      }
+      oldest.get().giveBack();
+    }
+  }
+
+  /** Counts what an obligation's unsent matches now weigh, in place of what they did. */
+  void recount(IncomingObligation sender, long before, long now) {
+    bytes += now - before;
+    if (now == 0) {
+      senders.remove(sender);
+    } else {
+      senders.add(sender);
+    }
   }
 
   public boolean isFull() {

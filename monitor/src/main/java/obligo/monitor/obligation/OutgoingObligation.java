@@ -233,10 +233,13 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
   }
 
   private long throughAt(long watermark) {
-    if (finished && !tooLarge) {
+    if (tooLarge) {
+      return -1; // Its matches are dropped, even those that an earlier source gave.
+    }
+    if (finished) {
       return FOREVER;
     }
-    if (deferred || tooLarge || isFormula() || watermark < due()) {
+    if (deferred || isFormula() || watermark < due()) {
       return from - 1;
     }
     return watermark >= last() ? FOREVER : Math.max(watermark, from - 1);

@@ -10,9 +10,9 @@ public enum Status {
   DEFERRED,
   READY,
   /**
-   * There is no room for the fields of its matches, or no time to test them as they come. So it has
-   * ended, and proves nothing. Its owner must ask about each atom by itself, for the settler to
-   * test.
+   * There is no room for the fields of its matches, or no time to test them as they come, or its
+   * asker has stopped reading while others need the room. So it has ended, and proves nothing. Its
+   * owner must ask about each atom by itself, for the settler to test.
    */
   TOO_LARGE,
   /**

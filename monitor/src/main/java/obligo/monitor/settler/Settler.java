@@ -4,13 +4,10 @@ import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -66,16 +63,7 @@ public final class Settler implements ObligationHandler {
   private final OldStates oldStates;
   private final WatchTable watches = new WatchTable();
   private final UpcomingWindows upcoming = new UpcomingWindows();
-
-  /** Deferred watches that have had what they waited for. */
-  private final Queue<Watch> resumable = new ArrayDeque<>();
-
-  /** Deferred watches that test their events. One may take long, so they take turns. */
-  private final Queue<Watch> testing = new ArrayDeque<>();
-
-  /** Deferred watches that wait until the matches of others have been sent. */
-  private final Queue<Watch> awaitingRoom = new ArrayDeque<>();
-
+  private final DeferredWatches deferred;
   private final MatchRoom heldMatches;
   private final MatchRoom unsentMatches;
   private final Set<EventFeed> eventFeeds = new LinkedHashSet<>();
@@ -113,15 +101,21 @@ public final class Settler implements ObligationHandler {
     this.journal = journal;
     this.subformulas = subformulas;
     retention = new Retention(tuning);
+    heldMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
+    unsentMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
+    deferred = new DeferredWatches(unsentMatches, this::resume);
     histories =
         new Histories(
-            journal, plans.digests(), retention, tuning.historyEvents(), budget, this::awaitTurn);
+            journal,
+            plans.digests(),
+            retention,
+            tuning.historyEvents(),
+            budget,
+            deferred::awaitTurn);
     backfill = newBackfill(plans, tuning, budget);
     testingBackfill = newBackfill(plans, tuning, budget);
     testsAnEpoch = budget.workAnEpoch() / 4;
-    heldMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
-    unsentMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
-    oldStates = new OldStates(journal, this::awaitTurn);
+    oldStates = new OldStates(journal, deferred::awaitTurn);
     journalFeeds = new JournalFeeds(journal, plans.digests());
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
@@ -134,7 +128,7 @@ public final class Settler implements ObligationHandler {
         tuning.historyEvents() / 4,
         Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.BACKFILL) / 2),
         this::resume,
-        awaitingRoom::add);
+        deferred::awaitRoom);
   }
 
   /** The last epoch that a batch has ended, or -1. */
@@ -254,10 +248,7 @@ public final class Settler implements ObligationHandler {
     long share = Math.ceilDiv(budget, 2) + PAST_FOR_PRESENT * taken;
     taken = 0;
     long done = histories.load(share) + oldStates.read(states, next, share);
-    long resumed =
-        resumeSome(resumable, share, () -> true)
-            + resumeSome(testing, share, () -> true)
-            + resumeSome(awaitingRoom, share, () -> !unsentMatches.isFull());
+    long resumed = deferred.resumeSome(share);
     done += backfill.read(share, next - 1) + testingBackfill.read(share, next - 1);
     if (journalFeeds.skipTo(firstReadable())) {
       tellFirstReadable();
@@ -269,7 +260,7 @@ public final class Settler implements ObligationHandler {
 
   /** Whether {@link #readPast} has got more to do through what was asked or sent since. */
   public boolean canResume() {
-    return !testing.isEmpty() || (!awaitingRoom.isEmpty() && !unsentMatches.isFull());
+    return deferred.canResume();
   }
 
   @Override
@@ -376,15 +367,18 @@ public final class Settler implements ObligationHandler {
   }
 
   private boolean holdForATurn(Watch watch) {
-    return watch.testsEvents && testing.add(watch);
-  }
-
-  private void awaitTurn(Watch watch) {
-    (watch.testsEvents ? testing : resumable).add(watch);
+    if (watch.testsEvents) {
+      deferred.awaitTurn(watch);
+    }
+    return watch.testsEvents;
   }
 
   private boolean holdForRoom(Watch watch) {
-    return unsentMatches.isFull() && watch.mayNeedMuchRoom(next) && awaitingRoom.add(watch);
+    boolean mustWait = unsentMatches.isFull() && watch.mayNeedMuchRoom(next);
+    if (mustWait) {
+      deferred.awaitRoom(watch);
+    }
+    return mustWait;
   }
 
   /** Leaves a watch with whatever must first read its past. False if all of that is in memory. */
@@ -429,14 +423,6 @@ public final class Settler implements ObligationHandler {
   private long firstReadable() {
     return Math.max(
         journal.first(), Math.max(states.gaps().firstReadable(), oldStates.firstReadable()));
-  }
-
-  private long resumeSome(Queue<Watch> queue, long budget, BooleanSupplier mayGoOn) {
-    long done = 0;
-    while (done < budget && !queue.isEmpty() && mayGoOn.getAsBoolean()) {
-      done += resume(queue.remove());
-    }
-    return done;
   }
 
   /** Activates a deferred watch, unless it must wait for something more. Returns its work. */

@@ -53,4 +53,17 @@ class ObligationSourceTest {
     assertThat(believed).containsExactly("11 at 0", "10 at 1");
     assertThat(defects).singleElement().asString().contains("epoch 10");
   }
+
+  @Test
+  void anObligationThatWasTooLargeProvesNotEvenWhatAnEarlierSourceSaid() {
+    source.ask(asked);
+    source.setWatermarks(Watermarks.of(10, 1));
+    asked.detach();
+    source.ask(asked);
+    assertThat(asked.through()).isEqualTo(10);
+
+    source.answer(asked, null, Status.TOO_LARGE);
+
+    assertThat(asked.through()).isNegative();
+  }
 }

@@ -18,6 +18,7 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -31,6 +32,7 @@ import obligo.monitor.Tuning;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A busy node whose past is asked about, and whose monitor has a few MiB. */
@@ -54,6 +56,8 @@ class SettlerHeapTest {
   private final List<Verdict> verdicts = new ArrayList<>();
   private final Map<Integer, List<Verdict>> byRule = new HashMap<>();
   private Capacity busyCapacity = Capacity.UNLIMITED;
+  private boolean relay = Tuning.DEFAULT.relay();
+  private Tuning.Choice subformulas = Tuning.DEFAULT.subformulas();
 
   @Test
   void manyIndexesOfOneEventTypeShareOneRoom() {
@@ -154,6 +158,30 @@ class SettlerHeapTest {
     assertThat(verdicts).containsOnly(Verdict.MET);
   }
 
+  /** After 23 s a direct stream to the paused owner has no credit left. */
+  @ParameterizedTest
+  @CsvSource({"true, 5000", "false, 5000", "false, 23000"})
+  void countsForAnOwnerThatHasPausedHoldUpNobodyElse(boolean throughHub, int pausedMs) {
+    relay = throughHub;
+    subformulas = Tuning.Choice.NEVER;
+    VirtualCluster cluster =
+        start(
+            """
+            rule many on r: req at asker expect count[-9000,0](ack(a == r.a) at busy) > 4000
+            rule one on r: req at busy expect count[-9000,0](ack(a == r.a) at busy) > 4000
+            """);
+    askLate(cluster, 4_000, 1, 400, _ -> keyed(REQ, 0));
+    cluster.runFor(150);
+    cluster.leader(ASKER).orElseThrow().pause(40_000);
+    cluster.runFor(pausedMs);
+    save(cluster, cluster.journal(BUSY).position().epoch(), 1, _ -> keyed(REQ, 0), BUSY);
+    cluster.runFor(2_000);
+    assertThat(byRule.get(1)).containsExactly(Verdict.MET);
+
+    cluster.runFor(200_000);
+    assertThat(byRule.get(0)).hasSize(400).containsOnly(Verdict.MET);
+  }
+
   /** The requests are too many to test each new ack for, and only the last ack is high enough. */
   @Test
   void testingAHotKeyMakesOnlyItsOwnRuleLateAndThatIsNamed() {
@@ -203,6 +231,54 @@ class SettlerHeapTest {
 
     assertThat(heaviestUntilAllIsDecided(cluster, epochs)).isLessThan(HEAP_BYTES / 2);
     assertThat(verdicts).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void anInstanceWhoseEventsTheSettlerTestsEndsWithItsRule() {
+    String other = "rule other on r: req at s expect once[0,1] ack(k == r.k) at s\n";
+    var cluster =
+        new SmallCluster(
+            List.of("a", "s"),
+            other
+                + "rule past on r: req at a expect count[-900,900](ack(k == r.k, n > r.n) at s) > 0",
+            Budget.forHeap(HEAP_BYTES));
+    for (int epoch = 0; epoch < 100; epoch++) {
+      cluster.seal(1, SmallCluster.events(ACK, 2_000, _ -> 1));
+      cluster.idle(1, 0);
+    }
+    cluster.seal(0, SmallCluster.events(REQ, 1, _ -> 1));
+    cluster.idle(20, 0, 1);
+    assertThat(cluster.monitor(0).status().openInstances()).isOne();
+
+    cluster.change(other, "past");
+    cluster.idle(60, 0, 1);
+    assertThat(cluster.verdictsOf("past")).containsExactly(Verdict.UNDECIDED);
+    assertThat(cluster.monitor(0).status().costly()).isEmpty();
+    assertThat(cluster.monitor(0).status().openInstances()).isZero();
+  }
+
+  @Test
+  @KnownBug("H4")
+  void theCountsOfOneObligationStayWithinTheHeap() {
+    int heap = 1 << 20;
+    var cluster =
+        new SmallCluster(
+            List.of("a", "s"),
+            "rule long on r: req at a expect count[-90000,0](ack(k == r.k) at s) > 60000",
+            Budget.forHeap(heap));
+    for (int epoch = 0; epoch < 80_000; epoch++) {
+      cluster.seal(0, List.of());
+      cluster.seal(1, SmallCluster.events(ACK, 1, _ -> 1));
+    }
+    cluster.virtual.runFor(10_000);
+    long before = Scales.bytesReachedFrom(cluster.monitor(1));
+    cluster.seal(0, SmallCluster.events(REQ, 1, _ -> 1));
+    cluster.seal(1, List.of());
+
+    for (int ms = 0; ms < 5_000 && cluster.verdictsOf("long").isEmpty(); ms++) {
+      cluster.virtual.runFor(1);
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(1)) - before).isLessThan(heap);
+    }
   }
 
   /** After a past of acks, the asker sends all its requests at once, too far apart to share. */
@@ -275,10 +351,10 @@ class SettlerHeapTest {
         new Tuning(
             usual.epochMs(),
             usual.patiencePercent(),
-            usual.relay(),
+            relay,
             usual.fingerprintBits(),
             usual.rendezvous(),
-            usual.subformulas(),
+            subformulas,
             100_000,
             usual.lagEpochs(),
             usual.checkpointEpochs(),
