@@ -12,6 +12,7 @@ its memory only, as if its partition had 32 nodes at most and the log's process 
 - Each replica has an equal part of its process's share. Every acknowledgement tells the owner how much more it may declare (`PendingRoom`,
   `PendingWindow`), and further epochs wait in its journal. Hubs are held to this too, in place of their fixed limits. Settlers go on meanwhile, so the
   late ledger's epochs still end what waits.
+- An owner that the log has no room for shows in `status`, with the ways out. At first it stopped without a word, since no ledger is refused for it.
 - A snapshot refers to the compacted epochs and is streamed to its file (`ByteRope`). One that is fetched goes to the disk first.
 
 **Tests.** `LogHeapTest` weighs the state machine under a silent ledger and under fifty nodes, and then wants every verdict. `SnapshotTest` counts the

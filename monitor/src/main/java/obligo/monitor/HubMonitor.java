@@ -186,6 +186,11 @@ public final class HubMonitor implements Monitor {
   }
 
   @Override
+  public boolean logIsFull() {
+    return producer.logIsFull();
+  }
+
+  @Override
   public MonitorStatus status() {
     if (owner == null) {
       return Reports.recovering();

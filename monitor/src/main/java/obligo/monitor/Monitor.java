@@ -24,6 +24,11 @@ public interface Monitor {
 
   MonitorStatus status();
 
+  /** Whether it starts no instances because the log has no room for them. Any thread may ask. */
+  default boolean logIsFull() {
+    return false;
+  }
+
   /**
    * A running count of the work done so far: roughly one unit for each event, obligation, match and
    * instance that was handled. It depends only on what the monitor was given, so the simulator can

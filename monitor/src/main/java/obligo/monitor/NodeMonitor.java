@@ -259,6 +259,11 @@ public final class NodeMonitor implements Monitor {
   }
 
   @Override
+  public boolean logIsFull() {
+    return producer.logIsFull();
+  }
+
+  @Override
   public MonitorStatus status() {
     return owner == null
         ? Reports.recovering()

@@ -21,12 +21,17 @@ final class PendingWindow {
   private final Deque<Mark> unacknowledged = new ArrayDeque<>();
   private long acknowledgedOffset;
   private long start;
-  private long size = FIRST_BYTES;
+  private volatile long size = FIRST_BYTES;
   private long writtenThrough;
   private long askAtMs;
 
   boolean isOpen(long declared) {
     return declared - start < size;
+  }
+
+  /** Whether the log's last word was that it has no room at all. Any thread may ask. */
+  boolean isShut() {
+    return size == 0;
   }
 
   boolean isHalfUsed(long declared) {

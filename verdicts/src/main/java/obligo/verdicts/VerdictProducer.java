@@ -219,6 +219,11 @@ public final class VerdictProducer {
     return window.isOpen(pending().declaredBytes());
   }
 
+  /** Whether it last said that it has none until instances are decided. Any thread may ask. */
+  public boolean logIsFull() {
+    return window.isShut();
+  }
+
   /** Names all that has been declared, decided and checkpointed so far, for {@link #logged}. */
   public long newsStamp() {
     return outbox.batches() + (hasNews() ? 1 : 0);

@@ -238,18 +238,29 @@ public final class JournalReplica extends Replica {
 
   @Override
   void tend() {
-    NodeMonitor.Pressure pressure =
-        monitors.monitor().orElse(null) instanceof NodeMonitor monitor ? monitor.pressure() : null;
-    boolean isOversized = pressure != null && pressure.isOversized();
-    if (pressure != null && isOversized && !hasReportedOversize) {
-      LOG.error(
-          "{} starts no instances from epoch {} on. Under the rules that were added after that epoch"
-              + " was saved, it has too many for this heap. Restart the node's processes and those"
-              + " of the log with a larger -Xmx, of 32 bytes for each",
-          name(),
-          cluster.offset().external(pressure.nextEpoch()));
+    Optional<String> oversize = oversize();
+    if (oversize.isPresent() && !hasReportedOversize) {
+      LOG.error("The monitor of {} cannot work: {}", name(), oversize.get());
     }
-    hasReportedOversize = isOversized;
+    hasReportedOversize = oversize.isPresent();
+  }
+
+  @Override
+  Optional<String> whyStopped() {
+    return oversize().or(super::whyStopped);
+  }
+
+  private Optional<String> oversize() {
+    return monitors
+        .monitor()
+        .map(monitor -> ((NodeMonitor) monitor).pressure())
+        .filter(NodeMonitor.Pressure::isOversized)
+        .map(
+            pressure ->
+                ("it starts no instances from epoch %d on. Under the rules that were added after that"
+                        + " epoch was saved, it has too many for this heap. Restart the node's processes"
+                        + " and those of the log with a larger -Xmx, of 32 bytes for each")
+                    .formatted(cluster.offset().external(pressure.nextEpoch())));
   }
 
   @Override

@@ -49,6 +49,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
     Monitor create(long term, Inbox inbox, Budget budget);
   }
 
+  private static final String LOG_IS_FULL =
+      "the verdict log has no room for more open instances, so it starts none, and its epochs wait in"
+          + " the journal until some are decided. End a silent ledger's epochs as a gap, abandon the rule"
+          + " that keeps so many open, or restart the log's processes with a larger -Xmx";
+
   private record Running(Monitor monitor, Inbox inbox) {}
 
   /** Why a monitor could not work, under which lead, and when. */
@@ -162,11 +167,12 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return unreadable.copy();
   }
 
-  /** Why its monitors cannot work. That holds while the next one is still finding it out. */
+  /** Why its monitors cannot work. A refusal holds while the next one is still finding it out. */
   Optional<String> whyStopped() {
     return Optional.ofNullable(refusal)
         .filter(last -> last.change() == changes && nowMs() - last.atMs() < 3 * MAX_PAUSE_MS)
-        .map(Refusal::reason);
+        .map(Refusal::reason)
+        .or(() -> monitor().filter(Monitor::logIsFull).map(_ -> LOG_IS_FULL));
   }
 
   long failures() {

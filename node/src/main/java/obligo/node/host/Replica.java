@@ -172,7 +172,12 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         phase,
         status.term(),
         lead.orElse(null),
-        monitors.whyStopped().orElse(null));
+        whyStopped().orElse(null));
+  }
+
+  /** Why its monitor cannot work, with what an operator can do about it. */
+  Optional<String> whyStopped() {
+    return monitors.whyStopped();
   }
 
   Lead describe(

@@ -30,6 +30,7 @@ class MonitorThreadTest {
     final AtomicInteger steps = new AtomicInteger();
     final AtomicInteger packets = new AtomicInteger();
     volatile Map<Integer, String> spoiled = Map.of();
+    volatile boolean logIsFull;
     volatile Runnable onPacket = () -> {};
 
     Probe(long term, Inbox inbox) {
@@ -57,6 +58,11 @@ class MonitorThreadTest {
     @Override
     public Map<Integer, String> spoiled() {
       return spoiled;
+    }
+
+    @Override
+    public boolean logIsFull() {
+      return logIsFull;
     }
 
     @Override
@@ -119,6 +125,15 @@ class MonitorThreadTest {
     Await.until("it shows", () -> thread.whyStopped().isPresent());
     thread.lost();
     assertThat(thread.whyStopped()).isEmpty();
+  }
+
+  @Test
+  void aFullLogShowsWithTheWaysOut() {
+    Probe probe = running(0);
+    assertThat(thread.whyStopped()).isEmpty();
+
+    probe.logIsFull = true;
+    assertThat(thread.whyStopped().orElse("")).contains("no room", "gap", "abandon", "-Xmx");
   }
 
   @Test

@@ -48,6 +48,34 @@ class LogHeapTest {
   }
 
   @Test
+  void anOwnerSaysThatTheLogIsFullAndAbandoningMakesRoom() {
+    String prompt = "rule prompt on r: req at a expect not ack(k == r.k) at here\n";
+    var cluster =
+        new SmallCluster(
+            List.of("a"),
+            prompt + "rule endless on r: req at a expect eventually ack(k == r.k) at here",
+            Budget.forHeap(1 << 18));
+    cluster.failOver(0, Budget.DEFAULT);
+    int epochs = 500;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      long first = 10L * epoch;
+      cluster.seal(0, events(REQ, 10, i -> first + i));
+      cluster.tick();
+    }
+    assertThat(cluster.monitor(0).logIsFull()).isTrue();
+
+    cluster.restartAll();
+    cluster.idle(20, 0);
+    assertThat(cluster.monitor(0).logIsFull()).isTrue();
+
+    long start = cluster.change(prompt, "endless");
+    cluster.idle(100, 0);
+    assertThat(cluster.monitor(0).logIsFull()).isFalse();
+    assertThat(cluster.verdictsOf("prompt")).hasSize(10 * epochs).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("endless")).hasSize(10 * (int) start);
+  }
+
+  @Test
   void theOpenInstancesOfManyNodesFitInTheirPartition() throws IOException {
     List<String> nodes = IntStream.range(0, 50).mapToObj(node -> "n" + node).toList();
     var cluster =
