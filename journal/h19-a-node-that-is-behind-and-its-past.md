@@ -17,3 +17,4 @@ far behind starved all older ones.
 `anOwnerThatStaysFarBehindDoesNotStarveAnOlderObligation`.
 
 **Cost.** While a node that is behind has a past to read, its own instances get less of its time. No format changed.
+A sweep goes upwards, so an obligation with a short past that is not in memory may wait for the rest of one sweep and a part of the next, however long their pasts are.

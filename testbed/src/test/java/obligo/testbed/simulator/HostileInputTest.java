@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import obligo.golden.KnownBug;
 import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,13 @@ class HostileInputTest {
   @Test
   void workThatIsPutOffCostsNoVerdict() {
     assertEveryInvariantHolds(Mode.STARVED, 12);
+  }
+
+  /** This run needs 357 s to come to rest, since each instance waits for the one before it. */
+  @Test
+  @KnownBug("U11")
+  void anOwnerWithRoomForOneEventComesToRestInTimeOnALossyNetwork() {
+    assertThat(Simulation.run(2290, Mode.STARVED).violations()).isEmpty();
   }
 
   @Test
