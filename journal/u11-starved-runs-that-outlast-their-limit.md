@@ -2,7 +2,7 @@
 
 **Open.** `HostileInputTest.anOwnerWithRoomForOneEventComesToRestInTimeOnALossyNetwork` shows it, and is expected to fail.
 
-**How it shows.** Of the seeds 1 to 4,000 of `./obligo simulate --mode starved`, five were not at rest 300 s after their last fault: 328, 2053, 2290, 3754 and 3890. Given time, each gives every verdict,
+**How it shows.** Of the seeds 1 to 4,000 of `./obligo simulate --mode starved` (beyond 1,000, only those with a small heap and 250 events were run), five were not at rest 300 s after their last fault: 328, 2053, 2290, 3754 and 3890. Given time, each gives every verdict,
 and rightly. The slowest needs 804 s. `workThatIsPutOffCostsNoVerdict` draws twelve fresh seeds, so it fails in about one run of seventy.
 
 **Cause.** Those runs have a heap of 9,000 bytes, which has room for the instances of one event. So an owner judges its hundreds of events one after another, each with its own round trips.
