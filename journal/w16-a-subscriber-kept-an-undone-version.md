@@ -10,6 +10,8 @@ A process that served a followed read kept them likewise, if only the log was re
 so does another version of the same number. `Subscriber` then drops it and all later ones. A serving process ends the read, since a stream has no way
 to take a version back, and the subscriber resumes from its cursor.
 
-**Tests.** `SubscriberTest.forgetsAVersionThatARestoreHasUndone`, and in `SubscriptionTest` the two whose names begin with `aReadEnds`.
+`./obligo alert` likewise kept the rules' labels by the version's number, and could route an alert by undone ones for ever. It now reads them again once they are a look old.
+
+**Tests.** `RuleLabelsTest`, `SubscriberTest.forgetsAVersionThatARestoreHasUndone`, and in `SubscriptionTest` the two whose names begin with `aReadEnds`.
 
 **Cost.** While one partition has told of a version and another has not, the other's blocks are read once more. No format changed.

@@ -2,7 +2,7 @@ package obligo.client;
 
 /** No answer came before the client stopped waiting. The request may still have taken effect. */
 public final class Unavailable extends RuntimeException {
-  Unavailable(String message) {
+  public Unavailable(String message) {
     super(message);
   }
 

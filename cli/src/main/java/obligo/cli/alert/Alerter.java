@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorCompletionService;
@@ -35,16 +34,17 @@ final class Alerter {
   record Timing(Duration quiet, Duration look, long mostBehindEpochs) {}
 
   private final Endpoints cluster;
-  private final Operator operator;
   private final Alertmanagers alertmanagers;
   private final Timing timing;
-  private final Map<String, RuleCatalog.Entry> rules = new HashMap<>();
-  private int rulesVersion;
+  private final RuleLabels labels;
   private String trouble = "";
 
   Alerter(Endpoints cluster, Alertmanagers alertmanagers, Timing timing) {
     this.cluster = cluster;
-    this.operator = new Operator(cluster.withPatience(PATIENCE));
+    var operator = new Operator(cluster.withPatience(PATIENCE));
+    this.labels =
+        new RuleLabels(
+            () -> ReportJson.read(operator.get("/v1/catalog"), RuleCatalog.class), timing.look);
     this.alertmanagers = alertmanagers;
     this.timing = timing;
   }
@@ -114,7 +114,7 @@ final class Alerter {
     List<Episode> due =
         episodes.bookmark(nowMs).episodes().stream().filter(each -> all || each.unheard()).toList();
     try {
-      if (send(due.stream().map(each -> each.alert(ruleOf(each), endsMs)).toList())) {
+      if (send(due.stream().map(each -> each.alert(labels.of(each, nowMs), endsMs)).toList())) {
         episodes.heard(due, endsMs);
       }
     } catch (Unavailable noCatalog) {
@@ -148,16 +148,6 @@ final class Alerter {
       report(String.valueOf(e.getMessage()));
       return false;
     }
-  }
-
-  private RuleCatalog.Entry ruleOf(Episode episode) {
-    if (rulesVersion < episode.version()) {
-      RuleCatalog catalog = ReportJson.read(operator.get("/v1/catalog"), RuleCatalog.class);
-      catalog.rules().forEach(rule -> rules.put(rule.name(), rule));
-      rulesVersion = catalog.version();
-    }
-    RuleCatalog.Entry rule = rules.get(episode.rule());
-    return rule != null ? rule : new RuleCatalog.Entry(episode.rule(), "", Map.of(), false);
   }
 
   /** Says when delivery stops and when it goes on, and not at every try. */
