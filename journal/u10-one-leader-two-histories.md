@@ -11,7 +11,7 @@ machine that gets back its memory gets back its clock and its random numbers too
 with 410, so the subscriber knows. Blocks of which a filter leaves nothing are still merged into the next frame.
 
 **What is left.** A build that misreads the last 300 ms, without a new version of the format, still does not stop: it logs what it makes of them, and only the
-cursors tell. To prevent that, no verdict could be served until a second commit had brought its checksum. Nor is a restore with memory a way to restore
+cursors tell. `LastEntryTest` shows that, and is expected to fail. To prevent that, no verdict could be served until a second commit had brought its checksum. Nor is a restore with memory a way to restore
 that the docs offer: the hub does not start anew, so it makes none of [its checks](w10-a-restored-partition-lost-versions.md).
 
 **Test.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`.
