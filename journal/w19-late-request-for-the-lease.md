@@ -6,7 +6,7 @@
 The live monitor is told so once, and otherwise only in reply to its next record, which an idle node never writes. Its peers addressed their packets
 to the later fencing token, and it dropped those in silence. Two monitors of one term of a replicated journal could meet the same end.
 
-**Fix.** A packet for a later token than a node's own proves that it has lost the lease. Its monitor ends, and the next one takes the lease again.
+**Fix.** A packet for a later token than a node's own proves that it has lost the lease. It tells the log until it is fenced, and the next monitor takes the lease again.
 Such a packet always comes: the hub briefs each new holder, and probes until it has an answer.
 
 Terms that rise with each start were not an option, since a local journal's disk may be lost, and its count with it.

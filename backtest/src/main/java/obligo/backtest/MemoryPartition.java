@@ -21,7 +21,6 @@ public final class MemoryPartition {
   private record Proposal(byte[] command, long commitAtMs, Consumer<byte[]> onReply) {}
 
   private static final long NANOS_A_MS = 1_000_000;
-  private static final long UNIX_SECONDS_AT_0 = 1_800_000_000;
 
   private final VirtualTime time;
   private final Supplier<VerdictStateMachine> emptyStateMachine;
@@ -99,8 +98,7 @@ public final class MemoryPartition {
   /** Tells a new hub if it must check for a restore. */
   void introduce(HubMonitor hub, long nonce) {
     if (!isChecked) {
-      hub.start(
-          new ColdStart(nonce, UNIX_SECONDS_AT_0 + time.nowMs() / 1_000, () -> isChecked = true));
+      hub.start(new ColdStart(nonce, () -> isChecked = true));
     }
   }
 

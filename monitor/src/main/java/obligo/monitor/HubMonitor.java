@@ -155,6 +155,7 @@ public final class HubMonitor implements Monitor {
     long enoughWork = workDone() + context.budget().routingAStep();
     boolean isBehind =
         transport.deliver(nowMs, () -> workDone() + shards.postedWork() < enoughWork);
+    producer.noteAddressedAs(transport.addressedAs());
     router.noteBacklog(isBehind);
     shards.step(isBehind);
     long nextMs = owner == null ? Long.MAX_VALUE : work(owner);
@@ -385,7 +386,7 @@ public final class HubMonitor implements Monitor {
     }
 
     @Override
-    public void leased(int participant, int replica, int fencingToken) {
+    public void leased(int participant, int replica, long fencingToken) {
       fromLogServer.add(() -> learn(new Notices.Lease(participant, fencingToken, replica)));
     }
   }

@@ -221,10 +221,8 @@ public final class NodeMonitor implements Monitor {
     policy.tick(nowMs);
     transport.deliver(nowMs);
     Reports.requireStanding(producer);
-    if (transport.isSuperseded()) {
-      // The log says so only once, and then in reply to records, which an idle node does not write.
-      throw new Fenced("its peers know of a later lease");
-    }
+    // The log fences only once, and then in reply to records, which an idle node does not write.
+    producer.noteAddressedAs(transport.addressedAs());
     if (owner == null && producer.leased()) {
       owner = recover();
       transport.deliver(nowMs);

@@ -40,14 +40,14 @@ sealed interface Message {
    * @param followsAck whether all before it has been acknowledged. A log that lacks any of that has
    *     lost what it had committed
    */
-  record Segment(int fencingToken, long offset, boolean followsAck, byte[] bytes)
+  record Segment(long fencingToken, long offset, boolean followsAck, byte[] bytes)
       implements FromOwner {}
 
   /**
    * Grants the lease, and carries one chunk of the pending set. The whole has {@code total} bytes,
    * and must be read under this version of the rules.
    */
-  record Grant(long nonce, int fencingToken, int version, int total, int offset, byte[] bytes)
+  record Grant(long nonce, long fencingToken, int version, int total, int offset, byte[] bytes)
       implements Message {}
 
   /** The owner is waiting for its acknowledgements, so for a while none should be held back. */
@@ -58,10 +58,10 @@ sealed interface Message {
    *
    * @param windowBytes how much the records after that may add to the pending set
    */
-  record Ack(int fencingToken, long offset, long windowBytes) implements Message {}
+  record Ack(long fencingToken, long offset, long windowBytes) implements Message {}
 
   /** The leases up to this fencing token have ended. */
-  record Fenced(int fencingToken, String reason) implements Message {}
+  record Fenced(long fencingToken, String reason) implements Message {}
 
   /** A later monitor has the lease. */
   record Denied(long nonce) implements Message {}
@@ -72,7 +72,7 @@ sealed interface Message {
   /** A new log server asks who has leases, and gets a {@link Holder} for each. */
   record ListLeases() implements Message {}
 
-  record Holder(int fencingToken) implements Message {}
+  record Holder(long fencingToken) implements Message {}
 
   /** Asks a node for a {@link LeaseCheck}. */
   record LeaseQuery() implements Message {}
@@ -80,13 +80,16 @@ sealed interface Message {
   /**
    * What the holder of a lease has had from the log. One that lacks any of it has been restored.
    */
-  record LeaseCheck(int fencingToken, long acknowledged, Known known) implements FromOwner {}
+  record LeaseCheck(long fencingToken, long acknowledged, Known known) implements FromOwner {}
 
   /** The state machine's answer to a {@link LeaseCheck}, unless that is {@link Fenced}. */
   record LeaseStands() implements Message {}
 
-  /** No later lease gets a lower fencing token than this. */
-  record RaiseTokens(int least) implements Message {}
+  /** The holder of a lease has a peer that knows a later token, and so will not listen to it. */
+  record Superseded(long fencingToken, long later) implements FromOwner {}
+
+  /** The next leases skip a random number of tokens, since a restore may have undone those. */
+  record SkipTokens(long nonce) implements Message {}
 
   /** A hub that has just started asks another whether it has more versions than this. */
   record Compare(long nonce, int version) implements Message {}
@@ -110,7 +113,7 @@ sealed interface Message {
   record VersionQuery() implements Message {}
 
   /** The holder of this lease has the versions up to this one. */
-  record VersionAck(int fencingToken, int version) implements FromOwner {}
+  record VersionAck(long fencingToken, int version) implements FromOwner {}
 
   /** A version that is in the log, with the bytes of its {@code Amendment}. */
   record Version(int number, long notice, long start, byte[] text) implements Message {}
@@ -186,7 +189,7 @@ sealed interface Message {
         known.write(out);
         out.writeVarint(offset);
       }
-      case Segment(int fencingToken, long offset, boolean followsAck, byte[] bytes) -> {
+      case Segment(long fencingToken, long offset, boolean followsAck, byte[] bytes) -> {
         out.writeByte(followsAck ? 16 : 1);
         out.writeVarint(fencingToken);
         out.writeVarint(offset);
@@ -194,7 +197,7 @@ sealed interface Message {
       }
       case Grant(
               long nonce,
-              int fencingToken,
+              long fencingToken,
               int version,
               int total,
               int offset,
@@ -207,9 +210,9 @@ sealed interface Message {
         out.writeVarint(offset);
         out.writeBytes(bytes);
       }
-      case Ack(int fencingToken, long offset, long windowBytes) ->
+      case Ack(long fencingToken, long offset, long windowBytes) ->
           write(out, 3, fencingToken, offset, windowBytes);
-      case Fenced(int fencingToken, String reason) -> {
+      case Fenced(long fencingToken, String reason) -> {
         out.writeByte(4);
         out.writeVarint(fencingToken);
         out.writeText(reason);
@@ -225,12 +228,12 @@ sealed interface Message {
       }
       case AckRequest() -> out.writeByte(17);
       case ListLeases() -> out.writeByte(7);
-      case Holder(int fencingToken) -> {
+      case Holder(long fencingToken) -> {
         out.writeByte(8);
         out.writeVarint(fencingToken);
       }
       case VersionQuery() -> out.writeByte(9);
-      case VersionAck(int fencingToken, int version) -> write(out, 10, fencingToken, version);
+      case VersionAck(long fencingToken, int version) -> write(out, 10, fencingToken, version);
       case Version version -> {
         out.writeByte(11);
         writeVersion(out, version);
@@ -245,12 +248,16 @@ sealed interface Message {
       case ChangeStatus(int attempt, int version, long limit) ->
           write(out, 15, attempt, version, limit);
       case LeaseQuery() -> out.writeByte(20);
-      case LeaseCheck(int fencingToken, long acknowledged, Known known) -> {
+      case LeaseCheck(long fencingToken, long acknowledged, Known known) -> {
         write(out, 21, fencingToken, acknowledged);
         known.write(out);
       }
       case LeaseStands() -> out.writeByte(22);
-      case RaiseTokens(int least) -> write(out, 23, least);
+      case SkipTokens(long nonce) -> {
+        out.writeByte(23);
+        out.writeLong(nonce);
+      }
+      case Superseded(long fencingToken, long later) -> write(out, 28, fencingToken, later);
       case Compare(long nonce, int version) -> {
         write(out, 24, version);
         out.writeLong(nonce);
@@ -299,8 +306,8 @@ sealed interface Message {
   }
 
   /** Leaves room for the leases that follow. */
-  private static int readToken(ByteReader in) {
-    return in.readBelow(Integer.MAX_VALUE / 2);
+  private static long readToken(ByteReader in) {
+    return in.readAtMost(Long.MAX_VALUE / 2);
   }
 
   private static long readEpoch(ByteReader in) {
@@ -324,20 +331,20 @@ sealed interface Message {
       case 2 ->
           new Grant(
               in.readLong(),
-              in.readInt(),
+              readToken(in),
               in.readInt(),
               in.readInt(),
               in.readInt(),
               in.readBytes());
       case 3 ->
-          new Ack(in.readInt(), in.readAtMost(Long.MAX_VALUE / 2), in.readAtMost(Long.MAX_VALUE));
-      case 4 -> new Fenced(in.readInt(), in.readText());
+          new Ack(readToken(in), in.readAtMost(Long.MAX_VALUE / 2), in.readAtMost(Long.MAX_VALUE));
+      case 4 -> new Fenced(readToken(in), in.readText());
       case 5 -> new Denied(in.readLong());
       case 6 -> new Refused(in.readLong(), in.readText());
       case 7 -> new ListLeases();
-      case 8 -> new Holder(in.readInt());
+      case 8 -> new Holder(readToken(in));
       case 9 -> new VersionQuery();
-      case 10 -> new VersionAck(in.readInt(), in.readInt());
+      case 10 -> new VersionAck(readToken(in), in.readInt());
       case 11 -> readVersion(in);
       case 12 -> new Prepare(in.readInt(), in.readInt(), in.readInt());
       case 13 -> new Commit(in.readInt(), readVersion(in));
@@ -348,7 +355,7 @@ sealed interface Message {
       case 20 -> new LeaseQuery();
       case 21 -> new LeaseCheck(readToken(in), in.readVarint(), Known.read(in));
       case 22 -> new LeaseStands();
-      case 23 -> new RaiseTokens(readToken(in));
+      case 23 -> new SkipTokens(in.readLong());
       case 24 -> readCompare(in);
       case 25 ->
           new Comparison(
@@ -358,6 +365,7 @@ sealed interface Message {
               in.readBool() ? readVersion(in) : null);
       case 26 -> new Adopt(readVersion(in));
       case 27 -> new CannotAdopt(in.readInt());
+      case 28 -> new Superseded(readToken(in), readToken(in));
       default -> throw in.bad("no message about verdicts is of this kind");
     };
   }

@@ -88,7 +88,7 @@ final class Outbox {
     probeEnd = 0;
   }
 
-  void send(int fencingToken, long nowMs, Consumer<byte[]> toHub) {
+  void send(long fencingToken, long nowMs, Consumer<byte[]> toHub) {
     if (isOverdue(nowMs) && sent > acknowledged) {
       resendAtMs = nowMs + RESEND_MS;
       byte[] probe = slice(acknowledged, (int) Math.min(PROBE_BYTES, sent - acknowledged));

@@ -1,5 +1,6 @@
 package obligo.verdicts;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnerState {
   private static final int MAX_RECORD_BYTES = 1 << 29;
   private static final int MAX_NONCES = 64;
+  private static final int RANDOM_STEP_BITS = 36;
   private static final String SUCCEEDED = "a later monitor has taken the lease";
   private static final String RESTORED =
       "it follows what the log has lost, so the log was restored from an older copy while this"
@@ -32,7 +34,7 @@ final class OwnerState {
   private final ToLongFunction<PendingInstances> windows;
   private byte @Nullable [] checkpoint;
 
-  private int fencingToken;
+  private long fencingToken;
   private int replica;
   private long term = Long.MIN_VALUE;
 
@@ -78,11 +80,16 @@ final class OwnerState {
     return pending;
   }
 
+  long fencingToken() {
+    return fencingToken;
+  }
+
   Envelope holder() {
     return new Envelope(owner, replica, new Message.Holder(fencingToken));
   }
 
-  void request(int fromReplica, Message.Request request, int leastToken, Consumer<Envelope> reply) {
+  void request(
+      int fromReplica, Message.Request request, long leastToken, Consumer<Envelope> reply) {
     int known = request.term() == term ? nonces.indexOf(request.nonce()) : -1;
     boolean holds = known >= 0 && known == nonces.size() - 1 && revoked.isEmpty();
     if (request.term() < term || (known >= 0 && !holds) || !versionLog.has(request.known())) {
@@ -136,8 +143,24 @@ final class OwnerState {
     return revoked.isEmpty() ? new Message.LeaseStands() : receipt();
   }
 
+  /**
+   * Ends a lease that peers ignore. If the log has forgotten the later one, the next is above it.
+   */
+  Message supersede(Message.Superseded notice, Consumer<String> onRejected) {
+    endIfRestored(notice.later(), /* isAhead= */ false, onRejected);
+    return new Message.Fenced(notice.fencingToken(), SUCCEEDED);
+  }
+
+  /**
+   * A step from one fencing token to the next that no undone history is likely to have taken. Two
+   * monitors with one token would read each other's streams.
+   */
+  static long randomStep(long nonce) {
+    return 1 + (HashCommon.mix(nonce) >>> (Long.SIZE - RANDOM_STEP_BITS));
+  }
+
   /** Ends the lease of a monitor that the log does not know, or that is ahead of it. */
-  private void endIfRestored(int itsToken, boolean isAhead, Consumer<String> onRejected) {
+  private void endIfRestored(long itsToken, boolean isAhead, Consumer<String> onRejected) {
     if (itsToken > fencingToken || (itsToken == fencingToken && revoked.isEmpty() && isAhead)) {
       onRejected.accept("a record of participant " + owner + ": " + RESTORED);
       // Peers ignore a monitor whose token is not above the last that they saw.
@@ -182,7 +205,7 @@ final class OwnerState {
   void load(ByteReader in) {
     PendingSnapshot.read(in, pending);
     checkpoint = in.readBool() ? in.readBytes() : null;
-    fencingToken = in.readInt();
+    fencingToken = in.readVarint();
     replica = in.readInt();
     term = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
@@ -202,7 +225,7 @@ final class OwnerState {
     return checkpoint == null ? image : image.addWithLength(checkpoint);
   }
 
-  private void lease(int newReplica, Message.Request request, int leastToken) {
+  private void lease(int newReplica, Message.Request request, long leastToken) {
     if (request.term() > term) {
       nonces.clear();
     } else if (nonces.size() == MAX_NONCES) {
@@ -211,7 +234,8 @@ final class OwnerState {
     nonces.add(request.nonce());
     term = request.term();
     replica = newReplica;
-    fencingToken = Math.max(fencingToken + 1, leastToken);
+    long step = revoked.equals(RESTORED) ? randomStep(request.nonce()) : 1;
+    fencingToken = Math.max(fencingToken + step, leastToken);
     restartStream("");
   }
 

@@ -31,7 +31,7 @@ public final class VerdictLogServer {
     void sendToEveryReplica(int to, byte[] message);
 
     /** Called on each grant, and at the start for every lease that exists. */
-    void leased(int owner, int replica, int fencingToken);
+    void leased(int owner, int replica, long fencingToken);
   }
 
   private static final int GATHER_MS = 12;
@@ -107,7 +107,7 @@ public final class VerdictLogServer {
   public void start(ColdStart start) {
     cold = start;
     comparison.begin(layout.partitions(), start.nonce());
-    new Envelope(0, 0, new Message.RaiseTokens(start.leastToken())).write(command);
+    new Envelope(0, 0, new Message.SkipTokens(start.nonce())).write(command);
   }
 
   /** Why this partition cannot go on beside the others, for an operator. */
@@ -156,6 +156,11 @@ public final class VerdictLogServer {
       case Message.LeaseCheck check -> {
         if (hasRoom()) {
           gather(new Envelope(owner, replica, check));
+        }
+      }
+      case Message.Superseded notice -> {
+        if (hasRoom()) {
+          gather(new Envelope(owner, replica, notice));
         }
       }
       case Message.VersionAck knows -> distributor.receive(owner, replica, knows, nowMs);
@@ -275,7 +280,7 @@ public final class VerdictLogServer {
     }
   }
 
-  private void leased(int owner, int replica, int fencingToken) {
+  private void leased(int owner, int replica, long fencingToken) {
     listener.leased(owner, replica, fencingToken);
     distributor.leased(owner, replica, fencingToken);
   }
@@ -311,7 +316,7 @@ public final class VerdictLogServer {
     int replica = envelope.replica();
     Message message = envelope.message();
     switch (message) {
-      case Message.Holder(int fencingToken) -> leased(owner, replica, fencingToken);
+      case Message.Holder(long fencingToken) -> leased(owner, replica, fencingToken);
       case Message.ChangeStatus taken -> stand(taken);
       case Message.Version version -> {
         if (version.number() == versions.size() + 2) {

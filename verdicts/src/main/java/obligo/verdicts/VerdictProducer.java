@@ -36,7 +36,8 @@ public final class VerdictProducer {
   private boolean owesCheck;
   private boolean wantsPromptAck;
   private long requestAtMs;
-  private int fencingToken;
+  private long fencingToken;
+  private long laterToken;
   private ByteRope image = new ByteRope();
   private @Nullable Lease lease;
   private byte @Nullable [] checkpoint;
@@ -70,13 +71,13 @@ public final class VerdictProducer {
           assemble(grant);
         }
       }
-      case Message.Ack(int of, long offset, long windowBytes) -> {
+      case Message.Ack(long of, long offset, long windowBytes) -> {
         if (of == fencingToken) {
           outbox.acknowledge(offset, nowMs);
           window.acknowledge(offset, windowBytes);
         }
       }
-      case Message.Fenced(int through, String reason) -> {
+      case Message.Fenced(long through, String reason) -> {
         if (fencingToken > 0 && fencingToken <= through) {
           deposedBecause = reason;
         }
@@ -116,7 +117,12 @@ public final class VerdictProducer {
       toHub.accept(
           new Message.LeaseCheck(fencingToken, outbox.acknowledgedBytes(), known()).toBytes());
     }
-    if (lease != null) {
+    if (isSuperseded()) {
+      if (nowMs >= requestAtMs) {
+        requestAtMs = nowMs + Outbox.RESEND_MS;
+        toHub.accept(new Message.Superseded(fencingToken, laterToken).toBytes());
+      }
+    } else if (lease != null) {
       long declared = lease.pending.declaredBytes();
       if (hasNews() || window.dueMs(declared) <= nowMs) {
         wantsPromptAck |= window.isHalfUsed(declared);
@@ -149,14 +155,25 @@ public final class VerdictProducer {
     if (owesVersion || owesCheck) {
       return 0;
     }
-    return lease == null
+    return lease == null || isSuperseded()
         ? requestAtMs
         : Math.min(outbox.dueMs(), window.dueMs(lease.pending.declaredBytes()));
   }
 
   /** Whether messages should go to every replica of the hub, because none is known to answer. */
   public boolean seeksHub(long nowMs) {
-    return lease == null || owesVersion || owesCheck || outbox.isOverdue(nowMs);
+    return lease == null || isSuperseded() || owesVersion || owesCheck || outbox.isOverdue(nowMs);
+  }
+
+  /**
+   * Notes the latest token that a peer has addressed this owner by. If it is above this lease's,
+   * the log is asked to end the lease, since it may not know of that token after a restore.
+   */
+  public void noteAddressedAs(long token) {
+    if (lease != null && token > Math.max(fencingToken, laterToken)) {
+      laterToken = token;
+      requestAtMs = 0;
+    }
   }
 
   /** Asks, with the next record, that its acknowledgement should not wait for another packet. */
@@ -175,8 +192,8 @@ public final class VerdictProducer {
     return lease != null;
   }
 
-  /** The number of the lease, counted from 1 for each owner. */
-  public int fencingToken() {
+  /** The number of the lease, which rises with each that the owner takes. */
+  public long fencingToken() {
     return fencingToken;
   }
 
@@ -248,6 +265,10 @@ public final class VerdictProducer {
     return Message.Known.in(rulebook);
   }
 
+  private boolean isSuperseded() {
+    return laterToken > fencingToken;
+  }
+
   private boolean stopped() {
     return deposedBecause != null || refusal != null;
   }
@@ -267,11 +288,12 @@ public final class VerdictProducer {
   }
 
   private void assemble(Message.Grant grant) {
-    if (grant.fencingToken() > fencingToken) {
+    // A later grant has a lower token if the log was restored in between.
+    if (grant.fencingToken() != fencingToken) {
       fencingToken = grant.fencingToken();
       image = new ByteRope();
     }
-    if (grant.fencingToken() < fencingToken || grant.offset() != image.size()) {
+    if (grant.offset() != image.size()) {
       return;
     }
     image.add(grant.bytes());

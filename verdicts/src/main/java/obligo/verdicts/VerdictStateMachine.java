@@ -35,7 +35,7 @@ public final class VerdictStateMachine {
   private final long rulesHash;
   private final PendingRoom room;
   private RuleVersionLog versionLog;
-  private int leastToken;
+  private long leastToken;
   private SortedMap<Integer, OwnerState> ownerStates = new TreeMap<>();
 
   /** One whose owners may have any number of instances open. */
@@ -113,7 +113,7 @@ public final class VerdictStateMachine {
     var amended = new RuleVersionLog(first);
     ByteReader common = readPart(in);
     amended.load(common);
-    int least = common.readInt();
+    long least = common.readVarint();
     for (int left = in.readInt(); left > 0; left--) {
       ByteReader bytes = readPart(in);
       int owner = bytes.readBelow(layout.participants());
@@ -164,8 +164,13 @@ public final class VerdictStateMachine {
       // Its way through the log proves that the hub which answers it still leads.
       case Message.Compare _ -> reply.accept(envelope);
       // A log that has never given a lease is new, and small tokens make smaller packets.
-      case Message.RaiseTokens(int least) ->
-          leastToken = ownerStates.isEmpty() ? 0 : Math.max(leastToken, least);
+      case Message.SkipTokens(long nonce) ->
+          leastToken = ownerStates.isEmpty() ? 0 : highestToken() + OwnerState.randomStep(nonce);
+      case Message.Superseded notice -> {
+        if (serves(owner)) {
+          reply.accept(new Envelope(owner, replica, stateOf(owner).supersede(notice, onRejected)));
+        }
+      }
       case Message.LeaseCheck check -> {
         if (serves(owner)) {
           reply.accept(new Envelope(owner, replica, stateOf(owner).check(check, onRejected)));
@@ -191,6 +196,12 @@ public final class VerdictStateMachine {
 
   private OwnerState stateOf(int owner) {
     return ownerStates.computeIfAbsent(owner, _ -> newOwnerState(owner, versionLog));
+  }
+
+  private long highestToken() {
+    return ownerStates.values().stream()
+        .mapToLong(OwnerState::fencingToken)
+        .reduce(leastToken, Math::max);
   }
 
   /** The first epoch that no owner has declared. */

@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * that may lack one, and sends a version only to an owner that has just answered.
  */
 final class VersionDistributor {
-  private record Holder(int replica, int fencingToken, int version) {}
+  private record Holder(int replica, long fencingToken, int version) {}
 
   private final List<Message.Version> versions;
   private final VerdictLogServer.Listener listener;
@@ -23,7 +23,7 @@ final class VersionDistributor {
     this.listener = listener;
   }
 
-  void leased(int owner, int replica, int fencingToken) {
+  void leased(int owner, int replica, long fencingToken) {
     Holder known = holders.get(owner);
     if (known == null || known.fencingToken < fencingToken) {
       holders.put(owner, new Holder(replica, fencingToken, 1));
@@ -44,7 +44,7 @@ final class VersionDistributor {
                 : holder);
     if (knows.version() >= 1 && knows.version() <= versions.size()) {
       Message.Version next = versions.get(knows.version() - 1);
-      long what = (long) knows.fencingToken() << 32 | next.number();
+      long what = knows.fencingToken() << 32 | next.number();
       if (backoff.allows(owner, what, next.text().length, nowMs)) {
         listener.send(owner, replica, next.toBytes(), true);
       }

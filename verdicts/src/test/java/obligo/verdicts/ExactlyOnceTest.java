@@ -99,7 +99,7 @@ class ExactlyOnceTest {
     public void sendToEveryReplica(int to, byte[] message) {}
 
     @Override
-    public void leased(int owner, int replica, int fencingToken) {}
+    public void leased(int owner, int replica, long fencingToken) {}
 
     private VerdictLogServer newLogServer() {
       Partition partition =

@@ -96,7 +96,7 @@ final class Log {
           public void sendToEveryReplica(int to, byte[] message) {}
 
           @Override
-          public void leased(int holder, int replica, int fencingToken) {}
+          public void leased(int holder, int replica, long fencingToken) {}
         };
     Partition partition = (command, onReply) -> onReply.accept(apply(tamper.apply(command)));
     var logServer = new VerdictLogServer(Samples.LAYOUT, 0, 100, partition, listener);

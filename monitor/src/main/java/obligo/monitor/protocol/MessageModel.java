@@ -172,8 +172,12 @@ final class MessageModel {
   }
 
   int atMost(Field field, int context, int max, int value) {
+    return (int) atMost(field, context, (long) max, (long) value);
+  }
+
+  long atMost(Field field, int context, long max, long value) {
     int place = placeOf(field, context);
-    return (int) coder.number(odds, place, max, value);
+    return coder.number(odds, place, max, value);
   }
 
   /** Any 64 bits. It is short if the number is near zero. */

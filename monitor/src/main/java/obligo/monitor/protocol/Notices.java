@@ -28,7 +28,7 @@ public record Notices(
   static final Notices NONE = new Notices(List.of(), NO_LOW_WATERMARK, -1, false, 0, Crowding.NONE);
 
   /** Which monitor serves a participant now. */
-  public record Lease(int participant, int fencingToken, int replica) {}
+  public record Lease(int participant, long fencingToken, int replica) {}
 
   /** Writes these, or reads some. {@code last} are those that the session carried before. */
   Notices code(MessageModel model, Notices last, int participants) {
@@ -51,7 +51,7 @@ public record Notices(
       coded.add(
           new Lease(
               model.atMost(Field.LEASE, 0, participants - 1, lease.participant),
-              1 + model.atMost(Field.LEASE, 1, Integer.MAX_VALUE - 1, lease.fencingToken - 1),
+              1 + model.atMost(Field.LEASE, 1, Long.MAX_VALUE / 2, lease.fencingToken - 1),
               model.atMost(Field.LEASE, 2, Address.REPLICAS - 1, lease.replica)));
     }
     return new Notices(

@@ -36,7 +36,7 @@ final class Connection {
   private final int peer;
   private final List<byte[]> logMessages = new ArrayList<>();
   private ReliableStream stream = new ReliableStream();
-  private int fencingToken;
+  private long fencingToken;
   private int generation;
   private int replica = Address.EVERY_REPLICA;
   private Packet.Request request = Packet.Request.NOTHING;
@@ -101,13 +101,18 @@ final class Connection {
   }
 
   /** Learns which monitor serves the peer. A later one than was known starts a new stream. */
-  void meet(int newFencingToken, int newReplica, long nowMs) {
+  void meet(long newFencingToken, int newReplica, long nowMs) {
     if (newFencingToken > fencingToken) {
       boolean replaces = fencingToken != 0;
       fencingToken = newFencingToken;
       replica = newReplica;
       silentSinceMs = NEVER;
       restart(0, replaces, nowMs);
+    } else if (newFencingToken < fencingToken && transport.fencingToken() != 0) {
+      // That is old news, unless a restore has undone the known lease. Then probes go unanswered
+      // until they have told the new monitor which token it must get above.
+      probeAtMs = Math.min(probeAtMs, nowMs + GREETING_MS);
+      transport.wakeBy(probeAtMs);
     }
   }
 
@@ -138,7 +143,7 @@ final class Connection {
       int fromReplica, Packet.Header header, Packet.@Nullable Segment segment, long nowMs) {
     meet(header.from(), fromReplica, nowMs);
     if (header.to() > transport.fencingToken()) {
-      transport.noteSuperseded();
+      transport.noteAddressedAs(header.to());
       return;
     }
     if (header.from() < fencingToken) {

@@ -28,7 +28,7 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
    * @param generation rises when either end gives up on the stream and starts anew
    * @param acknowledged how many segments the sender has taken in, which is also its credit
    */
-  record Header(int from, int to, int generation, long acknowledged, Request request) {}
+  record Header(long from, long to, int generation, long acknowledged, Request request) {}
 
   /** What a packet asks its receiver to do at once. */
   enum Request {
@@ -98,8 +98,8 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
     if ((flags & HAS_STREAM) != 0) {
       stream =
           new Header(
-              in.readInt(),
-              in.readInt(),
+              in.readAtMost(Long.MAX_VALUE / 2),
+              in.readAtMost(Long.MAX_VALUE / 2),
               (flags & HAS_GENERATION) == 0 ? 0 : in.readInt(),
               in.readAtMost(Epochs.FOREVER),
               REQUESTS[flags >>> REQUEST_SHIFT]);

@@ -59,8 +59,8 @@ public final class Transport {
   private final Set<Connection> undelivered = new LinkedHashSet<>();
   private final Map<Integer, String> spoiled = new TreeMap<>();
   private final Map<Integer, String> malformedLogMessages = new TreeMap<>();
-  private int fencingToken;
-  private boolean isSuperseded;
+  private long fencingToken;
+  private long addressedAs;
   private long dueMs = Long.MAX_VALUE;
 
   public Transport(int self, int participants, Wire wire, Listener listener) {
@@ -71,7 +71,7 @@ public final class Transport {
   }
 
   /** Begins to take part, under the number that the verdict log gave this monitor. */
-  public void open(int ownFencingToken, long nowMs) {
+  public void open(long ownFencingToken, long nowMs) {
     fencingToken = ownFencingToken;
     arrivals.addAll(early);
     early.clear();
@@ -124,7 +124,7 @@ public final class Transport {
   }
 
   /** Notes which monitor serves a participant, so that a restart is noticed without a packet. */
-  public void meet(int peer, int itsFencingToken, int replica, long nowMs) {
+  public void meet(int peer, long itsFencingToken, int replica, long nowMs) {
     if (peer != self) {
       to(peer).meet(itsFencingToken, replica, nowMs);
     }
@@ -212,13 +212,13 @@ public final class Transport {
     return all;
   }
 
-  /** Whether a peer knows of a later lease than this monitor's, so that nobody listens to it. */
-  public boolean isSuperseded() {
-    return isSuperseded;
+  /** A later token than this monitor's that a peer knows, and so will not listen to it; or 0. */
+  public long addressedAs() {
+    return addressedAs;
   }
 
-  void noteSuperseded() {
-    isSuperseded = true;
+  void noteAddressedAs(long token) {
+    addressedAs = Math.max(addressedAs, token);
   }
 
   void restarted(int peer) {
@@ -227,7 +227,7 @@ public final class Transport {
     listener.restarted(peer);
   }
 
-  int fencingToken() {
+  long fencingToken() {
     return fencingToken;
   }
 

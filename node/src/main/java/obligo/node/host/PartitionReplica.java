@@ -1,7 +1,6 @@
 package obligo.node.host;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -81,9 +80,7 @@ public final class PartitionReplica extends Replica {
           MonitorContext context = context(term, log.rulebook(), budget);
           var hub = new HubMonitor(context, onOwnThread, wire);
           if (!checked.isDone()) {
-            hub.start(
-                new ColdStart(
-                    context.nonce(), Instant.now().getEpochSecond(), () -> checked.complete(true)));
+            hub.start(new ColdStart(context.nonce(), () -> checked.complete(true)));
           }
           return hub;
         });

@@ -110,7 +110,7 @@ public final class RecordsBenchmark implements VerdictLogServer.Listener {
   public void sendToEveryReplica(int to, byte[] message) {}
 
   @Override
-  public void leased(int owner, int seat, int incarnation) {}
+  public void leased(int owner, int replica, long fencingToken) {}
 
   private Cost play(int[] nodes, List<Script> scripts, int epochs) {
     int hold = rulebook.firstSchema().type("hold").orElseThrow().id();

@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class RestorableCluster {
   static final int BANK = 2;
 
-  /** No process stops and starts again faster than this. */
-  private static final int RESTORING_MS = 2_000;
-
   private static final int SALE = 0;
   private static final int PAID = 1;
   private static final String EVENTS =
@@ -106,7 +103,6 @@ final class RestorableCluster {
     for (Copy copy : copies) {
       stopHub(copy.partition);
     }
-    virtual.runFor(RESTORING_MS);
     for (Copy copy : copies) {
       virtual.partitionOf(LAYOUT.hub(copy.partition)).restore(copy.state);
       logged.removeIf(each -> each.partition == copy.partition);

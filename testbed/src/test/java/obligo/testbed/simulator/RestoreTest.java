@@ -233,6 +233,26 @@ class RestoreTest {
         .hasSize((int) cluster.epoch());
   }
 
+  /** No clock tells these restores apart, and each may give lower tokens than the one before. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneCopyIsPutBackSeveralTimesASecond(int partition) {
+    var cluster = started(paidWithin(2) + "rule tick on epoch expect paid at bank and sale at t1");
+    Copy copy = cluster.copy(partition);
+
+    for (int restores = 1; restores <= 12; restores++) {
+      for (int again = 0; again < 2; again++) {
+        cluster.restore(copy);
+        cluster.restart(partition);
+        cluster.trade(4);
+      }
+      assertAll(cluster, MET, 0);
+      assertThat(cluster.logged())
+          .filteredOn(each -> each.rule().equals("tick"))
+          .hasSize((int) cluster.epoch());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
