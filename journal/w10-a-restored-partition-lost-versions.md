@@ -14,7 +14,7 @@ partition 0 also takes up the others' count of attempts, and until it has compar
 A replica that has followed a leader which logged verdicts knows that the comparison was made, so a usual failover needs none.
 
 **Tests.** In `RestoreTest`: `aPartitionGetsBackTheVersionsThatAnotherStillHas`, `itLogsNothingWhileItCannotAskForThem` and `partitionsOfDifferentHistoriesStop`.
-`UndoneEventsTest.aRestoredFirstPartitionSaysNothingOfTheRulesUntilItHasThemBack`.
+`UndoneEventsTest.aRestoredFirstPartitionSaysNothingOfTheRulesUntilItHasThemBack`, and `RestoreCheckTest`.
 
 **Cost.** Availability. After a cold start, partition 0 logs nothing until every partition has a leader, and any other partition nothing until partition 0 has got that far.
 The same holds for a failover to a replica that has seen no verdict since its process started. With all partitions up it adds a few tenths of a second. `verdict-records` has new messages.

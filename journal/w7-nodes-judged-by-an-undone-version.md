@@ -10,7 +10,8 @@ The same held for ingest's triggers, for the residuals in a node's checkpoint, a
 - the caches of plans and of triggers;
 - a checkpoint, whose instances are not loaded under another version, but read from the journal again;
 - the request for a lease, and the [check of each lease](w9-a-quiet-node-missed-a-restore.md) by a new hub. A monitor with an undone version is replaced;
-- each record's check, and the message that first needs a version in a session, for the moment until then.
+- each record's check, and the message that first needs a version in a session, for the moment until then. A record's check has 16 bits, so one in 65,536
+  that were made under an undone version, overtake the check of their lease and can still be decoded would be taken.
 
 **Tests.** In `RestoreTest`: `aNewVersionIsNotTakenForTheUndoneOneOfItsNumber`, `nodesThatHaveOnlyHeardOfAnUndoneVersionForgetIt`,
 `soDoesOneThatSleptUntilAnotherHadItsNumber` and `theResidualsOfAnUndoneVersionAreNotLoaded`.

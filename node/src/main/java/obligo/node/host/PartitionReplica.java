@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.monitor.Address;
@@ -39,11 +38,7 @@ public final class PartitionReplica extends Replica {
   private final LogPartition log;
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
-
-  /** Completes once this process knows that some hub has checked the partition for a restore. */
-  private final CompletableFuture<Boolean> checked = new CompletableFuture<>();
-
-  private final AtomicLong endWhenCaughtUp = new AtomicLong(-1);
+  private final RestoreCheck checked = new RestoreCheck();
 
   PartitionReplica(
       Cluster cluster,
@@ -80,7 +75,7 @@ public final class PartitionReplica extends Replica {
           MonitorContext context = context(term, log.rulebook(), budget);
           var hub = new HubMonitor(context, onOwnThread, wire);
           if (!checked.isDone()) {
-            hub.start(new ColdStart(context.nonce(), () -> checked.complete(true)));
+            hub.start(new ColdStart(context.nonce(), checked::finish));
           }
           return hub;
         });
@@ -98,10 +93,7 @@ public final class PartitionReplica extends Replica {
   @Override
   public boolean confirmLead() {
     return leading()
-        && checked
-            .copy()
-            .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-            .join()
+        && checked.isDoneWithin(PATIENCE)
         && log.committedEnd().handle((_, failure) -> failure == null).join();
   }
 
@@ -160,7 +152,7 @@ public final class PartitionReplica extends Replica {
 
   @Override
   void tend() {
-    watchTheLeader();
+    checked.watch(status().phase(), log.end());
     Rulebook.Version newest = log.rulebook().versions().getLast();
     if (versionPrepared.getAndSet(newest.number()) != newest.number()) {
       Spare.THREAD.execute(() -> cluster.planCache().prepare(newest));
@@ -169,19 +161,6 @@ public final class PartitionReplica extends Replica {
       tally.catchUp();
     } else if (!leading()) {
       tally.suspend();
-    }
-  }
-
-  /**
-   * Only a hub that has checked logs verdicts. So a follower that sees new ones can take over
-   * without hearing from other partitions.
-   */
-  private void watchTheLeader() {
-    if (status().phase() == ReplicaStatus.Phase.FOLLOWING) {
-      long end = log.end();
-      if (!endWhenCaughtUp.compareAndSet(-1, end) && end > endWhenCaughtUp.get()) {
-        checked.complete(true);
-      }
     }
   }
 
