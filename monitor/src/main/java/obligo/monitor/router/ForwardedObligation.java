@@ -57,6 +57,15 @@ final class ForwardedObligation extends OutgoingObligation {
     link.awaitRepeated(this);
   }
 
+  /** Has the original asked again if it is about other nodes too, and says whether it is. */
+  boolean giveBackIfOfGroup() {
+    boolean isOfGroup = original.asked.nodes().size() > 1;
+    if (isOfGroup) {
+      original.askAgain();
+    }
+    return isOfGroup;
+  }
+
   /**
    * A deferral ends silently if the node answers the repeated obligation at once. True once it is
    * known.

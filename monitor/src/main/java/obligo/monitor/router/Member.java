@@ -3,6 +3,7 @@ package obligo.monitor.router;
 import obligo.model.Epochs;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Subscription;
+import obligo.monitor.plan.Digests;
 
 /** One node's feed to one rendezvous. */
 final class Member implements Subscription {
@@ -123,7 +124,9 @@ final class Member implements Subscription {
 
   /** Asks the node about an obligation that has waited, since one of its feeds has had a fit. */
   void forwardWaiting(RoutedObligation routed) {
-    if (routed.isSearched) {
+    // Once its past has been ruled out, the node need not search its journal for that again.
+    boolean isSearching = routed.isSearched && (routed.isDeferred() || link.hasStandingHolds());
+    if (isSearching || routed.asked.keyBits() < Digests.KEY_BITS) {
       link.forwardLate(routed);
     } else if (routed.tick > link.publishedTick()) {
       // Another of its feeds may have yet to begin, so nothing is ruled out.

@@ -177,6 +177,10 @@ final class NodeLink {
     standingHolds.remove(hold);
   }
 
+  boolean hasStandingHolds() {
+    return !standingHolds.isEmpty();
+  }
+
   boolean isSilent() {
     return reviewsUnheard >= SILENT_REVIEWS;
   }
@@ -256,13 +260,25 @@ final class NodeLink {
     reviewsUnheard = Math.min(SILENT_REVIEWS, reviewsUnheard + 1);
     earliestDueMayRise = true;
     WatermarkHold oldest = holds.isEmpty() ? null : holds.getFirst();
-    if (oldest != null
-        && oldest.equals(oldestAtReview)
-        && (reminder == null || reminder.finishIfAnswered())) {
-      reminder = new WatermarkRequest();
-      asker.ask(reminder);
+    if (oldest != null && oldest.equals(oldestAtReview)) {
+      if (reminder == null || reminder.finishIfAnswered()) {
+        reminder = new WatermarkRequest();
+        asker.ask(reminder);
+      } else if (isSilent()) {
+        stopDeferring();
+      }
     }
     oldestAtReview = oldest;
+  }
+
+  /**
+   * A deferral keeps back what the rest of a group says, so none may wait for a node that is gone.
+   * Those obligations come again in later messages, which its watermark is held from covering.
+   */
+  private void stopDeferring() {
+    if (repeated.removeIf(ForwardedObligation::giveBackIfOfGroup)) {
+      hold(publishedTick + 1, -FOREVER, FOREVER);
+    }
   }
 
   /**

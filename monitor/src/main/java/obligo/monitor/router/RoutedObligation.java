@@ -88,6 +88,10 @@ final class RoutedObligation implements Runnable {
     }
   }
 
+  boolean isDeferred() {
+    return deferred > 0;
+  }
+
   /** It is deferred for as long as any of its copies is. */
   void countDeferred(int change) {
     deferred += change;

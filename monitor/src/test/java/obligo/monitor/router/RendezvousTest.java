@@ -41,7 +41,7 @@ class RendezvousTest {
   @ParameterizedTest
   @CsvSource({"-1, ALWAYS", "3, ALWAYS", "-1, WHEN_CHEAPER", "3, WHEN_CHEAPER", "0, WHEN_CHEAPER"})
   void eachMatchComesOnceAndBeforeItsWatermark(int bits, Choice rendezvous) {
-    check(bits, rendezvous, Budget.DEFAULT, 4, SEEDS);
+    check(bits, rendezvous, Budget.DEFAULT, 4, 1, SEEDS);
   }
 
   /** With no work to spare, a router copies no obligation that a search of the past can serve. */
@@ -54,14 +54,22 @@ class RendezvousTest {
     "-1, NEVER, 200000"
   })
   void lateObligationsAreAnsweredAsExactly(int bits, Choice rendezvous, long heapBytes) {
-    check(bits, rendezvous, new Budget(heapBytes, 100, 800, 1), EPOCHS, SEEDS / 3);
+    check(bits, rendezvous, new Budget(heapBytes, 100, 800, 1), EPOCHS, 1, SEEDS / 3);
   }
 
-  private static void check(int bits, Choice rendezvous, Budget hubBudget, int mostLag, int seeds) {
+  /** Faults last for seconds, so that routers go on without the members that are silent. */
+  @ParameterizedTest
+  @CsvSource({"-1, ALWAYS, 10000000", "3, ALWAYS, 20000", "-1, NEVER, 200000"})
+  void soTheyAreWhileMembersAreAway(int bits, Choice rendezvous, long heapBytes) {
+    check(bits, rendezvous, new Budget(heapBytes, 100, 800, 1), EPOCHS, 8, SEEDS / 3);
+  }
+
+  private static void check(
+      int bits, Choice rendezvous, Budget hubBudget, int mostLag, int faultLength, int seeds) {
     for (int seed = FIRST_SEED; seed < FIRST_SEED + seeds; seed++) {
       var run = new CheckedRun("seed " + seed, bits, rendezvous, HUBS, hubBudget);
       try {
-        new Scenario(run, new SplittableRandom(seed), mostLag).play();
+        new Scenario(run, new SplittableRandom(seed), mostLag, faultLength).play();
       } catch (RuntimeException e) {
         throw new AssertionError("seed " + seed + ": " + e, e);
       }
@@ -69,11 +77,11 @@ class RendezvousTest {
     }
   }
 
-  private record Scenario(CheckedRun run, SplittableRandom random, int mostLag) {
+  private record Scenario(CheckedRun run, SplittableRandom random, int mostLag, int faultLength) {
     void play() {
       int mostAsks = 0;
       int noise = 0;
-      int healsOneIn = 2 + random.nextInt(12);
+      int healsOneIn = faultLength * (2 + random.nextInt(12));
       for (int epoch = 0; epoch < EPOCHS; epoch++) {
         if (epoch == 0 || random.nextInt(20) == 0) {
           mostAsks = random.nextBoolean() ? 4 : 100;
