@@ -18,15 +18,24 @@ that were usually 27% busy took 450 s to catch up.
 
 Bounding the copies alone, gating the owners' catch-up alone and stopping the owners had each been tried, and had failed: they limit memory, and leave the work.
 
+**Two delays that the fix brought,** both found by reading it, and both mended. `LateObligationTest` shows them.
+
+- An obligation that had come late stayed marked for its whole window. A match long afterwards, with every node healthy, made the member search its journal from the window's
+  start before it answered. Once its past has been ruled out, such an obligation is now forwarded like any other.
+- A copy that had waited for room deferred its obligation until the node answered, even a dead one. That kept back the other members' silence, and enough of them would stop an owner's
+  catching up on all rules. After about 4 s of silence the hub now gives those obligations back, and holds that node's watermark instead. Each is then copied once more.
+
 **Tests.** `HubRecoveryTest` has an absence and a restart, each with an event and a state, nodes that come back one by one, and a group with no rendezvous.
-`RendezvousTest.lateObligationsAreAnsweredAsExactly` checks every match and watermark of late obligations under random faults.
+`RendezvousTest.lateObligationsAreAnsweredAsExactly` checks every match and watermark of late obligations under random faults, and `soTheyAreWhileMembersAreAway` under faults that last for seconds.
 
 **Cost.** `monitor-packets` changed: a feed may have a last epoch. A hub gives 2% of its heap to old keys, taken from the share of its rendezvous. A late obligation waits for the slowest member's
 pass, or 4 s for a silent one, before silence counts for it. Its matches do not wait. With no fault nothing changes but one flag in each subscription.
 An instance that waits for several absent nodes may be 3 s later if only some come back.
 
-**What is left.** Where a state's past has been left to `OldStates`, or no rendezvous serves an index, every member is still asked. That is bounded in memory, but its work
-is the group's size times the backlog. Each wave of returning members makes an owner ask its long obligations once more.
+**What is left.** Where a state's past has outgrown its share of the heap and been left to `OldStates`, the members cannot feed its keys, and each is still asked about every late
+obligation. The copies wait for room and no verdict is wrong, but the work is the group's size times the backlog, so recovery is slow.
+`HubRecoveryTest.soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap` shows it, with eight times as many copies as instances, and is expected to fail. A state's feed would have to come from
+the journal in slices, which has not been tried. An index with no rendezvous costs the group's size for each obligation too, but it does so without a fault as well. Each wave of returning members makes an owner ask its long obligations once more.
 
 On `random` with seed 9125, 20 nodes and 20,000 events a second, an absence of all hubs for 55 s still makes owners ask about twice as much as usual, since they take
 every node for lagging and split their groups. With 23 real processes on four cores, which were behind even before the pause, no process ended and the hubs' live heaps

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -55,6 +56,9 @@ class HubRecoveryTest {
 
   private int epoch;
 
+  /** How many other items each node recalls and releases by turns, an epoch at a time. */
+  private int churn;
+
   @ParameterizedTest
   @ValueSource(strings = {"recall", "recalled"})
   void anAbsenceOfTheLogCostsFewCopies(String atom) {
@@ -66,6 +70,22 @@ class HubRecoveryTest {
     run(100);
 
     assertRightThrough(epoch - 10);
+    assertThat(copies.get()).isLessThan(600L * NODES * SALES);
+  }
+
+  /** The members leave the state's past to their journals, and cannot feed its keys from there. */
+  @Test
+  @KnownBug("H1")
+  void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
+    churn = 200;
+    start("always[0,5] not recalled", Tuning.DEFAULT, 40L << 20);
+    run(50);
+    cluster.leader(HUB).orElseThrow().pause(60_000);
+    run(600);
+    copies.set(0);
+    run(100);
+
+    assertThat(lateMatches).isEmpty();
     assertThat(copies.get()).isLessThan(600L * NODES * SALES);
   }
 
@@ -186,6 +206,9 @@ class HubRecoveryTest {
         List<Event> events = new ArrayList<>();
         for (int sale = 0; sale < SALES; sale++) {
           events.add(event(SALE, idOf(epoch, node) + sale));
+        }
+        for (int item = 1; item <= churn; item++) {
+          events.add(event((epoch + item) % 2 == 0 ? RECALL : RELEASE, -item));
         }
         if (node == NODES - 1) {
           events.add(event(RECALL, idOf(epoch, 5)));
