@@ -9,7 +9,10 @@ about ten times on its way to the disks. The epochs kept between settler and own
 long as anything holds them. The pending set and the tables of loaded epochs count too, and so do the real sizes of kept epochs. Checkpoints take on instances up to 1/128 of the heap, in bytes.
 Instances that outgrow the share after they were opened are evicted, newest first, and opened again when a quarter of it is free.
 
-**Tests.** `InstanceHeapTest` has long texts, many rules and growth. `HeapEstimateTest` weighs every monitor against what it has charged, under random rules. It allows a quarter more, and
+At first the spill store was left out. For `status` it keeps a count for each rule of each epoch, so one event an epoch with 300 rules took ten times what it was charged,
+and a ledger that stayed silent for some hours would have filled the heap. Those counts are now smaller, and charged.
+
+**Tests.** `InstanceHeapTest` has long texts, many rules, a silent ledger and growth. `HeapEstimateTest` weighs every monitor against what it has charged, under random rules. It allows a quarter more, and
 1 MiB besides the small shares. It shows that an owner's charge is close, and that obligations at settlers and hubs are still charged too low.
 
 **Cost.** An ordinary instance with a long deadline counts about a tenth more, so a node refuses that much sooner. Opening a group reads the lengths of its texts, which was not timed.

@@ -19,6 +19,7 @@ final class InstanceRoom {
   private final Budget budget;
   private final InstanceEvaluator evaluator;
   private final LongSupplier stateBytes;
+  private long spilledBytes;
   private long borrowedBytes;
 
   /** Some have had to leave. None is opened until a quarter is free, or they would only swap. */
@@ -35,7 +36,9 @@ final class InstanceRoom {
     return budget.instanceBytes(stateBytes.getAsLong());
   }
 
-  /** What they take, with what the pending set has borrowed beyond its own share. */
+  /**
+   * What they take, with what the pending set and the spill store have borrowed beyond their share.
+   */
   long heldBytes() {
     return evaluator.bytes() + borrowedBytes;
   }
@@ -57,6 +60,7 @@ final class InstanceRoom {
 
   /** Makes room if there is too little, and tells the process's other monitors what is held. */
   void enforce(EventOwner owner, PendingInstances pending) {
+    spilledBytes = owner.spilledBytes();
     weigh(pending);
     if (isFull()) {
       evaluator.makeRoom();
@@ -71,9 +75,9 @@ final class InstanceRoom {
 
   private void weigh(PendingInstances pending) {
     long share = budget.bytesFor(HeapShare.SPILLED_INSTANCES);
-    if (evaluator.bytes() + pending.bytes() - share > limitBytes()) {
+    if (evaluator.bytes() + pending.bytes() + spilledBytes - share > limitBytes()) {
       pending.compactIfOver(Math.max(share, pending.bytes()) / COMPACTED_PART);
     }
-    borrowedBytes = Math.max(0, pending.bytes() - share);
+    borrowedBytes = Math.max(0, pending.bytes() + spilledBytes - share);
   }
 }

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -86,15 +86,27 @@ public final class EventOwner {
   private final class SpilledEntries implements SpillStore.Item {
     final EpochInstances epochInstances;
     final IntArrayList entries = new IntArrayList();
-    final Map<String, Long> byRule = new HashMap<>();
+    final Map<String, Long> byRule = new Object2LongOpenHashMap<>(1);
 
     SpilledEntries(EpochInstances epochInstances) {
       this.epochInstances = epochInstances;
       spilledEpochs.merge(epochInstances.epoch(), 1, Integer::sum);
     }
 
+    void add(TriggerInstances group) {
+      entries.add(group.entry);
+      spilledBytes -= bytes();
+      group.countWaits(0, 0, byRule);
+      spilledBytes += bytes();
+    }
+
+    private long bytes() {
+      return (long) BYTES_A_SPILLED_RULE * byRule.size();
+    }
+
     @Override
     public long resume(InstanceEvaluator unused) {
+      spilledBytes -= bytes();
       spilledEpochs.computeIfPresent(
           epochInstances.epoch(), (_, count) -> count == 1 ? null : count - 1);
       var toOpen = new BitSet();
@@ -112,6 +124,9 @@ public final class EventOwner {
   private static final int BUNCH = Prefetch.BUNCH / 2;
 
   private static final int BYTES_A_LOADED_EPOCH = 80;
+
+  /** A rule's place in a table that may be three eighths full. */
+  private static final int BYTES_A_SPILLED_RULE = 32;
 
   /** Opening so many groups takes some tens of milliseconds. */
   private static final int MOST_OPENED_AT_ONCE = 20_000;
@@ -140,6 +155,7 @@ public final class EventOwner {
   private @Nullable Batch inHand;
 
   private @Nullable SavedInstances saving;
+  private long spilledBytes;
   private int versionSeen = 1;
   private long earliestOriginMs = Long.MAX_VALUE;
 
@@ -274,6 +290,11 @@ public final class EventOwner {
     if (plans.rulebook().inForceAt(epoch).number() < plans.lastAbandoning()) {
       toSweep.add(epoch);
     }
+  }
+
+  /** What the spill store keeps for each rule of each epoch. The pending set counts the entries. */
+  public long spilledBytes() {
+    return spilledBytes;
   }
 
   public boolean hasGroupsInMemory() {
@@ -412,8 +433,7 @@ public final class EventOwner {
       spilled = new SpilledEntries(epochInstances);
       items.add(spilled);
     }
-    spilled.entries.add(group.entry);
-    group.countWaits(0, 0, spilled.byRule);
+    spilled.add(group);
   }
 
   private LoadedEpoch loadedEpochOf(EpochInstances epochInstances) {

@@ -63,6 +63,26 @@ class InstanceHeapTest {
   }
 
   @Test
+  void whatATrickleOfEventsWithManyRulesKeepsForASilentLedgerCounts() {
+    var cluster =
+        new SmallCluster(
+            NODES,
+            LogHeapTest.copies(300, "waits", "on r: req at a expect not ack(k == r.k) at s"),
+            Budget.forHeap(HEAP));
+    long empty = weigh(cluster, 0);
+    int epochs = 2_500;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      long key = epoch;
+      cluster.seal(0, events(REQ, 1, _ -> key));
+      cluster.tick();
+    }
+    assertThat(weigh(cluster, 0) - empty).isLessThan(MOST_BYTES);
+
+    cluster.idle(epochs + 100, 1);
+    assertThat(cluster.verdictsOf("waits299")).hasSize(epochs).containsOnly(Verdict.MET);
+  }
+
+  @Test
   void anEpochThatDoesNotFitIsOpenedInSlices() {
     var cluster =
         new SmallCluster(
