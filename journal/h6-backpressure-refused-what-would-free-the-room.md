@@ -15,6 +15,11 @@ triggered no rule, because other nodes' subformulas counted as its own instances
 
 We did not want to spare only the node that is furthest behind: with level ledgers that is every node, and an owner does not hear how far the others are until something is due.
 
+**What it broke.** Ledgers that are let in give their owners backlogs. As soon as a full settler had a little room, all its owners sent those at full speed, until its next word reached them.
+Sixteen owners made a settler with a budget of 8 MiB hold 11.5. Now an owner catches up at twice the speed of the clock for 5 s after such a word, and sends no subformulas meanwhile. That settler then holds 2.5 MiB, and as many
+verdicts come. An owner that restarts with a backlog has heard no such word, so it does the same for its first 1.5 s, which delays its catching up by as much.
+Both cases of `BacklogTest` fail without this. Owners whose backlogs meet a peer that has lately been empty are still not held back.
+
 **U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
 its ledgers ignore refusals, and its rules may have no deadline. Instances that never end can fill any heap, and what is behind them waits until they are abandoned.
 

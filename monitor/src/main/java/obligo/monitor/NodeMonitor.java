@@ -290,6 +290,10 @@ public final class NodeMonitor implements Monitor {
     }
     plans.follow(producer.rulebook());
     transport.open(producer.fencingToken(), policy.nowMs());
+    if (!isLive() && !producer.pending().pendingEpochs().isEmpty()) {
+      routes.backpressure().awaitFirstWord();
+      evaluator.allowSubformulas(false);
+    }
     var recovered =
         new EventOwner(
             context.self().participant(),
@@ -331,7 +335,11 @@ public final class NodeMonitor implements Monitor {
       sessions.tidy();
       room.review(evaluator.subformulaBytes());
       crowded = room.worstHeard();
-      evaluator.allowSubformulas(crowded.crowding() == Crowding.NONE);
+      evaluator.allowSubformulas(
+          crowded.crowding() == Crowding.NONE && !routes.backpressure().mayAPeerBeCrowded());
+      if (crowded.crowding().isAtLeast(Crowding.TIGHT)) {
+        routes.backpressure().noteCrowdedPeer();
+      }
       isLeft |= progress();
     }
     checkpoints.noteRate(context.alone() ? 0 : settler.eventsAnEpoch());
@@ -431,14 +439,17 @@ public final class NodeMonitor implements Monitor {
     return work;
   }
 
+  private boolean isLive() {
+    return journal.next() - producer.pending().next() <= context.tuning().lagEpochs();
+  }
+
   private boolean mayDeclare() {
-    boolean isLive = journal.next() - producer.pending().next() <= context.tuning().lagEpochs();
     return !isOversized
         && producer.logHasRoom()
         && instanceRoom.hasRoomToDeclare(producer.pending())
         && !producer.congested()
         && crowded.crowding() != Crowding.FULL
-        && (isLive || mayAskAboutThePast())
+        && (isLive() || mayAskAboutThePast())
         && routes.backpressure().allowsAnEpoch();
   }
 

@@ -1,0 +1,79 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
+import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import obligo.testbed.load.Scales;
+import org.junit.jupiter.api.Test;
+
+/** Many owners have backlogs, since their ledgers were let in while their one settler was full. */
+class BacklogTest {
+  private static final int SETTLER = 0;
+  private static final int OWNERS = 16;
+  private static final int RATE = 20;
+  private static final int HEAP_BYTES = 8 << 20;
+
+  private final SmallCluster cluster =
+      new SmallCluster(
+          IntStream.rangeClosed(0, OWNERS).mapToObj(node -> "n" + node).toList(),
+          """
+          rule long on r: req at others
+            expect always[0,300] not ack(k == r.k) at n0 and always[0,300] not ack(k == r.k) at here
+          """,
+          Budget.forHeap(HEAP_BYTES));
+
+  @Test
+  void theyDoNotFloodItWhenItHasRoomAgain() {
+    assertThat(heaviestWhileLedgersInsist(450)).isLessThan(HEAP_BYTES / 2);
+    assertThat(cluster.verdictsOf("long", 0, 50))
+        .hasSize(OWNERS * RATE * 50)
+        .containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void theyDoNotFloodItWhenTheyRestart() {
+    heaviestWhileLedgersInsist(200);
+
+    cluster.restartAll();
+
+    assertThat(heaviestWhileLedgersInsist(50)).isLessThan(HEAP_BYTES / 2);
+  }
+
+  @Test
+  @KnownBug("H6")
+  void theyDoNotFloodItWithBacklogsThatCameWhileItWasEmpty() {
+    for (int owner = 1; owner <= OWNERS; owner++) {
+      while (cluster.nextEpoch(owner) < 200) {
+        cluster.seal(owner, requestsOf(owner));
+      }
+    }
+
+    assertThat(heaviestWhileLedgersInsist(50)).isLessThan(HEAP_BYTES / 2);
+  }
+
+  private List<Event> requestsOf(int owner) {
+    long first = RATE * (OWNERS * cluster.nextEpoch(owner) + owner);
+    return events(REQ, RATE, i -> first + i);
+  }
+
+  private long heaviestWhileLedgersInsist(int epochs) {
+    long heaviest = 0;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      for (int owner = 1; owner <= OWNERS; owner++) {
+        var _ = cluster.offer(owner, requestsOf(owner));
+      }
+      cluster.idle(1, SETTLER);
+      if (epoch % 10 == 0) {
+        heaviest = Math.max(heaviest, Scales.bytesReachedFrom(cluster.monitor(SETTLER)));
+      }
+    }
+    return heaviest;
+  }
+}
