@@ -6,6 +6,9 @@
 
 **Fix.** A file that could not be used is read again at the next request. Meanwhile only the tokens whose lines can still be seen in it are accepted: with a typo those are all that were not revoked, and with an unreadable file none. Others get 503 and not 401, which a ledger would take as final.
 
+A request that came just before the file was mended, and was answered just after, still got 401 for a good token. So a token that has become known meanwhile gets 503 too
+(`RequestTest.aGoodTokenIsToldToTryAgainIfItsFileIsMendedBeforeTheAnswer`).
+
 **Tests.** `SecretsTest.aFileThatCannotBeReadLetsNoRevokedTokenInAndIsTriedAgain` and the test after it, `HttpPortTest.whileTheTokensCannotBeReadAClientIsToldToTryAgain`, and `DeploymentFileTest.aFileThatCouldNotBeReadIsTriedAgain`.
 
 **Cost.** A process whose token file is unreadable serves no client until that is mended.

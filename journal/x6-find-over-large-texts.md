@@ -8,4 +8,17 @@
 
 **Test.** `CostOfRequestsTest.aSearchCutsLongTextsAndStillKnowsWhatTheyTrigger`.
 
-**Cost.** `find` shows 200 characters of a long text, with its length and digest. `explain` still shows it whole.
+**Cost.** `find` shows 200 characters of a long text, with its length and digest. `explain` shows its trigger whole, and cuts the events that it quotes.
+
+## The other inquiries
+
+**How it showed.** 150 requests at once for one event of 13 MB, at `/v1/inquiries/event`, filled a heap of 1.5 GiB. And an answer at `/v1/inquiries/matches`, which `explain` gets from every node that it reads, could hold such an event 16 times.
+
+**Cause.** One thread read the events, but each answer was then written out, side by side with the others, before its memory was counted. An answer that did not fit needed only 256 KiB of its token's share,
+which each refused request gave back. And each node quoted 16 matching events whole.
+
+**Fix.** The thread that reads a journal also writes the answer out and counts it, before it reads the next. An answer that does not fit needs an eighth of the memory for requests, or gets 429. Quoted events have their long texts cut.
+
+**Tests.** `LargeEventsTest`, `RequestTest.whatARefusedRequestGivesBackDoesNotLetAnotherHugeAnswerIn` and `CostOfRequestsTest.theMatchesOfAnInquiryAreQuotedWithLongTextsCut`.
+
+**Cost.** A large answer gets 429 sooner while its token has other requests under way.

@@ -3,11 +3,14 @@ package obligo.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import obligo.monitor.explain.Lookup;
 import obligo.node.deployment.Settings;
 import obligo.node.inquiry.Findings;
+import obligo.node.inquiry.Inquiry;
 import obligo.node.report.Muster;
 import obligo.node.report.ProcessReport;
 import obligo.node.report.ReportJson;
@@ -61,6 +64,29 @@ class CostOfRequestsTest {
     assertThat(cluster.postToLeader(batch).statusCode()).isEqualTo(200);
 
     Await.until("the search has every answer", () -> isWhole(find()));
+  }
+
+  @Test
+  void theMatchesOfAnInquiryAreQuotedWithLongTextsCut() {
+    String note =
+        "{'type':'note','account':8,'subject':'','body':'%s'}".formatted("b".repeat(1 << 20));
+    String batch = "{'node':'b','epoch':0,'events':[%s]}".formatted(note);
+    assertThat(cluster.postToLeader(batch).statusCode()).isEqualTo(200);
+    var lookups = Collections.nCopies(4, new Lookup(0, "note", List.of(), 0, 0));
+    var body =
+        HttpRequest.BodyPublishers.ofString(
+            ReportJson.write(new Inquiry.Matches("b", lookups, 0, 0)));
+
+    Await.until(
+        "the matches are told",
+        () -> {
+          String answer =
+              cluster
+                  .send(cluster.request("b", Inquiry.Matches.PATH, cluster.token).POST(body))
+                  .body();
+          assertThat(answer.length()).isLessThan(10_000);
+          return answer.contains("1048576 characters");
+        });
   }
 
   private Findings find() {

@@ -32,7 +32,7 @@ public record JournalAnswer(
    * How many events match a query in one epoch, or a state's value from that epoch on.
    *
    * @param index of the first of those events
-   * @param event that event; given only for a node's first few matches
+   * @param event that event, with long texts cut; given only for a node's first few matches
    */
   public record Match(
       long epoch,

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import obligo.formats.EventJson;
+import obligo.formats.EvidenceTexts;
 import obligo.formats.Format;
 import obligo.formats.Vocabulary;
 import obligo.language.FieldTest;
@@ -109,7 +110,8 @@ public final class JournalQuery {
       }
     }
     if (count > 0) {
-      var quoted = matches.size() < EVENTS_QUOTED ? json.members(epoch.events().get(first)) : null;
+      Event event = epoch.events().get(first);
+      var quoted = matches.size() < EVENTS_QUOTED ? json.members(EvidenceTexts.cut(event)) : null;
       matches.add(new Match(epoch.epoch(), query, count, first, quoted));
     }
   }

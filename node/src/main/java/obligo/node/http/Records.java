@@ -204,7 +204,9 @@ final class Records {
     if (journal.isPresent()) {
       var types = new AddedTypes(() -> vocabulary().schema());
       var numbered = new TranslatedEpochs(journal.get(), types::numbered);
-      request.json(ReportJson.write(read(mayGoOn -> answer.apply(numbered, mayGoOn))));
+      // An answer may hold an event of many MiB, so it is counted before the next is read.
+      read(mayGoOn -> request.prepareJson(ReportJson.write(answer.apply(numbered, mayGoOn))))
+          .send();
     } else {
       leaders.passOn(request, node, ReportJson.write(asked), Leaders.INQUIRY_MS);
     }

@@ -173,7 +173,7 @@ final class Request implements AutoCloseable {
   }
 
   private Problem unauthorized() {
-    if (bearer().isPresent() && tokens.isInDoubt()) {
+    if (bearer().filter(tokens::mayBeGood).isPresent()) {
       // A ledger takes a 401 as final.
       return Problem.unavailable("this process cannot read its file of tokens; its log says why");
     }
@@ -191,20 +191,35 @@ final class Request implements AutoCloseable {
     send(200, "application/json", text + "\n");
   }
 
+  /** An answer whose memory is counted. */
+  interface Prepared {
+    void send() throws IOException;
+  }
+
+  /** For a thread that makes answers one at a time, so that none waits uncounted. */
+  Prepared prepareJson(String text) {
+    return prepare(200, "application/json", text + "\n");
+  }
+
   void problem(Problem problem) {
     response.send(problem);
   }
 
   void send(int status, String contentType, String text) throws IOException {
+    prepare(status, contentType, text).send();
+  }
+
+  private Prepared prepare(int status, String contentType, String text) {
     byte[] bytes = text.getBytes(UTF_8);
     if (bytes.length <= SMALL_ANSWER_BYTES || memory == null) {
-      response.send(status, contentType, bytes);
-    } else {
-      // The text, its bytes, and the socket's copy of them.
-      memory.reserveAnswer(3L * bytes.length);
+      return () -> response.send(status, contentType, bytes);
+    }
+    // The text, its bytes, and the socket's copy of them.
+    memory.reserveAnswer(3L * bytes.length);
+    return () -> {
       response.send(status, contentType, bytes);
       response.awaitSent();
-    }
+    };
   }
 
   /**

@@ -11,6 +11,8 @@ final class RequestMemory implements AutoCloseable {
   /** Reservations are rounded up by this, so that the quota is not locked for each event. */
   private static final long STEP_BYTES = 64 << 10;
 
+  private static final int MOST_HUGE_ANSWERS = 8;
+
   private final long capacity;
   private final TokenQuota.Reservation reservation;
   private long reserved;
@@ -45,13 +47,14 @@ final class RequestMemory implements AutoCloseable {
 
   /**
    * Counts an answer. No client can make it smaller, so one that does not fit takes all that is
-   * left of its token's share, and only the next is refused.
+   * left of its token's share. That must be a good part of the whole, or the crumbs that refused
+   * requests give back would let in any number.
    */
   void reserveAnswer(long bytes) {
     long granted = reservation.acquireUpTo(bytes);
     reserved += granted;
     acquired += granted;
-    if (granted < Math.min(bytes, BASE_BYTES)) {
+    if (granted < Math.min(bytes, capacity / MOST_HUGE_ANSWERS)) {
       throw noRoom();
     }
   }

@@ -41,7 +41,7 @@ public final class Tokens {
   private final Path file;
   private final WatchedFile watched;
   private volatile Map<String, Grant> byHash;
-  private volatile boolean inDoubt;
+  private boolean inDoubt;
 
   Tokens(Path file) {
     this.file = file;
@@ -84,9 +84,11 @@ public final class Tokens {
     }
   }
 
-  /** Whether the file could not be used, so that an unknown token may yet be a good one. */
-  public boolean isInDoubt() {
-    return inDoubt;
+  /**
+   * Whether a token that was unknown may yet be good: the file is unusable, or has changed since.
+   */
+  public synchronized boolean mayBeGood(String token) {
+    return inDoubt || check(token).isPresent();
   }
 
   private Map<String, Grant> stillListedIn(String text) {
