@@ -1,0 +1,246 @@
+# Earlier runs of the fault check
+
+These runs are all from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
+less here than it does now. [docs/faults.md](../docs/faults.md) has the latest runs.
+
+Only the sections at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
+is `e7836e7`. There, `--rendezvous ALWAYS` made hubs answer for groups.
+
+## What it found
+
+| found by | what went wrong | now |
+| --- | --- | --- |
+| `--scenario loss-gap --seed 2 --retention 100` | with `journal: local`, a node that had once restarted and then lost its disk acknowledged batches but never judged them | fixed, and the same run passes |
+| `--scenario loss --seed 2 --retention 100 --seconds 150` | with `journal: local`, two instances with long deadlines were `undecided`, not `broken`, after their owner lost its disk and was sent everything again | fixed, and the same run passes |
+| `--scenario full --seed 1` | a journal's leader with a full disk kept the lead, and refused ingest, though both followers had room | fixed, and the same run shows no verdict late |
+| `--scenario full --seed 6` | after all three disks of a journal had been full, and were freed, it never had a leader again. No answer was wrong | fixed, and the same run passes. It was a race, which one run before the fix also escaped; the logs now show the failed write and the restart |
+| `--scenario takeover --seed 105 --seconds 150` at 4929e2c | the previous fix could take a healthy disk for a failed one during an election. The replica then waited at the gate for the dead leader, and nobody took over. No answer was wrong | fixed in b9e4e6f, and the same run passes. It was a race, which seed 106 escaped. It first showed only as a figure under `quick`, so `takeover` was added |
+| the logs of `--scenario crash --seed 11001 --bursts 8000` at 32a34f5 | after a plain kill, all three replicas called a sound log file damaged if it held an entry of the largest size. Only its padding was cut, so no promise was broken and no run failed | fixed in 3f196e4 |
+
+The check was itself wrong twice in its first runs: its ledger could hang while declaring a gap, and it took the order of a record's
+lines for the order of their times, which raised a false alarm. Neither correction changed a limit, a seed or the workload.
+Someone else reviewed both, and found the check as strict as before. The same commit let an expired batch be refused, as the contract
+does, but then also skipped the check of that refusal's content type, which is now made again.
+
+## The present engine, at 80054f8, 5 January 2027
+
+Someone who had not read the implementation ran the suite's 23 scenarios and 12 attacks once each, with seed 3, on one machine.
+**32 held, two failed, and one stopped on a defect of the check.** No run had a wrong, early, reversed or repeated verdict, or a process that died by itself.
+
+| run | what went wrong | now |
+| --- | --- | --- |
+| `huge-texts` | with a heap of 768 MiB, a batch of one legal event of 8 MB got a 413 that said to send less | fixed in 12b167c. It and `overload` hold at 88258ba |
+| `hot-key` | for 15 s, another rule on the same nodes was late: 1.0 to 1.4 s at the median, and 2.5 s at worst. The load average was 50 on 32 cores | fixed in ed967de. It, `dense-windows` and `storm` hold at 304a33e, at a load of up to 71. That rule then took 0.9 s at worst |
+| `storm` | `place` put two processes on one host, and the check could not cut them apart | since 8ffec84 the check gives each process a host, and the same seed and load hold |
+
+The whole suite was [repeated after those fixes](#the-present-engine-again-at-8ffec84).
+
+Three more runs with seed 3 had `--rendezvous ALWAYS`, and all held: `storm` with the suite's load and two router threads, and `hubs` and `crash` with three.
+The 37 runs that reached their end at 80054f8 had 8,952,899 events, 7,399,026 instances and 268 changes of rules. Every instance got a verdict, but for 2,040 lost to declared gaps.
+
+**One late verdict is unexplained.** In the `storm` with router threads, one instance of a rule that counts over all nodes got its right verdict 51 s late.
+It waited through a healthy spell between two storms, in which every other verdict as old arrived. No check fails for that.
+
+The load average was 21 to 62 for the figures below.
+
+| | measured | target |
+| --- | --- | --- |
+| 20 single failures of a leader, until verdicts that needed it were back within 5 epochs | median 1.1 s, worst 1.6 s | 3 s, 5 s |
+| two more with bursts | 0.9 and 4.6 s | the same |
+| slowest verdict that did not need it, when it led a node (12 failures) | at most 0.39 s | 0.5 s, and 1 s to route round it |
+| the same when it led a partition of the log (8 failures) | 0.92 to 1.44 s | the same |
+| between faults, in 26 runs | medians of 156 to 233 ms. In 11 runs some took longer than 500 ms: up to 1.6 s, and 4.2 s with bursts | 500 ms: **missed** |
+| a leader lost only its links to one follower and one other process | some verdicts waited until the links were back, up to 8.5 s | |
+| everything killed, and started again 2 s later, in `crash` and `quick` | up to 8.7 s late, and 11.4 s with bursts | |
+| a subscription outlived its token (16) | median 0.22 s, at most 1.09 s | 1 s: **missed** |
+
+These runs did not check traffic, power loss, separate machines, a cluster with no faults at all, or each [share of the heap](../docs/limits.md#the-heap) when full.
+Of the tuning, they varied only `rendezvous`, `router_threads` and `checkpoint_epochs`.
+
+## The present engine again, at 8ffec84
+
+After those fixes, a second person who had not read the implementation ran the whole suite once, with seed 3, on one machine. **All 35 runs held,**
+over 8,175,628 events and 6,714,707 instances. Every instance got a verdict, but for 1,798 in the two runs with declared gaps. Under `hot-key`, the other rule on the
+same nodes took 0.33 s at worst, at a load average of 58. The same person reviewed 8ffec84, and found the check as strict as before.
+These runs leave unchecked what those above did, and had no router threads, so the late verdict above is still unexplained.
+
+The load average was 11 to 86 on 32 cores. No check fails for the figures below.
+
+| | measured | target |
+| --- | --- | --- |
+| 20 single failures of a leader, until verdicts that needed it were back within 5 epochs | median 1.2 s, worst 3.9 s | 3 s, 5 s |
+| two more with bursts | 0.8 and 5.4 s | the same: **missed** once |
+| slowest verdict that did not need it, when it led a node | at most 0.49 s, and 1.12 s with bursts | 0.5 s, and 1 s to route round it |
+| the same when it led a partition of the log | at most 1.49 s, but for 1.69 s after a kill and 1.92 s after a cut | the same: **missed** twice |
+| between faults, in the 23 scenarios | medians of 154 to 297 ms. In 11 some took longer than 500 ms: up to 2.1 s, and 4.2 s with bursts | 500 ms: **missed** |
+| a leader of the log lost only its links to one follower and one other process | up to 8.2 s late | |
+| everything killed, and started again 2 s later, in `crash` and `quick` | up to 8.5 s late, and 11.4 s with bursts | |
+| a subscription outlived its token (16) | median 0.25 s, at most 1.22 s | 1 s: **missed** |
+
+## The whole check, at 32a34f5
+
+A fourth person, who had not read the implementation either, added busy nodes with very large epochs, revoked tokens and the program's own
+subscriber, and ran all 24 scenarios at commit 32a34f5, with fresh seeds. **Every promise that the check covers held in all 40 runs,** over
+13,682,719 events, 11,955,218 instances and 356 changes of rules. Fourteen runs had busy nodes, and 728 epochs with 4,001 to 21,261 events at one
+node. Of 757 requests for a story, 623 gave a verdict, and each was right.
+
+| journal | scenarios, with their seeds and options |
+| --- | --- |
+| replicated | `crash` 11001 B R C V, `storm` 11002 B O R E for 60 s, `relapse` 11004 R C V, `disk` 11005 B R C, `hubs` 11006 O12 P V, `amend` 11007 O9 R, `amnesia` 11008 R, `closing` 11009 B O P, `partition` 11010 O10 P V, `datagrams` 11012 O P, `full` 11013, `depose` 11014 B C P, `takeover` 11015 B M C V, `flap` 11016 O E V, `pause` 11018 O12 E V, `replace` 11019 O R, `overload` 11020, `absence` 11021 B O R P for 60 s, `crash` 11022 L, `quick` 11028 B M R C V, `revoke` 11029 O V, `calm` 11030 B O E, `quick` 11038 C with 64 nodes, 2 sites and `--rate 1000` |
+| local | `loss` 11003 B R P, `loss-gap` 11011 O R E, `loss-blackout` 11017 O P, `storm` 11023 B O P for 60 s, `hubs` 11024 O12 P with 3 sites, `amend` 11025 O P, `datagrams` 11026 with 2 sites, `full` 11027, `quick` 11037 B |
+| replicated, for the figures | `partition` 11031, `crash` 11032, `calm` 11033 O12 for 40 s with no changes, `pause` 11034 O, `crash` 11035 B M, `calm` 11036 B M for 40 s, `replace` 11039 O R, `crash` 11040 L |
+
+O is `--orders 400 --rate 400 --sites 2 --change-rules`, and a number after it is `--nodes`. B is `--bursts 8000 --rate 400`, M `--as-machines`, V `--client`,
+R `--retention 100`, C `--change-rules`, P `--rendezvous ALWAYS`, E `--explain`, and L `--logins 3000 --nodes 12 --rate 1000`.
+
+Some instances rightly got no verdict: 2,123 in the two runs in which a ledger declared lost events a gap, and 39 of rules of `on start`
+whose version was to begin after every node had closed.
+
+The first two rows overloaded the machine, with up to six runs at a time or 70 processes in one. They show right answers and not promptness:
+"back in" reached 34 s, and 56 s with 64 nodes, where the median verdict was 23 s late between faults. In `absence`, verdicts were up to 102 s late.
+Each run of the last row had 12 or 16 cores to itself.
+
+| | measured | target |
+| --- | --- | --- |
+| no faults, 12 nodes | p50 181, p99 405, at most 594 ms; 52 of 51,711 verdicts late, all within the first 12 s | 500 ms: **missed** |
+| no faults, with bursts of up to 15,306 events in an epoch | p50 297, p99 754, at most 872 ms; 19% of 217,977 late. The check's ledgers sent large batches up to 80 ms late | 500 ms: **missed** |
+| 19 single failures of a leader, until verdicts that needed it were back within 5 epochs | median 1.1 s, worst 2.0 s | 3 s, 5 s |
+| slowest verdict that did not need it, when it led a node (12 failures) | at most 0.44 s | 0.5 s, and 1 s to route round it |
+| the same when it led a partition of the log (7 failures) | 0.55 to 1.23 s | the same |
+| three more with bursts | no verdict took over 0.94 s, but bursts were late as above, so "back in" was 0.9, 5.9 and 6.3 s | 3 s, 5 s: **missed** twice |
+| between faults, in the three runs that do not kill several at once | at most 0.42, 0.46 and, in `replace`, 1.4 s | 500 ms: **missed** in one |
+| everything killed, and started again 2 s later | up to 14.6 s late | |
+| a subscription outlived its token (28, on the loaded machine) | median 0.19 s, at most 1.2 s | 1 s: **missed** |
+
+## Again after the last fix, at 3f196e4
+
+All 24 scenarios were run again. **Every promise held in all 25 runs,** over 8,685,305 events, 7,508,730 instances, 281 changes of rules and 556 epochs
+of over 4,000 events. Of 732 requests for a story, 618 gave a verdict. The first run of each row repeats a seed that had shown the false report of damage,
+which now came only in scenarios that damage a disk. As above, 2,413 instances lost to gaps and 30 of `on start` rightly got no verdict. Five runs at a
+time overloaded the machine, and "back in" reached 38 s.
+
+| journal | scenarios, with their seeds and options |
+| --- | --- |
+| replicated | `crash` 11001 B R C V, `disk` 12001 B R C, `relapse` 12002 R C V, `amnesia` 12003 R, `storm` 12005 B O R E for 60 s, `full` 12006, `closing` 12010 O P, `amend` 12011 O9 R, `partition` 12012 O10 P V, `hubs` 12013 O12 P V, `datagrams` 12014 O P, `depose` 12015 O P, `takeover` 12016 B M C V, `flap` 12017 O E V, `pause` 12018 O E V, `replace` 12019 O R, `overload` 12020, `absence` 12021 O R P for 60 s, `revoke` 12022 O V, `calm` 12023 B O E |
+| local | `quick` 11037 B, `loss` 12004 B R P, `crash` 12007 B C, `loss-gap` 12008 O R E, `loss-blackout` 12009 O P |
+
+## On separate machines, at 3f196e4
+
+Twelve nodes on 12 virtual machines, six of four cores and six of two, with packets of 1,500 bytes and the clients on another. Six of the machines also
+held the log's two partitions. Three busy nodes had a four-core machine each, and so the collector that does not pause. Both runs had O, B and V: the rules,
+a group and the events changed every few seconds, and 239 epochs had over 4,000 events. A power loss drops what was not synced. Speeds vary between such machines.
+
+| journal, seed | faults | events, instances, changes | violations |
+| --- | --- | --- | --- |
+| replicated, 12101, with E and `--retention 300` | power loss of a busy settlement node, of partition 0's first seat, and twice of all; a cut, a one-way cut and a split; a pause; 5% loss with 10% repeated and 20% reordered | 2,014,043; 1,725,893; 30 | 0 |
+| local, 12102, with P | power loss of a busy settlement node, of partition 0's first seat, and twice of all; a split | 641,659; 550,376; 11 | 0 |
+
+The faults came every 12 to 37 s, and 24% and 34% of the timed verdicts were late. With replicated journals, verdicts were late for 1.2 to 2.2 s after
+one machine lost power, was cut off or was paused, which is within the 3 s. Away from faults some were late too, in spells of up to 2.4 s, which **misses**
+the 500 ms: 32,000 before the first fault. With local journals a node's power loss, and its restart 2 s later, cost 5.7 and 7.3 s.
+
+After all lost power and were started again 2 s later, ledgers waited at most 10 s, and verdicts were late for 12 to 15 s.
+
+## Earlier, the whole check at 0ac0ee1
+
+A third person, who had not read the implementation either, added three scenarios, a second business and several partitions of the log,
+and ran all 23 scenarios at commit 0ac0ee1, each once with a fresh seed. **Every promise that the check covers held in all 28 runs,** over
+6,853,175 events, 5,926,155 instances and 308 changes of rules. Of 731 requests for a story, 591 gave a verdict, and each was right.
+
+| journal | scenarios, with their seeds and options |
+| --- | --- |
+| replicated | `hubs` 9001 O12 P, `amend` 9002 O9 R, `datagrams` 9003 O P, `partition` 9004 O10 P, `relapse` 9005 R C, `amnesia` 9006 R, `storm` 9007 O12 R E with 3 sites for 60 s, `disk` 9008 O R P, `full` 9009, `crash` 9013 L, `takeover` 9014 O, `closing` 9015 O P, `pause` 9016 O12 E, `depose` 9017 O P, `flap` 9018 O E, `replace` 9019 O R, `overload` 9020, `absence` 9021 O10 R P for 60 s, `quick` 9022 R C, `calm` 9023 O E |
+| local | `loss` 9010 O10 R P, `loss-gap` 9011 O R E, `loss-blackout` 9012 O P, `hubs` 9024 O12 P with 3 sites, `amend` 9025 O P, `storm` 9026 O P for 60 s, `datagrams` 9027 with 2 sites, `full` 9028 |
+
+O is `--orders 400 --rate 400 --sites 2 --change-rules`, and a number after it is `--nodes`: each change then alters a group and adds an event.
+R is `--retention 100`, C `--change-rules`, P `--rendezvous ALWAYS`, E `--explain`, and L `--logins 3000 --nodes 12 --rate 1000`.
+
+Some instances rightly got no verdict: 2,548 in the two runs in which a ledger declared lost events a gap, and 42 of rules of `on start`
+whose version was to begin after every node had closed.
+
+Five to seven runs at a time, and other work, overloaded the machine, so these runs show right answers and not promptness. Verdicts
+were up to 27 s late between faults, and "back in" reached 19 s. Five more runs on a quieter machine gave the figures, and every promise
+held in them too: `partition` 9031 and `crash` 9032, and with orders and two sites `calm` 9033, `pause` 9034 C and `pause` 9035 P.
+
+| | measured | target |
+| --- | --- | --- |
+| no faults, 12 nodes | p50 146, p99 328, at most 397 ms, of 52,443 verdicts | 500 ms |
+| 16 single failures of a leader, until verdicts that needed it were back within 5 epochs | median 1.3 s, worst 2.2 s | 3 s, 5 s |
+| slowest verdict that did not need it, when it led a node (10 failures) | at most 0.40 s in eight; 0.65 and 0.73 s in the one-way cuts | 0.5 s, and 1 s to route round it |
+| the same when it led a partition of the log (6 failures) | 0.47 to 1.2 s in five; 2.1 s when it was deaf | the same: **missed** once, by 0.6 s |
+| between those faults | at most 0.41 to 0.63 s in three runs; 0.99 s in `crash`, which kills everything | 500 ms: **missed** in two runs |
+| everything killed, and started again 2 s later | up to 8.2 s late | |
+
+Even on the loaded machine, no verdict of `datagrams` 9003 took over 1.1 s while UDP was blocked or partly lost.
+
+## Earlier, on separate machines at 0ac0ee1
+
+Twelve nodes on 12 two-core virtual machines with packets of 1,500 bytes, and the clients on another. Six of the machines also held the
+log's two partitions. About 3,000 events a second, with orders, while the rules, a group and the events changed every few seconds. A
+power loss drops what was not synced. Speeds vary between such machines.
+
+| journal, seed | faults | events, instances, changes | violations |
+| --- | --- | --- | --- |
+| replicated, 9101, with logins, P and `--retention 300` | power loss of a settlement node, of the first seat of each partition, and twice of all; a cut, a one-way cut and a split; 5% loss with 10% repeated and 20% reordered; a pause | 643,461; 546,297; 23 | 0 |
+| local, 9102 | power loss of a settlement node, of partition 0's first seat, and twice of all; a split; the same loss | 336,677; 281,379; 11 | 0 |
+
+The faults came every 6 to 28 s, so 36% and 55% of the timed verdicts were late. With replicated journals they were late for 1.3 s after the
+settlement node lost power. After a machine that held both a node and a partition's first seat lost power, was cut off or was paused, they
+were late for 5.7 to 8.0 s, which **misses** the 5 s.
+
+**After all lost power, ledgers waited 18 to 23 s and verdicts up to 34 s.** Earlier runs, with simpler rules and machines of the log's
+own, took 6.5 to 8.1 s. In the two restarts whose logs were kept, processes listened after 3 to 7 s and journals had leaders after 5 to 11 s,
+but the log's partitions only after 13 to 21 s. They were applying their logs again, which [is now bounded](taking-over.md#after-a-power-loss). Every ledger was sending added events, which wait for partition 0.
+
+## Earlier, the whole check at 76849c6
+
+A second person, who had not read the implementation either, ran all 20 scenarios at commit 76849c6, each once with a fresh seed.
+**Every promise that the check covers held in all 28 runs,** over 6,174,826 events, 5,559,881 instances and 117 changes of rules.
+Of 1,140 requests for a story, 863 gave a verdict, and each was right.
+
+| journal | scenarios, with their seeds and options |
+| --- | --- |
+| replicated | `relapse` 7001 R, `amnesia` 7002 R, `partition` 7003 C P, `disk` 7005 R C P, `full` 7006, `crash` 7008 L, `takeover` 7010 for 150 s, `closing` 7014 P, `pause` 7015 L E, `depose` 7016 C P, `flap` 7017 E, `replace` 7018 R C, `overload` 7019, `storm` 7020 R C E for 60 s, `absence` 7022 R for 60 s, `quick` 7023 R C, `calm` 7024 E |
+| local | `partition` 7004, `full` 7007, `crash` 7009 R C E, `loss` 7011 R P, `loss-gap` 7012 R E, `loss-blackout` 7013 P, `storm` 7021 C P for 60 s, `pause` 7025, `closing` 7026, `flap` 7027, `overload` 7028 |
+
+R is `--retention 100`, C `--change-rules`, P `--rendezvous ALWAYS`, E `--explain`, and L `--logins 3000 --nodes 12 --rate 1000`.
+
+Nine runs at a time overloaded the machine, so they show right answers and not promptness: verdicts were sometimes late with no fault at
+all, and "back in" reached 15 s. `partition` 7003 was run again on a quieter machine for its figures. Verdicts that needed a lost leader
+were then back in 1.1 to 2.1 s. The slowest that did not need it took 0.35 to 1.9 s, which **misses** the 1.5 s allowed in one case of seven.
+`crash` 7008, likewise, gave 1.0 to 1.9 s, and 0.38 to 1.7 s: a miss when the log's leader was killed. Every promise held in both.
+
+One change to the monitors came later, f216220. It had only four short runs, in which every promise held over 443,179 instances:
+`quick` 7101 R C and `storm` 7102 P with replicated journals, and `storm` 7103 C and `loss-gap` 7104 with local ones.
+
+## Earlier, on one machine
+
+Eight nodes and three log processes at 2,000 events a second (one run at 8,000), on a 32-core machine that other work often
+overloaded. Every scenario with faults has been run, some with both kinds of journal, at several commits from 30120fd to 75ff982, and
+some while the rules changed every few seconds. Apart from the above, every promise held, over more than 6 million instances.
+
+| 19 single failures of a leader: killed, paused, cut off, deaf, mute or replaced | measured | target |
+| --- | --- | --- |
+| until verdicts that needed it were back within 5 epochs | median 1.5 s, worst 2.4 s | 3 s, 5 s |
+| slowest verdict that did not need it, when it led a node (12 failures) | at most 0.41 s in ten; 1.15 s in the two one-way cuts | 0.5 s, and 1 s to route round it |
+| the same when it led a partition of the log (7 failures) | 1.0 to 1.5 s in six; 2.05 s when it was mute | the same: **missed** by up to 0.55 s |
+
+`partition` again, at 3b8781a with the rules changing, gave 1.3 to 2.6 s for the first row.
+
+With a settlement node and both its replicas away for 10 minutes, no other process grew beyond 393 MiB. Their ledgers had caught up
+24 s after the restart, and meanwhile other verdicts were up to 8.5 s late.
+
+## Earlier, on separate machines
+
+These runs were of earlier commits. Only they had wrong clocks, a slow disk and a destroyed machine.
+
+Ten nodes and three log processes on 13 two-core virtual machines, with the clients on another. A power loss drops what was not synced.
+
+| journal, load, commit | faults | instances | violations |
+| --- | --- | --- | --- |
+| replicated, 3,000 a second, 07e3c39 | power loss of a settlement node, of a log leader, and twice of all; partitions, one-way too; clocks moved by -2 to +40 days; 5% loss with 10% repeated and 20% reordered; a pause; a disk of 20 operations a second; a machine destroyed and made anew | 823,149 | 0 |
+| replicated, 4,000 a second, 19173ee | 21 faults drawn at random, three of them a power loss of all; then a machine destroyed and replaced at a new address, and a power loss in the same group | 838,667 | 0 |
+| local, 3,000 a second, 7055eb7 | power loss of single nodes, and three times of twelve machines; a split; lost, repeated and reordered packets | 317,998 | 0 |
+
+With replicated journals, verdicts were late for up to 4.0 s after one machine lost power, was paused, cut off or destroyed, for up to
+5.3 s at a time behind the slow disk, and for 6.5 to 8.1 s after all lost power and were started again 1 to 3 s later.
