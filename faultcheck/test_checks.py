@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 from types import SimpleNamespace
 
-from faultcheck.checks import check, declared_fields
+from faultcheck.checks import check, declarations, declared_fields
 from faultcheck.oracle import Oracle
 from faultcheck.record import Record
 from faultcheck.rules import Business
@@ -32,7 +32,8 @@ class Spoiling(unittest.TestCase):
             self.streams[f"exchanges-{node}"] = [self.exchange("send", n + 0.1, position_after(b), first=(b["epoch"], b["offset"]))
                                                  for n, b in enumerate(batches)]
         self.owed = Oracle(Business(SHAPE["groups"]), self.record()).judge()
-        triggers = {(node, entry["batch"]["epoch"], index): declared_fields(event)
+        declared = declarations(Business(SHAPE["groups"]).text(1))
+        triggers = {(node, entry["batch"]["epoch"], index): declared_fields(event, declared)
                     for node in SHAPE["nodes"] for entry in self.streams[f"batches-{node}"]
                     for index, event in enumerate(entry["batch"]["events"], entry["batch"]["offset"])}
         self.lines = [{**instance._asdict(), "verdict": owed.allowed[0], "version": 1, "trigger": triggers.get(instance[1:])}
@@ -165,6 +166,15 @@ class ChecksTest(Spoiling):
         self.streams["subscriber-filtered"] = [{"query": {}, "partial": True},
                                                {"at": 100, "process": "p", "lines": [json.dumps({**broken, "trigger": {"type": "hold"}})]}]
         self.assert_caught("evidence-is-true")
+
+    def test_evidence_has_every_declared_field_and_no_payload(self):
+        broken = next(line for line in self.lines if line["verdict"] == "broken" and line["node"] and line["trigger"]["type"] == "hold")
+        for event in (event for entry in self.streams[f"batches-{broken['node']}"] for event in entry["batch"]["events"]):
+            event["n"] = 0
+        for trigger in (broken["trigger"], {name: value for name, value in broken["trigger"].items() if name != "amount"}):
+            self.streams["subscriber-filtered"] = [{"query": {}, "partial": True},
+                                                   {"at": 100, "process": "p", "lines": [json.dumps({**broken, "trigger": trigger})]}]
+            self.assert_caught(*([] if trigger is broken["trigger"] else ["evidence-is-true"]))
 
     def test_a_race_for_a_version_has_one_winner_who_is_told_so_again(self):
         won, lost = [200, '{"version": 2}'], [409, "{}"]

@@ -150,21 +150,27 @@ def check_lost_epochs(owed, first_heard, violations):
             violations.add("no-verdict-missing", f"{instance}, though others of its epoch have verdicts")
 
 
-def declared_fields(event):
-    return {name: value.lower() if name == "id" else value for name, value in event.items() if name != "memo"}
+def declarations(rules_text):
+    """The names of the fields of each type of event."""
+    return {kind: {"type", *re.findall(r"(\w+):", fields)} for kind, fields in re.findall(r"^event (\w+)\((.*)\)", rules_text, re.M)}
 
 
-def check_evidence(record, trace, violations):
+def declared_fields(event, declared):
+    """Any other field is payload, which evidence leaves out."""
+    return {name: value.lower() if name == "id" else value for name, value in event.items() if name in declared[event["type"]]}
+
+
+def check_evidence(business, record, trace, violations):
     """A verdict that is not `met` shows its trigger, unless that may have been lost with a disk."""
     events = {(node, batch["epoch"], index): event for node, batches in trace.batches.items() for batch in batches
               for index, event in enumerate(batch["events"], batch["offset"])}
-    may_lack_trigger = bool(record.read("gaps"))
+    may_lack_trigger, declared = bool(record.read("gaps")), declarations(business.text(max(version_starts(record), default=1)))
     for stream in [*record.streams("subscriber-filtered"), "subscriber-loyal"]:
         for line in (json.loads(line) for entry in record.read(stream) for line in entry.get("lines", ())):
             sent = events.get((line.get("node"), line.get("epoch"), line.get("index")))
             if not sent or line["verdict"] == "met" or any(isinstance(value, str) and len(value) > LONGEST_WHOLE_TEXT for value in sent.values()):
                 continue
-            if line.get("trigger") != declared_fields(sent) and ("trigger" in line or not may_lack_trigger):
+            if line.get("trigger") != declared_fields(sent, declared) and ("trigger" in line or not may_lack_trigger):
                 violations.add("evidence-is-true", f"{line}, but the event was {sent}")
 
 
@@ -207,7 +213,7 @@ def check(deployment, record, owed):
     trace = Trace(deployment.business.groups, batches, deployment.business.first_epoch)
     check_abandoned(record, owed, first_heard, violations)
     check_lost_epochs(owed, first_heard, violations)
-    check_evidence(record, trace, violations)
+    check_evidence(deployment.business, record, trace, violations)
     check_stories(record, owed, violations)
     check_races(record, violations)
     for change in record.read("changes"):
