@@ -42,4 +42,13 @@ The bugs are matched by their symptoms, from outside. One run of `jabs` with rou
 ## After the first fixes, at ffec0c9
 
 `return` held, and so did a short run of `jabs` with random rules and racing operators. `log-outage`, with the same events as above, and `restore-partition` gave
-no wrong or missing verdict. Both **failed** `on-time-again`, with waits of 6 and 13 s, in spells in which another cluster filled the same cores. They have yet to be run alone.
+no wrong or missing verdict. Both **failed** `on-time-again`, with waits of 6 and 13 s, in spells in which another cluster filled the same cores. Alone, with fresh seeds, both [held at d91ac8d](../docs/faults.md#the-latest-runs).
+
+## The review of these changes
+
+- The new evaluation of states agreed with the old in 252,000 random queries, and the old scenarios' rules and events were unchanged where compared. On twelve more seeds, the evaluator
+  agreed with the separate one in the verdict and the deciding epoch of all 62,315 instances.
+- The longer calm had lost faults that come back to back. The suite `hurried` has the old timing.
+- Any line with the status 503 passed in a followed read. It must now name a partition, and may not come after 5 s of health.
+- The random rules had an operator with no deadline only at the top. Six more now nest one.
+- `evidence-is-true` took payload for declared fields, and so failed `huge-epochs` wrongly. It now reads the declarations.
