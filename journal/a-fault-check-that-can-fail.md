@@ -47,7 +47,7 @@ no wrong or missing verdict. Both **failed** `on-time-again`, with waits of 6 an
 ## The review of these changes
 
 - The new evaluation of states agreed with the old in 252,000 random queries, and the old scenarios' rules and events were unchanged where compared. On twelve more seeds, the evaluator
-  agreed with the separate one in the verdict and the deciding epoch of all 62,315 instances.
+  agreed with the separate one in the verdict and the deciding epoch of all 62,355 instances.
 - The longer calm had lost faults that come back to back. The suite `hurried` has the old timing.
 - Any line with the status 503 passed in a followed read. It must now name a partition, and may not come after 5 s of health.
 - The random rules had an operator with no deadline only at the top. Six more now nest one.
