@@ -81,7 +81,14 @@ final class Records {
     fromJournal(
         request,
         asked,
-        (journal, _) -> Search.at(journal, asked.epoch(), asked.index(), vocabulary()));
+        (journal, mayGoOn) -> {
+          // A queue of large events that nobody waits for any more would hold up all other
+          // inquiries.
+          if (!mayGoOn.getAsBoolean()) {
+            throw Problem.busy("too many inquiries are waiting");
+          }
+          return Search.at(journal, asked.epoch(), asked.index(), vocabulary());
+        });
   }
 
   void key(Request request) throws IOException {
