@@ -8,7 +8,7 @@ and rightly. The slowest needs 804 s. `workThatIsPutOffCostsNoVerdict` draws twe
 **Cause.** Those runs have a heap of 9,000 bytes, which has room for the instances of one event. So an owner judges its hundreds of events one after another, each with its own round trips.
 Their networks lose a fifth of all packets, and a loss is noticed after a second. Since instances are [charged at their real size](h5-instances-were-charged-a-fixed-size.md), such runs mostly take about twice as long as they did.
 
-**What was tried.** Ending an [endless eviction](an-instance-was-evicted-as-soon-as-it-was-opened.md) took away most of their processor time, and was kept. None of these brought seed 328 near the limit:
+**What was tried.** Ending an [endless eviction](h21-an-instance-was-evicted-as-soon-as-it-was-opened.md) took away most of their processor time, and was kept. None of these brought seed 328 near the limit:
 
 | change | seconds |
 | --- | --- |

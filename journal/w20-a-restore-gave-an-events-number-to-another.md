@@ -1,4 +1,4 @@
-# A restore of the log gave the number of a saved event's type to another
+# W20: a restore of the log gave the number of a saved event's type to another
 
 This has the cause of [W7](w7-nodes-judged-by-an-undone-version.md), and was found while looking for more of it.
 
