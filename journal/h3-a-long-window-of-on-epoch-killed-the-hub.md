@@ -21,6 +21,7 @@ also the events that failed the test. The hub compared none of this with its hea
 - A deadlock with every node healthy. Turns went by the oldest epoch that a group reads, so rules that look back kept the room. The others' instances filled the log, the hub declared
   no more epochs, and so the look-back never moved on. Turns now go by the oldest open instance.
 - One rule that does not fit by itself took every turn. It now goes to the back, and `status` names the rules that are aside as costly.
+- A rule that was aside could not be abandoned while older ones kept the room, which can be for their whole window. It now ends without waiting for its turn.
 
 **Still open.** A rule whose matches for one block do not fit in the hub's share by themselves gets no verdicts, and in the end its instances fill the log's room and stop the hub's other rules.
 Abandoning it or a larger heap ends that. To let it stay would kill the hub again, and to judge a window in pieces was not tried. `aRuleThatDoesNotFitByItselfIsJudged` is expected to fail.

@@ -73,7 +73,7 @@ public final class GlobalOwner {
     this.pending = pending;
     this.isMine = isMine;
     this.evaluator = evaluator;
-    this.heavy = new HeavyGroups(evaluator, groups.values());
+    this.heavy = new HeavyGroups(plans, evaluator, groups.values());
     this.shortestBlock = (int) Math.min((long) LAGS_A_BLOCK * lagEpochs, LONGEST_BLOCK);
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
       if (epochInstances.key() >= 0) {

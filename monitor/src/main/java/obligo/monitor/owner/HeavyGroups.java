@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import obligo.monitor.logic.EpochSet;
+import obligo.monitor.plan.Plans;
 
 /**
  * Keeps the matches of a hub's own instances within their room. A group that does not fit drops its
@@ -24,13 +25,15 @@ final class HeavyGroups {
   private static final Comparator<GlobalInstances> OLDEST_FIRST =
       Comparator.comparingLong(HeavyGroups::waitsSince).thenComparingInt(group -> group.number);
 
+  private final Plans plans;
   private final InstanceEvaluator evaluator;
   private final Collection<GlobalInstances> all;
   private final Set<GlobalInstances> putAside = new LinkedHashSet<>();
   private long reopenAtMs;
 
   /** {@code all} is a view of the hub's groups. */
-  HeavyGroups(InstanceEvaluator evaluator, Collection<GlobalInstances> all) {
+  HeavyGroups(Plans plans, InstanceEvaluator evaluator, Collection<GlobalInstances> all) {
+    this.plans = plans;
     this.evaluator = evaluator;
     this.all = all;
   }
@@ -39,6 +42,12 @@ final class HeavyGroups {
   void fitIn(long roomBytes, long nowMs) {
     if (evaluator.matchBytes() > roomBytes) {
       shed(roomBytes / 8 * 7);
+    }
+    for (GlobalInstances group : putAside) {
+      // One that is abandoned asks for nothing, so it need not wait for room in order to end.
+      if (!group.isLive && group.isAbandoned(0, plans)) {
+        evaluator.open(group);
+      }
     }
     // The spill store may have opened one meanwhile. Opened twice, it would count each event twice.
     putAside.removeIf(group -> group.isLive || group.open == 0);

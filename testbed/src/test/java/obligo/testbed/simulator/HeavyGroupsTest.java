@@ -88,6 +88,24 @@ class HeavyGroupsTest {
   }
 
   @Test
+  void aRuleThatIsAsideCanBeAbandonedThoughAnotherKeepsTheRoom() {
+    String lasting = "on epoch expect always[0,90000] count[0,0](ack(k == #, n >= 0) at a) <= 1";
+    var cluster = new SmallCluster(List.of("a"), copies(16, "lasting", lasting), BUDGET);
+    run(cluster, 3_000, 16, 0);
+    cluster.idle(20, 0);
+    assertThat(cluster.virtual.leader(1).orElseThrow().monitor().status().costly())
+        .containsKey("lasting15");
+
+    long start = cluster.change(copies(15, "lasting", lasting), "lasting15");
+    cluster.idle(100, 0);
+
+    assertThat(cluster.verdictsOf("lasting15"))
+        .hasSize((int) start)
+        .containsOnly(Verdict.UNDECIDED);
+    assertThat(cluster.verdictsOf("lasting0")).isEmpty();
+  }
+
+  @Test
   @KnownBug("H3")
   void aRuleThatDoesNotFitByItselfIsJudged() {
     assertThat(withARuleThatDoesNotFit().verdictsOf("large")).hasSize(200);
