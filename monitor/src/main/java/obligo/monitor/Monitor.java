@@ -24,7 +24,7 @@ public interface Monitor {
 
   MonitorStatus status();
 
-  /** Whether it starts no instances because the log has no room for them. Any thread may ask. */
+  /** Whether it starts no instances because the log has no room for them. */
   default boolean logIsFull() {
     return false;
   }

@@ -21,7 +21,7 @@ final class PendingWindow {
   private final Deque<Mark> unacknowledged = new ArrayDeque<>();
   private long acknowledgedOffset;
   private long start;
-  private volatile long size = FIRST_BYTES;
+  private long size = FIRST_BYTES;
   private long writtenThrough;
   private long askAtMs;
 
@@ -29,7 +29,7 @@ final class PendingWindow {
     return declared - start < size;
   }
 
-  /** Whether the log's last word was that it has no room at all. Any thread may ask. */
+  /** Whether the log's last word was that it has no room at all. */
   boolean isShut() {
     return size == 0;
   }

@@ -236,7 +236,7 @@ public final class VerdictProducer {
     return window.isOpen(pending().declaredBytes());
   }
 
-  /** Whether it last said that it has none until instances are decided. Any thread may ask. */
+  /** Whether it last said that it has none until instances are decided. */
   public boolean logIsFull() {
     return window.isShut();
   }

@@ -76,6 +76,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile @Nullable Running running;
   private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
+  private volatile boolean logIsFull;
   private volatile @Nullable Refusal refusal;
   private long inspectedMs = -INSPECT_MS;
   private long complainedMs = -MAX_PAUSE_MS;
@@ -172,7 +173,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return Optional.ofNullable(refusal)
         .filter(last -> last.change() == changes && nowMs() - last.atMs() < 3 * MAX_PAUSE_MS)
         .map(Refusal::reason)
-        .or(() -> monitor().filter(Monitor::logIsFull).map(_ -> LOG_IS_FULL));
+        .or(() -> logIsFull ? Optional.of(LOG_IS_FULL) : Optional.empty());
   }
 
   long failures() {
@@ -274,6 +275,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       running = null;
       effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
+      logIsFull = false;
       inbox.close();
     }
   }
@@ -286,6 +288,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     if (startMs - inspectedMs >= INSPECT_MS) {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());
+      logIsFull = monitor.logIsFull();
     }
     inbox.runBurst(dueMs - nowMs());
     long restMs = Math.min(dueMs, startMs + BETWEEN_STEPS_MS) - nowMs();

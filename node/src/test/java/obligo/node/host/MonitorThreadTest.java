@@ -133,6 +133,12 @@ class MonitorThreadTest {
     assertThat(thread.whyStopped()).isEmpty();
 
     probe.logIsFull = true;
+    Await.until(
+        "it shows",
+        () -> {
+          probe.inbox.wake();
+          return thread.whyStopped().isPresent();
+        });
     assertThat(thread.whyStopped().orElse("")).contains("no room", "gap", "abandon", "-Xmx");
   }
 
