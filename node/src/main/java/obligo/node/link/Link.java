@@ -25,6 +25,7 @@ final class Link {
   private @Nullable Connection current;
   private long establishedNanos;
   private boolean dialling;
+  private boolean movedSinceDial;
   private long pauseMs;
 
   Link(Links links, String peer) {
@@ -62,6 +63,7 @@ final class Link {
 
   private void dial() {
     if (current == null) {
+      movedSinceDial = false;
       links.dial(this);
     } else {
       dialling = false;
@@ -81,6 +83,11 @@ final class Link {
   }
 
   void established(Connection fresh) {
+    if (fresh.dialled() && movedSinceDial) {
+      fresh.close();
+      dialFailed();
+      return;
+    }
     dialling &= !fresh.dialled();
     Connection old = current;
     if (old != null && crossed(old, fresh) && old.dialled() == links.outranks(peer)) {
@@ -116,7 +123,9 @@ final class Link {
     }
   }
 
+  /** The peer has moved, so a dial that is under way also leads to the wrong place. */
   void hangUp() {
+    movedSinceDial = true;
     if (current != null) {
       current.close();
     }

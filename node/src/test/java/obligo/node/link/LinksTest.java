@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import obligo.model.BadInput;
@@ -262,6 +263,33 @@ class LinksTest {
 
     assertUnreachable(a.call("b", 0, bytes("?")));
     assertThat(a.call("c", 0, bytes("?")).join()).isEqualTo(bytes("?"));
+  }
+
+  @Test
+  void aDialThatIsUnderWayWhenItsPeerMovesIsGivenUp() {
+    CountDownLatch release = new CountDownLatch(1);
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    Links b = network.links("b");
+    calls(b, ECHO);
+    b.run(
+        () -> {
+          stuck.complete(null);
+          Await.until("b has moved", () -> release.getCount() == 0);
+        });
+    stuck.join();
+    var home = new AtomicReference<>("b");
+    Links a =
+        network.links(
+            "a", network.secrets, Network.DIGEST, peer -> peer.equals("b") ? home.get() : peer);
+    CompletableFuture<byte[]> reply = calls(a, ECHO).call("b", 0, bytes("?"));
+    Await.until("a is dialling", () -> a.traffic().connections() == 1);
+
+    home.set("c");
+    a.hangUp("b");
+    var _ = a.traffic();
+    release.countDown();
+
+    assertUnreachable(reply);
   }
 
   @Test
