@@ -47,9 +47,6 @@ final class NodeLink {
   /** A node that owes so many is away. One stricter hold then stands for all further ones. */
   private static final int MOST_HOLDS = 2_048;
 
-  /** A node that has said nothing for so many reviews may be gone. */
-  private static final int SILENT_REVIEWS = 4;
-
   private final int node;
   private final NodeSet alone;
   private final Asker asker;
@@ -72,8 +69,8 @@ final class NodeLink {
   private @Nullable WatermarkHold oldestAtReview;
   private final Set<Subscription> feeds = new LinkedHashSet<>();
   private final Fetches fetches;
+  private final Silence silence = new Silence();
   private int feedsBegun;
-  private int reviewsUnheard;
   private long watermark = -1;
   private long watermarkOriginMs;
 
@@ -181,8 +178,8 @@ final class NodeLink {
     return !standingHolds.isEmpty();
   }
 
-  boolean isSilent() {
-    return reviewsUnheard >= SILENT_REVIEWS;
+  Silence silence() {
+    return silence;
   }
 
   /**
@@ -224,7 +221,7 @@ final class NodeLink {
   /** The node's message has been read. */
   void advance() {
     Watermarks told = asker.watermarks();
-    reviewsUnheard = 0;
+    silence.end();
     catchingUp = catchingUp == null || catchingUp.finishIfAnswered() ? null : catchingUp;
     for (WatermarkHold each : holds) {
       earliestDue = each.message <= told.messages() ? Math.min(earliestDue, each.due) : earliestDue;
@@ -257,14 +254,14 @@ final class NodeLink {
    */
   void review() {
     fetches.review(RendezvousPlanner.WINDOW_EPOCHS);
-    reviewsUnheard = Math.min(SILENT_REVIEWS, reviewsUnheard + 1);
+    silence.review();
     earliestDueMayRise = true;
     WatermarkHold oldest = holds.isEmpty() ? null : holds.getFirst();
     if (oldest != null && oldest.equals(oldestAtReview)) {
       if (reminder == null || reminder.finishIfAnswered()) {
         reminder = new WatermarkRequest();
         asker.ask(reminder);
-      } else if (isSilent()) {
+      } else if (silence.isLong()) {
         stopDeferring();
       }
     }
@@ -277,6 +274,7 @@ final class NodeLink {
    */
   private void stopDeferring() {
     if (repeated.removeIf(ForwardedObligation::giveBackIfOfGroup)) {
+      silence.noteGivenUp();
       hold(publishedTick + 1, -FOREVER, FOREVER);
     }
   }

@@ -169,7 +169,8 @@ final class PastPass implements PastFeed.Listener {
   private void goOnWithoutTheSilent() {
     long before = coveredTick;
     for (PastFeed feed : feeds.values()) {
-      if (feed.defers() && feed.link().isSilent()) {
+      if (feed.defers() && feed.link().silence().isLong()) {
+        feed.link().silence().noteGivenUp();
         feed.holdCoverage();
         coveredTick = Math.max(coveredTick, feed.link().publishedTick());
       }

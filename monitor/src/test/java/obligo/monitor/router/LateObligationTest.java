@@ -65,6 +65,28 @@ class LateObligationTest {
     assertThat(late).allMatch(each -> each.through() == FOREVER);
   }
 
+  /**
+   * The hub has no room for the keys of a pass, so each obligation that it gives back needs
+   * another.
+   */
+  @Test
+  void aSearchEndsThoughTheMembersAreSlowInTurn() {
+    var run = start(Tuning.WHOLE_KEYS, Choice.ALWAYS);
+    passEpochs(run, 600, KEY);
+    askAbout(run, KEY, within(5), 600);
+    passEpochs(run, 50, KEY);
+
+    run.cluster.journal(1).isCutOff = true;
+    var late = askAbout(run, KEY, within(500), 0);
+    for (int epoch = 0; epoch < 600; epoch++) {
+      run.cluster.journal(1).isCutOff = epoch % 60 < 55;
+      run.cluster.journal(2).isCutOff = (epoch + 30) % 60 < 55;
+      passEpochs(run, 1, KEY);
+    }
+
+    assertThat(late.through()).isEqualTo(FOREVER);
+  }
+
   /** The hubs have little room, and no work to spare for copies. */
   private static CheckedRun start(int bits, Choice rendezvous) {
     var budget = new Budget(1_000_000, 100, 800, 1);
