@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * Takes a cluster through a trace and its trouble, from start-up until the monitors are at rest.
  */
 final class Run {
-  /** How long the monitors may take to finish, once the trace and the faults are over. */
-  private static final long PATIENCE_MS = 300_000;
-
   private static final long LOOK_EVERY_MS = 1_000;
 
   /** Long enough for every straggling packet to arrive, and do its damage. */
@@ -48,6 +45,7 @@ final class Run {
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Audit.Logged> log = new ArrayList<>();
   private @Nullable IdleCheck idleCheck;
+  private Patience patience = Patience.USUAL;
 
   Run(RuleSet rules, List<List<Batch>> batches, Trouble trouble) {
     Trouble.Setup setup = trouble.setup();
@@ -89,6 +87,11 @@ final class Run {
 
   Run changing(List<Operators.Change> changes) {
     changes.forEach(operators::plan);
+    return this;
+  }
+
+  Run with(Patience other) {
+    patience = other;
     return this;
   }
 
@@ -140,13 +143,13 @@ final class Run {
     long faultsOverMs = trouble.faults().stream().mapToLong(Fault::overAtMs).max().orElse(0);
     cluster.runFor(Math.max(traceOverMs, faultsOverMs));
     if (idleCheck != null) {
-      idleCheck.awaitVerdicts(log, PATIENCE_MS);
+      idleCheck.awaitVerdicts(log, patience.limitMs());
     }
     var completion = new Completion(cluster);
     for (long waitedMs = 0;
         !completion.reached() || !operators.atRest();
         waitedMs += LOOK_EVERY_MS) {
-      if (waitedMs >= PATIENCE_MS) {
+      if (patience.isOver(waitedMs, time.nowMs() - (log.isEmpty() ? 0 : log.getLast().atMs()))) {
         return List.of(new Violation(Invariant.MONITORS_COME_TO_REST, completion.whatIsLeft()));
       }
       cluster.runFor(LOOK_EVERY_MS);

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import obligo.language.RuleSet;
 import obligo.model.Batch;
 import obligo.model.Position;
+import obligo.monitor.Budget;
 import obligo.testbed.bench.check.Scorecard;
 import obligo.testbed.oracle.Dice;
 import obligo.testbed.oracle.Instance;
@@ -30,9 +31,21 @@ final class Simulation {
     };
   }
 
+  /** Monitors with a tiny heap must keep going in any weather, and must be quick in a calm. */
   static Run.Result run(Scenario scenario) {
+    Trouble trouble = scenario.trouble();
+    if (scenario.mode() != Mode.STARVED
+        || trouble.setup().budget().heapBytes() >= Budget.DEFAULT.heapBytes()) {
+      return run(scenario, Patience.USUAL);
+    }
+    Run.Result inCalm =
+        run(scenario.with(trouble.with(Weather.CALM)), Patience.ONE_AT_A_TIME_IN_CALM);
+    return inCalm.violations().isEmpty() ? run(scenario, Patience.ONE_AT_A_TIME) : inCalm;
+  }
+
+  private static Run.Result run(Scenario scenario, Patience patience) {
     RuleSet rules = scenario.workload().compile();
-    var run = new Run(rules, scenario.workload().batches(), scenario.trouble());
+    var run = new Run(rules, scenario.workload().batches(), scenario.trouble()).with(patience);
     if (scenario.mode().isSkewed()) {
       run.checkIdleness(new Trace(scenario.workload().batches()));
     }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
-import obligo.golden.KnownBug;
 import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
@@ -67,11 +66,16 @@ class HostileInputTest {
     assertEveryInvariantHolds(Mode.STARVED, 12);
   }
 
-  /** This run needs 357 s to come to rest, since each instance waits for the one before it. */
+  /** In this run a hub gave up on slow members again and again, and began its searches afresh. */
   @Test
-  @KnownBug("U11")
   void anOwnerWithRoomForOneEventComesToRestInTimeOnALossyNetwork() {
     assertThat(Simulation.run(2290, Mode.STARVED).violations()).isEmpty();
+  }
+
+  /** Here each round trip takes seconds, and so the run needs more than the usual 300 s. */
+  @Test
+  void anOwnerWithRoomForOneEventKeepsGoingOnASlowNetwork() {
+    assertThat(Simulation.run(448_481_113_606L, Mode.STARVED).violations()).isEmpty();
   }
 
   @Test
