@@ -73,11 +73,19 @@ public record Budget(
   }
 
   /**
-   * An epoch is declared whole, which takes some 12 bytes an instance for a moment. One that the
-   * default limits of ingest allow is always tried.
+   * An epoch with more instances is declared in slices of so many. With a heap of 512 MiB or more,
+   * one that the default limits of ingest allow is declared whole.
    */
-  long mostInstancesAnEpoch() {
-    return Math.clamp(heapBytes() / 32, 4_000_000, 1 << 29);
+  int instancesASlice() {
+    return Math.min(mostKeptOfAnEpoch() / 2, 4_000_000);
+  }
+
+  /**
+   * The slices of an epoch wait while more of its instances would be in memory. Each takes 4 bytes,
+   * and as much again while a slice is added.
+   */
+  int mostKeptOfAnEpoch() {
+    return Math.clamp(heapBytes() / 64, 1 << 16, 1 << 29);
   }
 
   /** What one of so many nodes of a partition may have in flight. */

@@ -93,7 +93,6 @@ public final class NodeMonitor implements Monitor {
   private long sharedLowWatermark;
   private ObligationRoom.Crowded crowded;
   private volatile Pressure pressure;
-  private boolean isOversized;
 
   public NodeMonitor(MonitorContext context, SavedEpochs stored, Wire wire) {
     Tuning tuning = context.tuning();
@@ -142,7 +141,6 @@ public final class NodeMonitor implements Monitor {
             budget,
             settler.typesThatAddKeys(),
             FOREVER,
-            false,
             context.rulebook());
   }
 
@@ -162,8 +160,6 @@ public final class NodeMonitor implements Monitor {
    *     watermark
    * @param growingTypes the event types that can give a state another key
    * @param nextEpoch the first whose instances it has yet to start
-   * @param isOversized whether the owner has stopped at that epoch, since it starts too many
-   *     instances for this heap. Ingest cannot prevent that if rules are added after it was saved
    * @param rulebook the versions that it has heard of, which may declare more events
    */
   public record Pressure(
@@ -177,7 +173,6 @@ public final class NodeMonitor implements Monitor {
       Budget budget,
       IntSet growingTypes,
       long nextEpoch,
-      boolean isOversized,
       Rulebook rulebook) {
     public long openRoomBytes() {
       return budget.ingestLimitBytes(stateBytes);
@@ -285,7 +280,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private EventOwner recover() {
-    if (producer.pending().next() < journal.first()) {
+    if (nextEpoch() < journal.first()) {
       throw CannotResume.withoutThePast();
     }
     plans.follow(producer.rulebook());
@@ -370,8 +365,7 @@ public final class NodeMonitor implements Monitor {
             settler.stateBytes(),
             budget,
             settler.typesThatAddKeys(),
-            producer.pending().next(),
-            isOversized,
+            nextEpoch(),
             plans.rulebook());
     return isLeft;
   }
@@ -412,7 +406,7 @@ public final class NodeMonitor implements Monitor {
    * that falls behind makes only its own instances late.
    */
   private long takeEpoch(EventOwner owner) {
-    long next = producer.pending().next();
+    long next = nextEpoch();
     long end = context.throttle().allow(next, journal.next());
     boolean mayDeclare = next < Math.min(end, settler.next()) && mayDeclare();
     long work = mayDeclare && isSettlerFarAhead() ? 0 : settleNext();
@@ -422,12 +416,11 @@ public final class NodeMonitor implements Monitor {
     }
     if (work == 0 && mayDeclare) {
       Batch epoch = settled.take(next);
-      if (producer.pending().startsMoreThan(budget.mostInstancesAnEpoch(), next, epoch.events())) {
-        isOversized = true;
-        return 1;
+      if (producer.pending().restFrom() > 0) {
+        producer.writeNews(policy.nowMs());
       }
       policy.setOriginOf(epoch.epoch());
-      long instances = owner.declare(epoch, end);
+      long instances = owner.declare(epoch, end, budget.instancesASlice());
       routes.measure(epoch.epoch());
       routes.backpressure().countEpoch();
       eventsDeclared += epoch.events().size();
@@ -439,13 +432,19 @@ public final class NodeMonitor implements Monitor {
     return work;
   }
 
+  /** The first epoch that has instances yet to be started. */
+  private long nextEpoch() {
+    return producer.pending().firstIncomplete();
+  }
+
   private boolean isLive() {
-    return journal.next() - producer.pending().next() <= context.tuning().lagEpochs();
+    return journal.next() - nextEpoch() <= context.tuning().lagEpochs();
   }
 
   private boolean mayDeclare() {
-    return !isOversized
-        && producer.logHasRoom()
+    return producer.logHasRoom()
+        && producer.pending().keptOfIncomplete() + budget.instancesASlice()
+            <= budget.mostKeptOfAnEpoch()
         && instanceRoom.hasRoomToDeclare(producer.pending())
         && !producer.congested()
         && crowded.crowding() != Crowding.FULL
@@ -461,7 +460,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private long ownerLag() {
-    return settler.next() - producer.pending().next();
+    return settler.next() - nextEpoch();
   }
 
   private long settleNext() {
@@ -473,7 +472,7 @@ public final class NodeMonitor implements Monitor {
       policy.setOrigin(policy.endOf(epoch.through()));
       settler.noteLag(ownerLag());
       settler.take(epoch);
-      if (epoch.epoch() >= producer.pending().next()) {
+      if (epoch.epoch() >= nextEpoch()) {
         settled.add(epoch);
       }
       work += epoch.events().size();

@@ -40,7 +40,7 @@ final class Reports {
             .toList();
     return new MonitorStatus(
         true,
-        producer.pending().next() - 1,
+        producer.pending().firstIncomplete() - 1,
         producer.pending().openInstances(),
         knowsAllInstances && producer.logged(producer.newsStamp()),
         behind,

@@ -123,10 +123,8 @@ public final class VerdictProducer {
         toHub.accept(new Message.Superseded(fencingToken, laterToken).toBytes());
       }
     } else if (lease != null) {
-      long declared = lease.pending.declaredBytes();
-      if (hasNews() || window.dueMs(declared) <= nowMs) {
-        wantsPromptAck |= window.isHalfUsed(declared);
-        window.written(cut(lease), declared, nowMs);
+      if (hasNews() || window.dueMs(lease.pending.declaredBytes()) <= nowMs) {
+        write(lease, nowMs);
       }
       if (wantsPromptAck) {
         wantsPromptAck = false;
@@ -136,6 +134,13 @@ public final class VerdictProducer {
     } else if (nowMs >= requestAtMs) {
       requestAtMs = nowMs + Outbox.RESEND_MS;
       toHub.accept(new Message.Request(term, nonce, rulesHash, known(), image.size()).toBytes());
+    }
+  }
+
+  /** Writes any unreported changes as records now. The next {@link #drain} sends them. */
+  public void writeNews(long nowMs) {
+    if (lease != null && hasNews()) {
+      write(lease, nowMs);
     }
   }
 
@@ -314,13 +319,13 @@ public final class VerdictProducer {
     lease = new Lease(pending, new RecordCodec(pending));
   }
 
-  /** Returns where the records end in the stream. */
-  private long cut(Lease held) {
-    PendingInstances pending = held.pending;
+  private void write(Lease held, long nowMs) {
     var out = new ByteWriter();
-    for (Report report : pending.changes().cut(pending.next(), pending.started())) {
+    for (Report report : held.pending.cut()) {
       out.writeBytes(held.codec.encode(report));
     }
-    return outbox.add(out.toByteArray());
+    long declared = held.pending.declaredBytes();
+    wantsPromptAck |= window.isHalfUsed(declared);
+    window.written(outbox.add(out.toByteArray()), declared, nowMs);
   }
 }

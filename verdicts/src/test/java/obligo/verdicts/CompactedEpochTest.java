@@ -45,7 +45,7 @@ class CompactedEpochTest {
       }
       // Records are sometimes held back for longer than it takes a pending epoch to be compacted.
       if (epoch < 150 || epoch > 300) {
-        for (Report report : owner.changes().cut(owner.next(), 0)) {
+        for (Report report : owner.cut()) {
           Report read = reader.decode(writer.encode(report));
           stateMachine.check(read);
           stateMachine.follow(
@@ -72,7 +72,7 @@ class CompactedEpochTest {
         pending.decide(epochInstances, entry, slot, Verdict.MET, null);
       }
     }
-    pending.changes().cut(pending.next(), 0);
+    pending.cut();
 
     IntStream.range(1, 200).forEach(epoch -> pending.declare(epoch, List.of()));
 

@@ -31,13 +31,20 @@ class ExactlyOnceTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyInstanceGetsItsVerdictOnce(int seed) {
-    new World(seed).run();
+    new World(seed, Integer.MAX_VALUE).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soDoThoseOfEpochsThatAreDeclaredInSlices(int seed) {
+    new World(seed, 20 + 5 * (seed % 20)).run();
   }
 
   private record Running(int owner, int replica, VerdictProducer producer) {}
 
   private static final class World implements VerdictLogServer.Listener {
     private final int seed;
+    private final int instancesASlice;
     private final Random random;
     private final Rulebook rulebook;
     private final Log log;
@@ -54,7 +61,8 @@ class ExactlyOnceTest {
     private long nowMs;
     private boolean faulty = true;
 
-    World(int seed) {
+    World(int seed, int instancesASlice) {
+      this.instancesASlice = instancesASlice;
       this.seed = seed;
       random = new Random(seed);
       var first = Rulebook.of(Samples.rules(random, 1 + random.nextInt(seed % 4 == 0 ? 300 : 30)));
@@ -158,7 +166,10 @@ class ExactlyOnceTest {
         return;
       }
       if (producer.leased() && random.nextInt(4) == 0) {
-        declare(monitor.owner, producer.pending());
+        if (producer.pending().restFrom() > 0) {
+          producer.writeNews(nowMs);
+        }
+        declare(monitor.owner, producer.pending(), instancesASlice);
         decideSome(monitor.owner, producer.pending());
       }
       if (random.nextInt(5) == 0 || nowMs >= producer.retryAtMs()) {
@@ -169,20 +180,21 @@ class ExactlyOnceTest {
       }
     }
 
-    private void declare(int owner, PendingInstances pending) {
+    private void declare(int owner, PendingInstances pending, int mostInstances) {
       if (owner == Samples.HUB && (random.nextInt(5) == 0 || pending.next() > 3)) {
         pending.declareStart();
       }
-      declareNext(owner, pending);
+      declareNext(owner, pending, mostInstances);
     }
 
-    private void declareNext(int owner, PendingInstances pending) {
-      long epoch = pending.next();
+    private void declareNext(int owner, PendingInstances pending, int mostInstances) {
+      long epoch = pending.firstIncomplete();
       if (epoch < EPOCHS && owner == Samples.HUB) {
         pending.declareGlobal(epoch);
       } else if (epoch < EPOCHS) {
         var ledger = new Random(seed * 1_000_003L + epoch * 7919 + owner);
-        pending.declare(epoch, Samples.events(ledger, ledger.nextInt(epoch == 7 ? 700 : 8)));
+        pending.declare(
+            epoch, Samples.events(ledger, ledger.nextInt(epoch == 7 ? 700 : 8)), mostInstances);
       }
     }
 
@@ -203,7 +215,7 @@ class ExactlyOnceTest {
     private boolean finished(Running monitor) {
       VerdictProducer producer = monitor.producer;
       return producer.leased()
-          && producer.pending().next() == EPOCHS
+          && producer.pending().firstIncomplete() == EPOCHS
           && producer.pending().openInstances() == 0
           && producer.pending().openEntries() == 0
           && producer.logged(producer.newsStamp());
@@ -214,7 +226,7 @@ class ExactlyOnceTest {
       for (int owner = 0; owner <= Samples.HUB; owner++) {
         var pending = new PendingInstances(Samples.LAYOUT, owner, rulebook);
         while (pending.next() < EPOCHS) {
-          declare(owner, pending);
+          declare(owner, pending, Integer.MAX_VALUE);
         }
         for (EpochInstances epochInstances : pending.pendingEpochs()) {
           for (int entry = 0; entry < epochInstances.size(); entry++) {

@@ -81,8 +81,7 @@ class FuzzTest {
       var pending = new PendingInstances(Samples.LAYOUT, seed % 4, rulebook);
       var writer = new RecordCodec(pending);
       work(random, pending);
-      byte[] record =
-          writer.encode(pending.changes().cut(pending.next(), pending.started()).getFirst());
+      byte[] record = writer.encode(pending.cut().getFirst());
       var reader = new RecordCodec(new PendingInstances(Samples.LAYOUT, seed % 4, rulebook));
       offer(damage(random, record), reader::decode);
     }
@@ -128,11 +127,22 @@ class FuzzTest {
         Objects.requireNonNull(
             pending.declare(0, List.of(Samples.hold(random), Samples.hold(random))));
     pending.decide(epochInstances, 0, 0, Verdict.MET, null);
-    Report again = pending.changes().cut(1, 0).getFirst();
+    Report again = pending.cut().getFirst();
 
     assertThatThrownBy(() -> pending.check(again)).hasMessageContaining("declares an epoch again");
-    assertThatThrownBy(() -> pending.check(new Report(1, 0, List.of(), again.decided(), null)))
+    assertThatThrownBy(() -> pending.check(new Report(1, 0, 0, List.of(), again.decided(), null)))
         .hasMessageContaining("decides what is not open");
+  }
+
+  @Test
+  void thePendingSetRefusesASliceAgainWhateverTheCodecSays() {
+    var rules = Rulebook.of(Samples.compile("rule r on h: hold at all expect ping at b"));
+    var owner = new PendingInstances(Samples.LAYOUT, 0, rules);
+    var random = new Random(1);
+    owner.declare(0, List.of(Samples.hold(random), Samples.hold(random)), 1);
+    Report slice = owner.cut().getFirst();
+
+    assertThatThrownBy(() -> owner.check(slice)).hasMessageContaining("declares an epoch again");
   }
 
   private static void work(Random random, PendingInstances pending) {

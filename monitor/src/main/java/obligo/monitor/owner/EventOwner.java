@@ -48,7 +48,7 @@ public final class EventOwner {
   final class LoadedEpoch {
     final EpochInstances epochInstances;
     final Plan plan;
-    private final @Nullable TriggerInstances[] entries;
+    private @Nullable TriggerInstances[] entries;
     private int size;
 
     private LoadedEpoch(EpochInstances epochInstances) {
@@ -70,6 +70,15 @@ public final class EventOwner {
       if (--size == 0) {
         loadedEpochs.remove(epochInstances.epoch());
         evaluator.countTable(-bytes());
+      }
+    }
+
+    /** Makes places for the entries of the slices that have been declared since it was made. */
+    private void grow() {
+      if (entries.length < epochInstances.size()) {
+        evaluator.countTable(-bytes());
+        entries = Arrays.copyOf(entries, epochInstances.size());
+        evaluator.countTable(bytes());
       }
     }
 
@@ -187,26 +196,36 @@ public final class EventOwner {
 
   /** The subformulas that it has sent for an event's instances. Empty if it does not know. */
   public Optional<List<SentSubformulas.Entry>> subformulasSent(long epoch, int index) {
-    return epoch < pending.next() ? evaluator.sentSubformulas().of(epoch, index) : Optional.empty();
+    return epoch < pending.firstIncomplete()
+        ? evaluator.sentSubformulas().of(epoch, index)
+        : Optional.empty();
   }
 
   /**
-   * Declares the next epoch and opens as many of its groups as there is room for. It passes over
-   * the empty ones after it that are before {@code end}.
+   * Declares the next epoch, or its next slice of so many instances, and opens as many of those
+   * groups as there is room for. It passes over the empty epochs after it that are before {@code
+   * end}. Returns how many instances it has started.
    */
-  public long declare(Batch epoch, long end) {
-    EpochInstances epochInstances = pending.declare(epoch.epoch(), epoch.events());
-    long through = Math.min(epoch.through(), end - 1);
+  public long declare(Batch epoch, long end, int mostInstances) {
+    EpochInstances earlier = pending.epochInstances(epoch.epoch());
+    int firstEntry = earlier == null ? 0 : earlier.size();
+    if (earlier == null) {
+      unopened.remove(epoch.epoch()); // Earlier slices are all closed, and their numbers are free.
+    }
+    long openBefore = pending.openInstances();
+    EpochInstances epochInstances = pending.declare(epoch.epoch(), epoch.events(), mostInstances);
+    long started = pending.openInstances() - openBefore;
+    long through = pending.restFrom() > 0 ? epoch.epoch() : Math.min(epoch.through(), end - 1);
     if (through > epoch.epoch()) {
       pending.declare(through, List.of());
     }
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
     evaluator.advanceTo(epoch.epoch());
     if (epochInstances != null) {
-      openNew(epochInstances, epoch);
+      openNew(epochInstances, firstEntry, epoch);
     }
     evaluator.advanceTo(through);
-    return epochInstances == null ? 0 : epochInstances.instances();
+    return started;
   }
 
   /**
@@ -368,9 +387,9 @@ public final class EventOwner {
    */
   public long save(ByteWriter out, boolean isClosed) {
     long lowWatermark =
-        isClosed && pending.next() >= journal.next()
+        isClosed && pending.firstIncomplete() >= journal.next()
             ? FOREVER
-            : plans.firstReadFrom(pending.next());
+            : plans.firstReadFrom(pending.firstIncomplete());
     SavedInstances saved = requireNonNull(saving);
     lowWatermark = Math.min(lowWatermark, saved.finish(out));
     saving = null;
@@ -457,11 +476,12 @@ public final class EventOwner {
     return started;
   }
 
-  private void openNew(EpochInstances epochInstances, Batch epoch) {
+  private void openNew(EpochInstances epochInstances, int firstEntry, Batch epoch) {
     LoadedEpoch loadedEpoch = loadedEpochOf(epochInstances);
+    loadedEpoch.grow();
     long room = roomBytes.getAsLong();
     List<TriggerInstances> bunch = new ArrayList<>(BUNCH);
-    int entry = 0;
+    int entry = firstEntry;
     do {
       for (int end = Math.min(entry + BUNCH, epochInstances.size()); entry < end; entry++) {
         bunch.add(start(loadedEpoch, entry, epoch.events().get(epochInstances.index(entry))));

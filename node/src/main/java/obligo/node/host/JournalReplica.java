@@ -62,7 +62,6 @@ public final class JournalReplica extends Replica {
   private volatile @Nullable Long originMs;
   private volatile long sendingUntilMs;
   private volatile @Nullable SavedEpochs epochs;
-  private boolean hasReportedOversize;
   private Position counted = Position.START;
   private long events;
   private long batches;
@@ -234,33 +233,6 @@ public final class JournalReplica extends Replica {
 
   public synchronized long batches() {
     return batches;
-  }
-
-  @Override
-  void tend() {
-    Optional<String> oversize = oversize();
-    if (oversize.isPresent() && !hasReportedOversize) {
-      LOG.error("The monitor of {} cannot work: {}", name(), oversize.get());
-    }
-    hasReportedOversize = oversize.isPresent();
-  }
-
-  @Override
-  Optional<String> whyStopped() {
-    return oversize().or(super::whyStopped);
-  }
-
-  private Optional<String> oversize() {
-    return monitors
-        .monitor()
-        .map(monitor -> ((NodeMonitor) monitor).pressure())
-        .filter(NodeMonitor.Pressure::isOversized)
-        .map(
-            pressure ->
-                ("it starts no instances from epoch %d on. Under the rules that were added after that"
-                        + " epoch was saved, it has too many for this heap. Restart the node's processes"
-                        + " and those of the log with a larger -Xmx, of 32 bytes for each")
-                    .formatted(cluster.offset().external(pressure.nextEpoch())));
   }
 
   @Override

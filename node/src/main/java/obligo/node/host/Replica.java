@@ -172,12 +172,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         phase,
         status.term(),
         lead.orElse(null),
-        whyStopped().orElse(null));
-  }
-
-  /** Why its monitor cannot work, with what an operator can do about it. */
-  Optional<String> whyStopped() {
-    return monitors.whyStopped();
+        monitors.whyStopped().orElse(null));
   }
 
   Lead describe(

@@ -42,4 +42,44 @@ public record Entries(
   boolean isOpen(int entry) {
     return Bits.any(open, firstInstance[entry], firstInstance[entry + 1]);
   }
+
+  /**
+   * These entries and then those. Each of these keeps its number, but a closed one loses its rules
+   * and takes the index of the entry before it. So the result is the same whether or not they have
+   * been compacted.
+   */
+  Entries followedBy(Entries later) {
+    int size = size() + later.size();
+    int[] first = new int[size + 1];
+    for (int entry = 0; entry < size; entry++) {
+      int slots = entry >= size() ? later.slots(entry - size()) : isOpen(entry) ? slots(entry) : 0;
+      first[entry + 1] = first[entry] + slots;
+    }
+    var both =
+        new Entries(
+            new int[size],
+            new int[first[size]],
+            first,
+            first,
+            Bits.row(first[size]),
+            new long[size]);
+    copyOpenTo(both, 0);
+    later.copyOpenTo(both, size());
+    return both;
+  }
+
+  private void copyOpenTo(Entries target, int firstEntry) {
+    for (int entry = 0, at = firstEntry; entry < size(); entry++, at++) {
+      if (!isOpen(entry)) {
+        target.indices[at] = at == 0 ? -1 : target.indices[at - 1];
+        continue;
+      }
+      target.indices[at] = indices[entry];
+      System.arraycopy(rules, firstRule[entry], target.rules, target.firstRule[at], slots(entry));
+      for (int slot = 0; slot < slots(entry); slot += Long.SIZE) {
+        long bits = Bits.read(open, firstInstance[entry] + slot, firstInstance[entry + 1]);
+        Bits.set(target.open, target.firstInstance[at] + slot, bits);
+      }
+    }
+  }
 }

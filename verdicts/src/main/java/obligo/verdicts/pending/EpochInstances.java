@@ -30,6 +30,7 @@ public final class EpochInstances {
   private @Nullable Entries entries;
   private @Nullable CompactedEpoch compacted;
   private int openEntries;
+  private int keptInstances;
 
   /** Doubles whenever it is expanded, so that one in use is not compacted over and over. */
   private long compactAfterEpochs = COMPACT_AFTER_EPOCHS;
@@ -52,6 +53,14 @@ public final class EpochInstances {
     entries =
         new Entries(indices, rules, firstInstance, firstInstance, open, new long[indices.length]);
     openEntries = indices.length;
+    keptInstances = instances;
+  }
+
+  /** The instances of an epoch so far, with those of its next slice. Neither is changed. */
+  EpochInstances(EpochInstances earlier, EpochInstances slice) {
+    key = earlier.key;
+    epoch = earlier.epoch;
+    join(earlier, slice);
   }
 
   EpochInstances(long key, long epoch, CompactedEpoch compacted) {
@@ -59,6 +68,7 @@ public final class EpochInstances {
     this.epoch = epoch;
     this.compacted = compacted;
     openEntries = compacted.openEntries();
+    keptInstances = compacted.keptInstances();
   }
 
   public long epoch() {
@@ -135,6 +145,26 @@ public final class EpochInstances {
 
   public int instances() {
     return entries().instances();
+  }
+
+  /** The instances of its open entries, open or not. Only the others can leave memory. */
+  int keptInstances() {
+    return keptInstances;
+  }
+
+  /** Adds the entries of its epoch's next slice. It must be in no pending set meanwhile. */
+  void append(EpochInstances slice) {
+    join(this, slice);
+  }
+
+  private void join(EpochInstances earlier, EpochInstances slice) {
+    if (slice.size() > MAX_ENTRIES - earlier.size()
+        || slice.keptInstances > MAX_INSTANCES - earlier.keptInstances) {
+      throw new BadInput("One epoch of a node has too many entries or open instances");
+    }
+    entries = earlier.entries().followedBy(slice.entries());
+    openEntries = earlier.openEntries + slice.openEntries;
+    keptInstances = earlier.keptInstances + slice.keptInstances;
   }
 
   int firstInstance(int entry) {
@@ -237,6 +267,7 @@ public final class EpochInstances {
       return false;
     }
     openEntries--;
+    keptInstances -= slots(entry);
     return true;
   }
 
@@ -262,6 +293,10 @@ public final class EpochInstances {
 
     public boolean isEmpty() {
       return rules.isEmpty();
+    }
+
+    int instances() {
+      return rules.size();
     }
 
     /** Leaves it empty, to be used again. */

@@ -54,6 +54,7 @@ public final class PendingInstances {
   private long declaredBytes;
   private Rulebook rulebook;
   private long next;
+  private int restFrom;
   private long nextCompaction;
   private int started;
   private long openInstances;
@@ -70,9 +71,28 @@ public final class PendingInstances {
     this.rulebook = rulebook;
   }
 
-  /** The first epoch that is not yet declared. */
+  /** The first epoch of which nothing is declared yet. */
   public long next() {
     return next;
+  }
+
+  /**
+   * If only some <b>slices</b> of the epoch before {@link #next} are declared, the index of the
+   * event with which the rest begins. Otherwise 0.
+   */
+  public int restFrom() {
+    return restFrom;
+  }
+
+  /** The first epoch that is not declared to its end. */
+  public long firstIncomplete() {
+    return restFrom > 0 ? next - 1 : next;
+  }
+
+  /** How many instances of that epoch take memory. Its next slice is copied together with them. */
+  public int keptOfIncomplete() {
+    EpochInstances earlier = epochInstances(firstIncomplete());
+    return earlier == null ? 0 : earlier.keptInstances();
   }
 
   /**
@@ -80,36 +100,46 @@ public final class PendingInstances {
    * if no event triggers a rule.
    */
   public @Nullable EpochInstances declare(long epoch, List<Event> events) {
-    if (epoch < next || (isHub() && !events.isEmpty())) {
+    return declare(epoch, events, EpochInstances.MAX_INSTANCES);
+  }
+
+  /**
+   * The same, but it stops before an event that would bring it over so many instances, unless that
+   * is the first with a rule. The epoch must then be declared again, for its next slice, and the
+   * changes must be {@linkplain #cut cut} before that: both ends add a slice to the same entries.
+   * The entries that were open keep their numbers, and their {@link EpochInstances}.
+   */
+  public @Nullable EpochInstances declare(long epoch, List<Event> events, int mostInstances) {
+    boolean isInOrder = restFrom > 0 ? epoch == next - 1 && changes.isEmpty() : epoch >= next;
+    if (!isInOrder || (isHub() && !events.isEmpty())) {
       throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
     }
+    int from = Math.min(restFrom, events.size());
+    List<Event> rest = from == 0 ? events : events.subList(from, events.size());
     Triggers triggers = triggersAt(epoch);
-    int[] places = triggers.placesWithRules(events);
-    int[] classIds = triggers.classIdsOf(events, places);
+    int[] places = triggers.placesWithRules(rest);
+    int[] classIds = triggers.classIdsOf(rest, places);
     triggers.prefetch(places.length);
     IntList floors = new IntArrayList(places.length + classIds.length);
+    restFrom = 0;
     for (int i = 0; i < places.length; i++) {
-      int type = events.get(places[i]).type();
+      int type = rest.get(places[i]).type();
       int count = triggers.find(type, classIds, i * triggers.mostDimensions());
-      if (count > 0) {
-        nextEpochInstances.add(places[i], triggers.found(), 0, count);
-        floors.add(type);
-        for (int dimension = 0; dimension < triggers.dimensions(type).length; dimension++) {
-          floors.add(triggers.floor(dimension));
-        }
+      if (count == 0) {
+        continue;
+      }
+      if (count > mostInstances - nextEpochInstances.instances() && !nextEpochInstances.isEmpty()) {
+        restFrom = from + places[i];
+        break;
+      }
+      nextEpochInstances.add(from + places[i], triggers.found(), 0, count);
+      floors.add(type);
+      for (int dimension = 0; dimension < triggers.dimensions(type).length; dimension++) {
+        floors.add(triggers.floor(dimension));
       }
     }
     next = epoch + 1;
     return announce(nextEpochInstances, epoch, floors);
-  }
-
-  /** Whether these events of an epoch would start more than so many instances. */
-  public boolean startsMoreThan(long instances, long epoch, List<Event> events) {
-    Triggers triggers = triggersAt(epoch);
-    if ((long) events.size() * triggers.version().ruleSet().rules().size() <= instances) {
-      return false;
-    }
-    return events.stream().mapToLong(event -> triggers.rulesOf(event).length).sum() > instances;
   }
 
   /**
@@ -264,6 +294,21 @@ public final class PendingInstances {
     return changes;
   }
 
+  /**
+   * Takes all the changes, as one report unless that would keep the state machine busy for long.
+   */
+  public List<Report> cut() {
+    return changes.cut(next, restFrom, started);
+  }
+
+  /** What a reader of a record makes of new entries. It does not change the pending set. */
+  public Report.Declaration declarationOf(EpochInstances slice) {
+    EpochInstances earlier = pendingByKey.get(slice.key());
+    return earlier == null
+        ? new Report.Declaration(slice, 0, IntList.of())
+        : new Report.Declaration(new EpochInstances(earlier, slice), earlier.size(), IntList.of());
+  }
+
   /** See {@link EpochInstances#key}. */
   public long epochOf(long key) {
     return key < 0 ? rulebook.version((int) -key).start() : key;
@@ -287,8 +332,9 @@ public final class PendingInstances {
   }
 
   /** Takes over what a saved pending set or a report has declared. */
-  void adopt(long newNext, int newStarted, List<EpochInstances> newEpochs) {
+  void adopt(long newNext, int newRestFrom, int newStarted, List<EpochInstances> newEpochs) {
     next = newNext;
+    restFrom = newRestFrom;
     started = newStarted;
     newEpochs.forEach(this::file);
   }
@@ -298,12 +344,16 @@ public final class PendingInstances {
    * does not rely on the codec: it is the last guard of "exactly one verdict".
    */
   public void check(Report report) {
-    require(report.next() >= next && report.started() >= started, "goes back in time");
+    boolean reopens =
+        report.next() == next
+            && report.restFrom() > 0
+            && (restFrom == 0 || report.restFrom() < restFrom);
+    require(report.next() >= next && report.started() >= started && !reopens, "goes back in time");
     Map<Long, EpochInstances> fresh = new HashMap<>();
     for (Report.Declaration declaration : report.declared()) {
       long key = declaration.epochInstances().key();
       boolean isNew =
-          key < 0 ? -key > started && -key <= report.started() : key >= next && key < report.next();
+          key < 0 ? -key > started && -key <= report.started() : hasNewEvents(declaration, report);
       require(
           isNew && fresh.put(key, declaration.epochInstances()) == null, "declares an epoch again");
     }
@@ -317,11 +367,23 @@ public final class PendingInstances {
     }
   }
 
+  /** Whether its events lie between what was declared before the report and what is after it. */
+  private boolean hasNewEvents(Report.Declaration declaration, Report report) {
+    EpochInstances all = declaration.epochInstances();
+    long epoch = all.key();
+    return epoch >= firstIncomplete()
+        && epoch < report.next()
+        && (epoch >= next || all.index(declaration.firstEntry()) >= restFrom)
+        && (epoch < report.next() - 1
+            || report.restFrom() == 0
+            || all.index(all.size() - 1) < report.restFrom());
+  }
+
   /** Follows a report that has passed {@link #check}, and gives out its verdicts. */
   public void follow(Report report, VerdictSink sink) {
     List<EpochInstances> declared = new ArrayList<>();
     report.declared().forEach(declaration -> declared.add(declaration.epochInstances()));
-    adopt(report.next(), report.started(), declared);
+    adopt(report.next(), report.restFrom(), report.started(), declared);
     for (Decisions decisions : report.decided()) {
       EpochInstances epochInstances = decisions.epochInstances;
       for (int word = 0; word < epochInstances.open().length; word++) {
@@ -373,14 +435,33 @@ public final class PendingInstances {
     if (builder.isEmpty()) {
       return null;
     }
-    EpochInstances epochInstances = builder.build(key, epochOf(key));
+    EpochInstances slice = builder.build(key, epochOf(key));
+    EpochInstances earlier = withdraw(key);
+    EpochInstances epochInstances = earlier == null ? slice : earlier;
+    int firstEntry = earlier == null ? 0 : earlier.size();
+    if (earlier != null) {
+      earlier.append(slice);
+    }
     file(epochInstances);
     declaredBytes += PendingWeight.of(epochInstances.entries());
-    changes.declared(new Report.Declaration(epochInstances, classIds));
+    changes.declared(new Report.Declaration(epochInstances, firstEntry, classIds));
     return epochInstances;
   }
 
+  /** Takes out what earlier slices have left open under a key, if anything. */
+  private @Nullable EpochInstances withdraw(long key) {
+    EpochInstances earlier = pendingByKey.remove(key);
+    if (earlier != null) {
+      pendingEpochs.remove(key);
+      openInstances -= earlier.openInstances();
+      openEntries -= earlier.openEntries();
+      earlier.countIn(null);
+    }
+    return earlier;
+  }
+
   private void file(EpochInstances epochInstances) {
+    withdraw(epochInstances.key());
     pendingEpochs.put(epochInstances.key(), epochInstances);
     pendingByKey.put(epochInstances.key(), epochInstances);
     openInstances += epochInstances.openInstances();

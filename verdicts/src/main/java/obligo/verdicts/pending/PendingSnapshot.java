@@ -11,7 +11,7 @@ import obligo.model.Epochs;
  * bytes, so a transfer that one leader began can be finished by the next.
  *
  * <pre>
- * snapshot = next started count (key length {@link CompactedEpoch epoch})...
+ * snapshot = next rest-from started count (key length {@link CompactedEpoch epoch})...
  * </pre>
  */
 public final class PendingSnapshot {
@@ -23,6 +23,7 @@ public final class PendingSnapshot {
     rope.write(
         out -> {
           out.writeVarint(pending.next());
+          out.writeVarint(pending.restFrom());
           out.writeVarint(pending.started());
           out.writeVarint(pending.pendingEpochs().size());
         });
@@ -36,6 +37,7 @@ public final class PendingSnapshot {
   /** Reads a snapshot into a pending set that is still empty. */
   public static void read(ByteReader in, PendingInstances pending) {
     long next = in.readAtMost(Epochs.FOREVER);
+    int restFrom = (int) in.readAtMost(next == 0 ? 0 : Integer.MAX_VALUE);
     int started = (int) in.readAtMost(pending.rulebook().version());
     List<EpochInstances> pendingEpochs = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
@@ -44,6 +46,6 @@ public final class PendingSnapshot {
       int ruleCount = pending.triggersAt(epoch).version().ruleSet().rules().size();
       pendingEpochs.add(new EpochInstances(key, epoch, CompactedEpoch.read(in, ruleCount)));
     }
-    pending.adopt(next, started, pendingEpochs);
+    pending.adopt(next, restFrom, started, pendingEpochs);
   }
 }

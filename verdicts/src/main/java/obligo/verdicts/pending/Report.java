@@ -7,23 +7,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one record says: the changes to an owner's pending set since the record before.
  *
- * @param next the first epoch that is still not declared
+ * @param next the first epoch of which nothing is declared
+ * @param restFrom see {@link PendingInstances#restFrom}
  * @param started how many versions have had their rules of {@code on start} declared, by now
- * @param declared new pending epochs, by ascending key
+ * @param declared new pending epochs, by ascending key. The first may instead be a later slice
  * @param decided by ascending key, for old pending epochs and new ones
  */
 public record Report(
     long next,
+    int restFrom,
     int started,
     List<Declaration> declared,
     List<Decisions> decided,
     byte @Nullable [] checkpoint) {
 
   /**
-   * A new pending epoch.
+   * A new pending epoch, or one that has gained a slice.
    *
-   * @param classIds for each entry of a node, the event's type and then its predicate class in each
-   *     dimension
+   * @param firstEntry the first of its entries that is new
+   * @param classIds for each new entry of a node, the event's type and then its predicate class in
+   *     each dimension
    */
-  public record Declaration(EpochInstances epochInstances, IntList classIds) {}
+  public record Declaration(EpochInstances epochInstances, int firstEntry, IntList classIds) {}
 }

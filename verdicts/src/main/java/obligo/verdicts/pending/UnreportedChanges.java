@@ -41,25 +41,23 @@ public final class UnreportedChanges {
     return decisions;
   }
 
-  /**
-   * Takes all the changes, as one report unless that would keep the state machine busy for long.
-   */
-  public List<Report> cut(long next, int started) {
+  /** See {@link PendingInstances#cut}. */
+  List<Report> cut(long next, int restFrom, int started) {
     declared.sort(Comparator.comparingLong(declaration -> declaration.epochInstances().key()));
     decided.sort(Comparator.comparingLong(decisions -> decisions.epochInstances.key()));
     var cutter = new Cutter(started);
     for (Report.Declaration declaration : declared) {
       cutter.makeRoom(
-          declaration.epochInstances().size(), Math.max(0, declaration.epochInstances().key()));
+          declaration.epochInstances().size(), Math.max(0, declaration.epochInstances().key()), 0);
       cutter.declared.add(declaration);
     }
     for (Decisions decisions : decided) {
       decisions.epochInstances.unreported = null;
       decisions.failures.sort(Comparator.comparingInt(Decisions.Failure::instance));
-      cutter.makeRoom(decisions.touched.cardinality() + decisions.failures.size(), next);
+      cutter.makeRoom(decisions.touched.cardinality() + decisions.failures.size(), next, restFrom);
       cutter.decided.add(decisions);
     }
-    cutter.finish(next, checkpoint);
+    cutter.finish(next, restFrom, checkpoint);
     declared.clear();
     decided.clear();
     checkpoint = null;
@@ -78,16 +76,17 @@ public final class UnreportedChanges {
       this.started = started;
     }
 
-    void makeRoom(int more, long next) {
+    void makeRoom(int more, long next, int restFrom) {
       if (weight >= REPORT_WEIGHT) {
-        finish(next, null);
+        finish(next, restFrom, null);
       }
       weight += more;
     }
 
-    void finish(long next, byte @Nullable [] checkpoint) {
+    void finish(long next, int restFrom, byte @Nullable [] checkpoint) {
       reports.add(
-          new Report(next, started, List.copyOf(declared), List.copyOf(decided), checkpoint));
+          new Report(
+              next, restFrom, started, List.copyOf(declared), List.copyOf(decided), checkpoint));
       declared.clear();
       decided.clear();
       weight = 0;

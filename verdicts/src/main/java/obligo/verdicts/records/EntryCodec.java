@@ -64,10 +64,11 @@ public final class EntryCodec {
     int[] rules = epochInstances.entries().rules();
     int[] firstRule = epochInstances.entries().firstRule();
     IntList classIds = declaration.classIds();
-    dictionary.prefetch(epochInstances.size());
-    coder.number(numbers, SIZE, EpochInstances.MAX_ENTRIES, epochInstances.size() - 1);
-    for (int entry = 0, at = 0; entry < epochInstances.size(); entry++) {
-      int before = entry == 0 ? -1 : epochInstances.index(entry - 1);
+    int first = declaration.firstEntry();
+    dictionary.prefetch(epochInstances.size() - first);
+    coder.number(numbers, SIZE, EpochInstances.MAX_ENTRIES, epochInstances.size() - first - 1);
+    for (int entry = first, at = 0; entry < epochInstances.size(); entry++) {
+      int before = entry == first ? -1 : epochInstances.index(entry - 1);
       skipped(coder, before, epochInstances.index(entry) - before - 1);
       int type = classIds.getInt(at++);
       int number = dictionary.find(rules, firstRule[entry], firstRule[entry + 1]);

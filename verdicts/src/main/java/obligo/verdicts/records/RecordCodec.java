@@ -1,7 +1,6 @@
 package obligo.verdicts.records;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * order.
  *
  * <pre>
- * record   = epochs-declared started version count declared... count decided... checkpoint check
+ * record   = epochs-declared version started rest-from count declared... count decided...
+ *            checkpoint check
  * declared = epoch {@link EntryCodec entries}                  a hub's entry is implied
  * decided  = epoch {@link DecisionCodec decisions} {@link FailureCodec failures}
  * </pre>
@@ -57,7 +57,8 @@ public final class RecordCodec {
     DECIDED,
     OLDEST_DECIDED,
     DECIDED_STEP,
-    CHECKPOINT
+    CHECKPOINT,
+    REST_FROM
   }
 
   private final PendingInstances pending;
@@ -70,6 +71,9 @@ public final class RecordCodec {
   /** As of the last record. */
   private long next;
 
+  /** See {@link PendingInstances#restFrom}. It too is as of the last record. */
+  private int restFrom;
+
   /** How many negative keys the record in hand may have. */
   private int startKeys;
 
@@ -79,6 +83,7 @@ public final class RecordCodec {
   public RecordCodec(PendingInstances pending) {
     this.pending = pending;
     next = pending.next();
+    restFrom = pending.restFrom();
     // A record that was refused may have left summaries of a state that was never reached.
     pending.pendingEpochs().forEach(EpochInstances::forgetSummaries);
     entryCodec = new EntryCodec(pending.triggersAt(next));
@@ -87,8 +92,8 @@ public final class RecordCodec {
 
   public byte[] encode(Report report) {
     Coder coder = Coder.writer();
-    long from = next;
-    head(coder, report.next(), report.started());
+    long from = firstIncomplete();
+    head(coder, report.next(), report.restFrom(), report.started());
     count(coder, Count.DECLARED, MAX_EPOCHS, report.declared().size());
     for (Report.Declaration declaration : report.declared()) {
       long key = declaredKey(coder, from, declaration.epochInstances().key());
@@ -115,16 +120,15 @@ public final class RecordCodec {
    */
   public Report decode(byte[] record) {
     Coder coder = Coder.reader(record);
-    long from = next;
-    int started = head(coder, next, 0);
+    long from = firstIncomplete();
+    int started = head(coder, next, 0, 0);
     List<Report.Declaration> declared = new ArrayList<>();
     Map<Long, EpochInstances> fresh = new HashMap<>();
     for (long left = count(coder, Count.DECLARED, MAX_EPOCHS, 0); left > 0; left--) {
       long key = declaredKey(coder, from, 0);
       from = Math.max(from, key + 1);
-      EpochInstances epochInstances = readEpoch(coder, key);
-      declared.add(new Report.Declaration(epochInstances, IntList.of()));
-      fresh.put(key, epochInstances);
+      declared.add(pending.declarationOf(readEpoch(coder, key)));
+      fresh.put(key, declared.getLast().epochInstances());
     }
     List<Decisions> decided = new ArrayList<>();
     long key = next;
@@ -137,7 +141,7 @@ public final class RecordCodec {
       decided.add(new Decisions(epochInstances));
       code(coder, decided.getLast());
     }
-    var report = new Report(next, started, declared, decided, checkpoint(coder, null));
+    var report = new Report(next, restFrom, started, declared, decided, checkpoint(coder, null));
     if (coder.raw(CHECK_BITS, 0) != check(report)) {
       throw new BadInput("it fails its check");
     }
@@ -173,8 +177,12 @@ public final class RecordCodec {
     failureCodec.load(in);
   }
 
+  private long firstIncomplete() {
+    return restFrom > 0 ? next - 1 : next;
+  }
+
   /** Moves {@link #next} on, and returns how many versions have been started. */
-  private int head(Coder coder, long newNext, int started) {
+  private int head(Coder coder, long newNext, int newRestFrom, int started) {
     decisionCodec.beginRecord();
     next += count(coder, Count.EPOCHS, Epochs.FOREVER - next, newNext - next);
     Rulebook book = pending.rulebook();
@@ -187,6 +195,9 @@ public final class RecordCodec {
     versionId = book.version(known).id();
     int coded = (int) count(coder, Count.STARTED, pending.isHub() ? known : 1, started);
     startKeys = Math.max(1, coded);
+    if (!pending.isHub()) {
+      restFrom = (int) count(coder, Count.REST_FROM, Integer.MAX_VALUE, newRestFrom);
+    }
     return coded;
   }
 
@@ -253,6 +264,7 @@ public final class RecordCodec {
 
   private long check(Report report) {
     long hash = mix(versionId + report.next(), Arrays.hashCode(report.checkpoint()));
+    hash = mix(hash, report.restFrom());
     for (Report.Declaration declaration : report.declared()) {
       EpochInstances epochInstances = declaration.epochInstances();
       hash = mix(hash, epochInstances.key());

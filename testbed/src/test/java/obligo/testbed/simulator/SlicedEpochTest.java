@@ -1,0 +1,124 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.LogHeapTest.copies;
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import obligo.model.Batch;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
+import obligo.testbed.load.Scales;
+import org.junit.jupiter.api.Test;
+
+/**
+ * An epoch that starts far more instances than its node's heap holds gets all its verdicts. Ingest
+ * cannot refuse one if its rules come later, or if a new leader has yet to hear of them.
+ */
+class SlicedEpochTest {
+  private static final int HEAP = 4 << 20;
+  private static final int EVENTS = 5_000;
+  private static final int RULES = 100;
+  private static final String LATER = "rule later on r: ack at a expect ack at a\n";
+  private static final String QUIET =
+      copies(RULES, "quiet", "on r: req at a expect always[0,5] not ack(k == r.k, n == #) at s");
+
+  @Test
+  void itStaysInItsShareWhileAnotherLedgerIsSilent() {
+    SmallCluster cluster = withALargeEpoch(QUIET);
+    cluster.idle(400, 0);
+    assertThat(cluster.monitor(0).status().progressedThrough()).isEqualTo(-1);
+    assertThat(Scales.bytesReachedFrom(cluster.monitor(0)) - emptyBytes())
+        .isLessThan(HeapShare.INSTANCES.of(HEAP) / 2 * 3);
+
+    answer(cluster);
+    cluster.idle(300, 0, 1);
+    assertAllAreJudged(cluster);
+  }
+
+  @Test
+  void successorsGoOnFromTheSliceThatIsLogged() {
+    SmallCluster cluster = withALargeEpoch(QUIET);
+    answer(cluster);
+    int restarts = 0;
+    for (int epoch = 0; epoch < 100 && restarts < 5; epoch++) {
+      int before = cluster.verdictsOf("quiet1").size();
+      cluster.idle(1, 0, 1);
+      if (cluster.verdictsOf("quiet1").size() > before) {
+        restarts++;
+        cluster.restartAll();
+      }
+    }
+    assertThat(restarts).isEqualTo(5);
+    cluster.idle(300, 0, 1);
+    assertAllAreJudged(cluster);
+  }
+
+  @Test
+  void anInstanceWithNoDeadlineHoldsUpNoLaterSlice() {
+    SmallCluster cluster =
+        withALargeEpoch(QUIET + "\nrule open on r: req(k < 3) at a expect eventually req at s");
+    answer(cluster);
+    cluster.idle(700, 0, 1);
+    assertAllAreJudged(cluster);
+
+    cluster.restartAll();
+    cluster.seal(1, events(REQ, 1, _ -> 0));
+    cluster.idle(50, 0, 1);
+    assertThat(cluster.verdictsOf("open")).hasSize(3).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void aCloseLosesNoSlice() {
+    SmallCluster cluster = withALargeEpoch(QUIET);
+    cluster.virtual.save(0, new Batch(2, 0, List.of(), Batch.End.MORE, 2, false, true));
+    cluster.idle(400);
+    answer(cluster);
+    cluster.idle(20, 1);
+    cluster.restartAll();
+    cluster.idle(300, 1);
+    assertAllAreJudged(cluster);
+  }
+
+  @Test
+  void aChangeOfRulesStartsAfterItAndCanAbandonIt() {
+    SmallCluster cluster = withALargeEpoch(QUIET);
+    cluster.idle(50);
+    String fewer = QUIET.substring(QUIET.indexOf('\n'));
+    assertThat(cluster.change(LATER + fewer, "quiet0")).isPositive();
+    answer(cluster);
+    cluster.idle(300, 0, 1);
+
+    assertThat(cluster.verdictsOf("quiet0")).hasSize(EVENTS).containsOnly(Verdict.UNDECIDED);
+    assertThat(cluster.verdictsOf("quiet1")).hasSize(EVENTS).containsOnly(Verdict.MET);
+  }
+
+  private static SmallCluster withALargeEpoch(String rules) {
+    var cluster = new SmallCluster(List.of("a", "s"), LATER + rules, Budget.forHeap(HEAP));
+    cluster.seal(0, events(REQ, EVENTS, i -> i));
+    cluster.seal(0, events(ACK, 1, _ -> 0));
+    return cluster;
+  }
+
+  private static long emptyBytes() {
+    var cluster = new SmallCluster(List.of("a", "s"), LATER + QUIET, Budget.forHeap(HEAP));
+    return Scales.bytesReachedFrom(cluster.monitor(0));
+  }
+
+  /** Breaks the first rule for every tenth event. */
+  private static void answer(SmallCluster cluster) {
+    cluster.seal(1, events(ACK, EVENTS / 10, i -> 10 * i));
+  }
+
+  private static void assertAllAreJudged(SmallCluster cluster) {
+    List<Verdict> first = cluster.verdictsOf("quiet0");
+    assertThat(first).hasSize(EVENTS).doesNotContain(Verdict.UNDECIDED);
+    assertThat(Collections.frequency(first, Verdict.BROKEN)).isEqualTo(EVENTS / 10);
+    assertThat(cluster.verdictsOf("quiet" + (RULES - 1))).hasSize(EVENTS).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("later")).containsExactly(Verdict.MET);
+  }
+}
