@@ -1,11 +1,13 @@
 # P1: one lost link stalls a node's verdicts, and no alert fires
 
-**Open. No fix has been tried yet.**
+**How it showed.** A node's leader and its partition's leader lost each other, and both reached everybody else. The node's verdicts stopped until the link was back. None was lost. Only "waiting on it" in `status` showed anything.
 
-**How it shows.** A node's leader and its partition's leader lose each other, and both reach everybody else. The node's verdicts stop until the link is back. None is lost. Only "waiting on it" in `status` shows anything.
+**Cause.** Both keep their lead, since each has its majority, and packets had no other way. How far a node is behind counted the epochs that it had started, and not those that were logged.
 
-**Cause.** Both keep their lead, since each has its majority, and records have no other route. How far a node is behind counts the epochs that it has started, and not those that are logged.
+**Fix.** Packets [go round](../docs/internals.md#lost-links) through another replica of the partition, which must reach its leader or that would not lead. Moving the node's lead would have cost a failover,
+and could not help a local journal. The same serves a link between two nodes or two hubs. And once the log is over 2 s and 5 epochs late in acknowledging a node's epochs, `behind_epochs` counts from the last that it has, so the alert fires if no way is left.
 
-**What to try.** Hand the journal's lead to a replica that reaches the hub, and count the last logged epoch in how far a node is behind.
+**Tests.** `LostLinkTest`, `DetourTest`, `RelayTest` and `CensusTest`.
 
-**Test.** `LostLinkTest.verdictsComeByAnotherRoute` is expected to fail.
+**Cost.** Verdicts still wait some 3 s for the detour, and a few seconds more for each relay that is out of reach too. A monitor whose peer is really gone sends one more small packet with its probes, which the relay passes on to three replicas.
+The monitors' packets have a new kind, and `GET /v1/process` has `logged_through`.

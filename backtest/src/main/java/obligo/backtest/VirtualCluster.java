@@ -28,6 +28,7 @@ import obligo.monitor.Tuning;
 import obligo.monitor.Wire;
 import obligo.monitor.owner.CannotResume;
 import obligo.monitor.plan.PlanCache;
+import obligo.monitor.transport.Relay;
 import obligo.storage.Outcome;
 import obligo.storage.Quota;
 import obligo.storage.journal.Admission;
@@ -335,7 +336,9 @@ public final class VirtualCluster {
 
   private void deliver(Address from, Address to, byte[] packet) {
     VirtualMonitor receiver = seats[to.participant()][to.replica()];
-    if (receiver != null) {
+    if (Relay.takes(packet)) {
+      Relay.forward(layout, to, from, packet, (next, passed) -> send(to, next, passed));
+    } else if (receiver != null) {
       receiver.receive(from, packet);
     }
   }

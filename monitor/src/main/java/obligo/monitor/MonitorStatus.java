@@ -8,6 +8,7 @@ import java.util.Map;
  *
  * @param recovered whether it holds its lease and knows what is open
  * @param progressedThrough the last epoch whose instances it has started, or -1
+ * @param loggedThrough the last whose instances the log has acknowledged, or -1
  * @param openInstances instances without a verdict
  * @param logged whether the log holds every instance and verdict that it has
  * @param waits the nodes that are behind, with what waits on each
@@ -18,6 +19,7 @@ import java.util.Map;
 public record MonitorStatus(
     boolean recovered,
     long progressedThrough,
+    long loggedThrough,
     long openInstances,
     boolean logged,
     List<Wait> waits,

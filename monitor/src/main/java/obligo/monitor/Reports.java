@@ -41,6 +41,7 @@ final class Reports {
     return new MonitorStatus(
         true,
         producer.pending().firstIncomplete() - 1,
+        producer.loggedThrough(),
         producer.pending().openInstances(),
         knowsAllInstances && producer.logged(producer.newsStamp()),
         behind,
@@ -48,6 +49,6 @@ final class Reports {
   }
 
   static MonitorStatus recovering() {
-    return new MonitorStatus(false, -1, 0, false, List.of(), Map.of());
+    return new MonitorStatus(false, -1, -1, 0, false, List.of(), Map.of());
   }
 }

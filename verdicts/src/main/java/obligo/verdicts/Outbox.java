@@ -23,8 +23,11 @@ final class Outbox {
   /** Bounds the number of batches too, since those of a quiet owner are only a few bytes each. */
   private static final int MAX_BATCHES = 20_000;
 
-  /** The records that were written together, and where they begin in the stream. */
-  private record RecordBatch(long start, byte[] bytes) {
+  /**
+   * The records that were written together, where they begin in the stream, and the first epoch
+   * that they leave undeclared.
+   */
+  private record RecordBatch(long start, byte[] bytes, long nextEpoch) {
     long end() {
       return start + bytes.length;
     }
@@ -33,14 +36,15 @@ final class Outbox {
   private final Deque<RecordBatch> waiting = new ArrayDeque<>();
   private long batches;
   private long acknowledged;
+  private long acknowledgedEpochs;
   private long sent;
   private long end;
   private long probeEnd;
   private long resendAtMs = Long.MAX_VALUE;
 
   /** Returns where they end in the stream. */
-  long add(byte[] records) {
-    waiting.add(new RecordBatch(end, records));
+  long add(byte[] records, long nextEpoch) {
+    waiting.add(new RecordBatch(end, records, nextEpoch));
     end += records.length;
     batches++;
     return end;
@@ -52,6 +56,10 @@ final class Outbox {
 
   long acknowledgedBytes() {
     return acknowledged;
+  }
+
+  long acknowledgedEpochs() {
+    return acknowledgedEpochs;
   }
 
   long acknowledgedCuts() {
@@ -78,7 +86,7 @@ final class Outbox {
     // If the probe has brought the state machine this far and no further, the rest was lost.
     sent = offset == probeEnd ? offset : Math.max(sent, offset);
     while (!waiting.isEmpty() && waiting.getFirst().end() <= offset) {
-      waiting.removeFirst();
+      acknowledgedEpochs = waiting.removeFirst().nextEpoch();
     }
     resendAtMs = waiting.isEmpty() ? Long.MAX_VALUE : nowMs + RESEND_MS;
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VerdictProducer {
   /** A lease that has been granted, with all of its pending set. */
-  private record Lease(PendingInstances pending, RecordCodec codec) {}
+  private record Lease(PendingInstances pending, RecordCodec codec, long firstEpoch) {}
 
   private final Layout layout;
   private final int owner;
@@ -256,6 +256,11 @@ public final class VerdictProducer {
     return outbox.acknowledgedCuts() >= stamp;
   }
 
+  /** The last epoch whose instances the log is known to hold, or -1. */
+  public long loggedThrough() {
+    return lease == null ? -1 : Math.max(lease.firstEpoch, outbox.acknowledgedEpochs()) - 1;
+  }
+
   /** Logs a checkpoint, which is never committed before the decisions made so far. */
   public void saveCheckpoint(byte[] blob) {
     pending().changes().checkpoint(blob);
@@ -316,7 +321,7 @@ public final class VerdictProducer {
     byte[] blob = in.readBool() ? in.readBytes() : null;
     in.expectEnd();
     checkpoint = blob;
-    lease = new Lease(pending, new RecordCodec(pending));
+    lease = new Lease(pending, new RecordCodec(pending), pending.firstIncomplete());
   }
 
   private void write(Lease held, long nowMs) {
@@ -326,6 +331,6 @@ public final class VerdictProducer {
     }
     long declared = held.pending.declaredBytes();
     wantsPromptAck |= window.isHalfUsed(declared);
-    window.written(outbox.add(out.toByteArray()), declared, nowMs);
+    window.written(outbox.add(out.toByteArray(), held.pending.firstIncomplete()), declared, nowMs);
   }
 }

@@ -121,7 +121,7 @@ public final class Sessions {
     handlers = host;
     isMain = true;
     spareAtNodes = layout.isHub(self) ? SpareBits.ofRouter() : SpareBits.usual();
-    transport = new Transport(self, layout.participants(), wire, new Multiplexer(this, host));
+    transport = new Transport(layout, self, wire, new Multiplexer(this, host));
     sender = this::sendByTransport;
     singletons = plans.singletons(layout.nodes());
   }

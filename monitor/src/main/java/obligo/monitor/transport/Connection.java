@@ -200,7 +200,8 @@ final class Connection {
       // The peer may have moved to another replica, whose monitor will then introduce itself.
       transport.send(
           new Address(peer, Address.EVERY_REPLICA),
-          new Packet(List.of(), header(Packet.Request.REPLY), null));
+          new Packet(List.of(), header(Packet.Request.REPLY), null),
+          nowMs);
     }
   }
 
@@ -256,7 +257,8 @@ final class Connection {
       boolean hasStream = isOpen && (owesPacket || segment != null);
       transport.send(
           new Address(peer, replica),
-          new Packet(takeLogMessages(), hasStream ? header(request) : null, segment));
+          new Packet(takeLogMessages(), hasStream ? header(request) : null, segment),
+          nowMs);
       request = Packet.Request.NOTHING;
       owesPacket &= !hasStream;
     }

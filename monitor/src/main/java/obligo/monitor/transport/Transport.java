@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import obligo.model.BadInput;
+import obligo.model.Layout;
 import obligo.monitor.Address;
 import obligo.monitor.Wire;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class Transport {
 
   private final int self;
   private final Wire wire;
+  private final Detours detours;
   private final Listener listener;
   private final @Nullable Connection[] byPeer;
   private final List<Connection> connections = new ArrayList<>();
@@ -63,11 +65,12 @@ public final class Transport {
   private long addressedAs;
   private long dueMs = Long.MAX_VALUE;
 
-  public Transport(int self, int participants, Wire wire, Listener listener) {
+  public Transport(Layout layout, int self, Wire wire, Listener listener) {
     this.self = self;
     this.wire = wire;
     this.listener = listener;
-    this.byPeer = new Connection[participants];
+    this.byPeer = new Connection[layout.participants()];
+    this.detours = new Detours(layout, self, wire);
   }
 
   /** Begins to take part, under the number that the verdict log gave this monitor. */
@@ -84,6 +87,10 @@ public final class Transport {
    * @throws BadInput if it is malformed
    */
   public void receive(Address from, byte[] packet) {
+    detours.receive(from, packet, this::arrive);
+  }
+
+  private void arrive(Address from, byte[] packet) {
     if (from.participant() < 0
         || from.participant() >= byPeer.length
         || from.participant() == self) {
@@ -141,7 +148,7 @@ public final class Transport {
     if (to.replica() == connection.replica()) {
       connection.enclose(message, byMs);
     } else {
-      send(to, new Packet(List.of(message), null, null));
+      send(to, new Packet(List.of(message), null, null), byMs);
     }
   }
 
@@ -239,8 +246,8 @@ public final class Transport {
     dueMs = Math.min(dueMs, timeMs);
   }
 
-  void send(Address to, Packet packet) {
-    wire.send(to, packet.toBytes());
+  void send(Address to, Packet packet, long nowMs) {
+    detours.send(to, packet.toBytes(), nowMs);
   }
 
   private void accept(Arrival arrival, long nowMs) {

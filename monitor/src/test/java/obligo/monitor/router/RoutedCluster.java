@@ -23,6 +23,7 @@ import obligo.monitor.protocol.Session;
 import obligo.monitor.protocol.Sessions;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.time.FlushPolicy;
+import obligo.monitor.transport.Relay;
 
 /**
  * Some settlers, a node that only asks, and routers, joined by real sessions. The test moves time
@@ -103,7 +104,11 @@ final class RoutedCluster {
               policy,
               gaps,
               tuning.fingerprintBits(),
-              (to, packet) -> inFlight.add(new InFlight(self, to.participant(), packet)),
+              (to, packet) -> {
+                if (!Relay.takes(packet)) { // This hub has no other replicas.
+                  inFlight.add(new InFlight(self, to.participant(), packet));
+                }
+              },
               this);
       sessions.transport().open(++fencingTokens, nowMs);
     }

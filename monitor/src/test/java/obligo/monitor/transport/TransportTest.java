@@ -12,12 +12,14 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import obligo.model.BadInput;
+import obligo.model.Layout;
 import obligo.monitor.Address;
 import org.junit.jupiter.api.Test;
 
 /** Three transports on a simulated network. Each message names its stream and its place in it. */
 class TransportTest {
   private static final int ENDS = 3;
+  private static final Layout LAYOUT = new Layout(List.of(0, 0), 1);
   private static final int STEP_MS = 20;
   private static final int LONG_MESSAGE = 300_000;
 
@@ -105,7 +107,7 @@ class TransportTest {
       this.network = network;
       transport =
           new Transport(
-              self, ENDS, (to, packet) -> network.carry(self, to.participant(), packet), this);
+              LAYOUT, self, (to, packet) -> network.carry(self, to.participant(), packet), this);
       for (int peer = 0; peer < ENDS; peer++) {
         peers[peer] = new Peer(++network.streams);
       }

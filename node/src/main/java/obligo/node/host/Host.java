@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,7 +19,9 @@ import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.ProcessHeap;
+import obligo.monitor.Wire;
 import obligo.monitor.metrics.ObligationCounts;
+import obligo.monitor.transport.Relay;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
@@ -58,6 +61,7 @@ public final class Host implements AutoCloseable {
   private final List<String> hubsDialledAhead;
 
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final Map<Address, Wire> wires = new ConcurrentHashMap<>();
   private final CompletableFuture<BadInput> fatal = new CompletableFuture<>();
   private final Replacements replacements;
   private final RpcProtocol calls;
@@ -119,13 +123,13 @@ public final class Host implements AutoCloseable {
     List<Address> seats = cluster.seats().heldBy(name);
     var heap = new ProcessHeap(Runtime.getRuntime().maxMemory(), seats.size());
     for (Address seat : seats) {
+      Wire wire = packets.wire(seat);
+      wires.put(seat, wire);
       replicas.put(
           seat.participant(),
           cluster.layout().isHub(seat.participant())
-              ? new PartitionReplica(
-                  cluster, seat, deployment.settings(), opened, heap, packets.wire(seat))
-              : new JournalReplica(
-                  cluster, seat, deployment.settings(), opened, heap, packets.wire(seat)));
+              ? new PartitionReplica(cluster, seat, deployment.settings(), opened, heap, wire)
+              : new JournalReplica(cluster, seat, deployment.settings(), opened, heap, wire));
     }
     for (Replica replica : replicas.values()) {
       var _ = replica.monitors.unreadable().thenAccept(this::cannotRead);
@@ -170,7 +174,10 @@ public final class Host implements AutoCloseable {
 
   private void deliver(Address from, Address to, byte[] packet) {
     Replica replica = replicas.get(to.participant());
-    if (replica != null) {
+    Wire wire = wires.get(to);
+    if (wire != null && Relay.takes(packet)) {
+      Relay.forward(cluster.layout(), to, from, packet, wire);
+    } else if (replica != null) {
       replica.monitors.deliver(from, packet);
     }
   }

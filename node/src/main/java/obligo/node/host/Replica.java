@@ -186,6 +186,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         judgesEpochs(),
         monitor.recovered(),
         cluster.offset().external(monitor.progressedThrough()),
+        cluster.offset().external(monitor.loggedThrough()),
         monitor.openInstances(),
         monitor.logged(),
         monitor.waits().stream()

@@ -21,6 +21,13 @@ public final class Census {
   /** Processes answer at different times, and ledgers' clocks differ a little. */
   private static final long JITTER_EPOCHS = 50;
 
+  /**
+   * A record and its acknowledgement wait for packets to ride on, for less than the two together.
+   */
+  private static final long LOGGING_EPOCHS = 5;
+
+  private static final long LOGGING_MS = 2_000;
+
   private record Leader(String process, Replica replica) {}
 
   private final Deployment deployment;
@@ -138,7 +145,14 @@ public final class Census {
   private long behindEpochs(Lead lead) {
     long saved = lead.savedThrough();
     long due = lead.closed() ? saved : Math.max(saved, present);
-    return Math.max(0, (aheadEpochs(lead) > 0 ? present : due) - lead.progressedThrough());
+    return Math.max(0, (aheadEpochs(lead) > 0 ? present : due) - doneThrough(lead));
+  }
+
+  /** An epoch that has been started counts, unless the log is overdue in acknowledging it. */
+  private long doneThrough(Lead lead) {
+    long usual = LOGGING_EPOCHS + LOGGING_MS / deployment.settings().tuning().epochMs();
+    boolean isOverdue = lead.progressedThrough() - lead.loggedThrough() > usual;
+    return isOverdue ? lead.loggedThrough() : lead.progressedThrough();
   }
 
   private long aheadEpochs(Lead lead) {

@@ -43,7 +43,8 @@ public record ClusterStatus(
    *     all ledgers stop, none falls behind the others, and only this shows it
    * @param openInstances those that it owns
    * @param behindEpochs how far its monitor is behind its own ledger or the present, which is the
-   *     median epoch of the ledgers that are sending
+   *     median epoch of the ledgers that are sending. Epochs that the log is overdue in taking
+   *     count as not done
    * @param aheadEpochs how far its ledger is ahead of the present, if that is too far for jitter
    * @param waiting how many instances of each rule, of any owner, wait for this node
    */

@@ -69,6 +69,7 @@ public record ProcessReport(
       boolean judgesEpochs,
       boolean recovered,
       long progressedThrough,
+      long loggedThrough,
       long openInstances,
       boolean logged,
       List<Wait> waits,

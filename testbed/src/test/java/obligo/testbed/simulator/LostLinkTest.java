@@ -10,7 +10,6 @@ import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -43,7 +42,6 @@ class LostLinkTest implements Conditions {
   }
 
   @Test
-  @KnownBug("P1")
   void verdictsComeByAnotherRoute() {
     runWithoutTheLink();
 

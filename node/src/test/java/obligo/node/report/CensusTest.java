@@ -1,0 +1,43 @@
+package obligo.node.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import obligo.monitor.metrics.ObligationCounts;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.Settings;
+import obligo.node.link.Traffic;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Node a has saved and started all epochs through 1,000. */
+class CensusTest {
+  private final Deployment deployment =
+      Placement.onThisMachine("rules", List.of("a", "b", "c"), Set.of(), Settings.DEFAULT);
+
+  @Test
+  void aNodeIsBehindByTheEpochsThatItsLogHasNotTaken() {
+    assertThat(behindIfLoggedThrough(600)).isEqualTo(400);
+  }
+
+  @Test
+  void butNotByThoseThatAreOnTheirWay() {
+    assertThat(behindIfLoggedThrough(990)).isZero();
+  }
+
+  private @Nullable Long behindIfLoggedThrough(long epoch) {
+    var lead =
+        new ProcessReport.Lead(
+            null, 1_000, false, true, false, false, true, 1_000, epoch, 0, false, List.of(),
+            Map.of());
+    var seat = new ProcessReport.Replica("a", 0, 0, "leading", 1, lead, null);
+    var none = new Traffic(0, 0, 0, 0, 0, 0, 0);
+    var report =
+        new ProcessReport(
+            "a", 1, 0, 0, 0, 0, 0, none, none, ObligationCounts.ZERO, List.of(seat), null);
+    return new Census(deployment, List.of(report)).status().nodes().getFirst().behindEpochs();
+  }
+}
