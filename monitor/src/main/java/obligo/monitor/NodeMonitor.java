@@ -421,7 +421,7 @@ public final class NodeMonitor implements Monitor {
       }
       policy.setOriginOf(epoch.epoch());
       long instances = owner.declare(epoch, end, budget.instancesASlice());
-      routes.measure(epoch.epoch());
+      routes.measure(epoch.epoch(), settler.eventsAnEpoch());
       routes.backpressure().countEpoch();
       eventsDeclared += epoch.events().size();
       work = 1 + Math.max(epoch.events().size(), instances / INSTANCES_AN_EVENT);

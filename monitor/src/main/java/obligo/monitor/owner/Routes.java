@@ -21,13 +21,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses whom an obligation is sent to. Any choice gives the same answer, so monitors need not
- * agree: it is only a matter of bytes.
+ * agree: it is only a matter of traffic.
  */
 public final class Routes {
   /** With so many obligations an epoch, a node is worth packets of its own. */
   public static final double DIRECT_FROM = 6;
 
   private static final double RELAYED_BELOW = 3.5;
+
+  /**
+   * A direct flow takes about a packet an epoch, and a relayed one only more bytes. With fewer
+   * events than this for each of its direct flows, a node would spend on them over a third of the
+   * messages that the promise allows it.
+   */
+  private static final int EVENTS_A_DIRECT_FLOW = 30;
+
+  /** Then a flow must be so many times heavier to go direct. */
+  private static final int HEAVIER_WHEN_QUIET = 2;
 
   /**
    * So many at once go straight to their node, whatever its rate has been. After a restart all that
@@ -119,15 +129,20 @@ public final class Routes {
   /**
    * Notes the epoch whose obligations have been asked, and revises which nodes are asked directly.
    */
-  public void measure(long epoch) {
+  public void measure(long epoch, double eventsAnEpoch) {
     long epochs = epoch - measuredFrom;
     if (measuredFrom < 0 || epochs >= MEASURED_EPOCHS) {
       double weight = Math.max(SMOOTHING, 1.0 / ++measurements);
+      int heavy = 0;
       for (int node = 0; node < asked.length; node++) {
         rates[node] +=
             (float) (weight * (asked[node] / (measuredFrom < 0 ? 1.0 : epochs) - rates[node]));
         asked[node] = 0;
-        boolean pays = rates[node] >= (direct[node] ? RELAYED_BELOW : DIRECT_FROM);
+        heavy += rates[node] >= DIRECT_FROM ? 1 : 0;
+      }
+      int factor = eventsAnEpoch < heavy * EVENTS_A_DIRECT_FLOW ? HEAVIER_WHEN_QUIET : 1;
+      for (int node = 0; node < asked.length; node++) {
+        boolean pays = rates[node] >= factor * (direct[node] ? RELAYED_BELOW : DIRECT_FROM);
         direct[node] = pays && (direct[node] || sessions.transport().prepare(node));
       }
       measuredFrom = epoch;

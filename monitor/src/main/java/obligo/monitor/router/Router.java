@@ -60,7 +60,8 @@ public final class Router {
   /** A window of time may see so many epochs too few, although nothing is late. */
   private static final int UNEVEN_EPOCHS = 3;
 
-  private record Deadline(long tick, long originMs) {}
+  /** Its origin is later than that of the obligations if they came too late for a round trip. */
+  private record Deadline(long tick, long originMs, long askedOriginMs) {}
 
   private final Layout layout;
   private final Tuning tuning;
@@ -95,6 +96,10 @@ public final class Router {
   private long present;
 
   private long mergeAtMs = Long.MAX_VALUE;
+
+  /** The origin of the oldest news that came since the last merge, or that it had to hold back. */
+  private long unmergedOriginMs = Long.MAX_VALUE;
+
   private long reviewAtMs = Long.MIN_VALUE;
   private long epochAtReview = -1;
   private long work;
@@ -213,7 +218,8 @@ public final class Router {
     tick++;
     work += obligations.size();
     long latestOriginMs = policy.dueOriginMs(policy.nowMs() + ROUND_TRIP_MS) + 1;
-    deadlines.add(new Deadline(tick, Math.max(policy.originMs(), latestOriginMs)));
+    deadlines.add(
+        new Deadline(tick, Math.max(policy.originMs(), latestOriginMs), policy.originMs()));
     for (int i = 0; i < obligations.size(); i++) {
       if (isDense && i % Prefetch.BUNCH == 0) {
         prefetch(obligations.subList(i, Math.min(obligations.size(), i + Prefetch.BUNCH)));
@@ -429,7 +435,20 @@ public final class Router {
   }
 
   private void mergeSoon() {
+    unmergedOriginMs = Math.min(unmergedOriginMs, policy.originMs());
     mergeAtMs = Math.min(mergeAtMs, policy.soonMs());
+  }
+
+  /** Whether the merged watermarks say less than is due, since some node has yet to answer. */
+  private boolean holdsBack(long dueByMs) {
+    for (NodeLink link : links) {
+      if (link.publishedTick() < requiredTick
+          || link.publishedEpoch()
+              < link.requiredEpoch(link.watermark(), dueByMs, policy.epochMs())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void merge() {
@@ -437,7 +456,10 @@ public final class Router {
     planners.values().forEach(RendezvousPlanner::step);
     long dueByMs = policy.dueOriginMs(policy.nowMs()) - slack.ms();
     for (Deadline each : deadlines) {
-      requiredTick = each.originMs <= dueByMs ? each.tick : requiredTick;
+      if (each.originMs <= dueByMs) {
+        requiredTick = each.tick;
+        unmergedOriginMs = Math.min(unmergedOriginMs, each.askedOriginMs);
+      }
     }
     deadlines.removeIf(each -> each.tick <= requiredTick);
     merged =
@@ -449,6 +471,10 @@ public final class Router {
       present = Math.max(present, merged.watermarks().epoch());
     }
 
+    // Any other news that was due a round ago has been told. To call it all urgent would have each
+    // node send its record at once, in a packet of its own.
+    policy.setOrigin(Math.min(unmergedOriginMs, dueByMs + 1 - policy.epochMs()));
+    unmergedOriginMs = holdsBack(dueByMs) ? policy.originMs() : Long.MAX_VALUE;
     long nextOriginMs = Long.MAX_VALUE;
     for (AskerLink asker : askers.values()) {
       nextOriginMs = Math.min(nextOriginMs, asker.review(merged, dueByMs));

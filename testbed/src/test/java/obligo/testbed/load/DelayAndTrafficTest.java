@@ -7,6 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
 import obligo.golden.KnownBug;
 import obligo.language.WorkloadFolder;
@@ -20,7 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Where the fourth and fifth promises are not kept, on a healthy cluster in virtual time. */
+/**
+ * Where the fourth and fifth promises are kept and where not, on a healthy cluster in virtual time.
+ */
 class DelayAndTrafficTest {
   private static final int NODES = 8;
 
@@ -31,6 +37,7 @@ class DelayAndTrafficTest {
   void verdictsAreOnTimeThroughABurstThatFillsANodesThread() throws IOException {
     Capacity slow = new Capacity(800_000, 30_000, 100, 200, 8 << 20);
     var burst = new Disturbance(Disturbance.Kind.SURGE, 5, 2, List.of());
+    writeMeridian(NODES, 250, 14);
 
     assertThat(study(slow, Optional.of(burst)).get("late").asLong()).isZero();
   }
@@ -38,15 +45,71 @@ class DelayAndTrafficTest {
   @Test
   @KnownBug("P9")
   void messagesStayBelowATenthWhereNodesAreNotBusy() throws IOException {
+    writeMeridian(NODES, 250, 14);
+
+    assertOnTimeWithATenthOfTheMessages();
+  }
+
+  @Test
+  void verdictsThatAHubsWatermarkProvesShareThePacketsOfTheirNode() throws IOException {
+    writeMeridian(40, 770, 8);
+
+    assertOnTimeWithATenthOfTheMessages();
+  }
+
+  @Test
+  void quietNodesThatAllAskEachOtherGoThroughTheirHubs() throws IOException {
+    writeMesh(16, 7);
+
+    assertOnTimeWithATenthOfTheMessages();
+  }
+
+  private void assertOnTimeWithATenthOfTheMessages() throws IOException {
     JsonNode results = study(Capacity.UNLIMITED, Optional.empty());
 
+    assertThat(results.get("wrong").asLong()).isZero();
+    assertThat(results.get("late").asLong()).isZero();
     assertThat(results.get("message_share").asDouble()).isLessThan(0.1);
   }
 
-  private JsonNode study(Capacity capacity, Optional<Disturbance> disturbance) throws IOException {
-    var workload = new Meridian(new Sizing(Variant.MERIDIAN, NODES, 250 * NODES, 50, 14, 1));
+  private void writeMeridian(int nodes, int rateANode, int seconds) throws IOException {
+    var workload =
+        new Meridian(new Sizing(Variant.MERIDIAN, nodes, rateANode * nodes, 50, seconds, 1));
     Folders.writeRules(workload, folder);
     Folders.writeTrace(workload, folder, () -> {});
+  }
+
+  /** Each node asks each one so often in every epoch, and none ever refuses. */
+  private void writeMesh(int nodes, int asksAPair) throws IOException {
+    Files.writeString(
+        folder.resolve("topology.json"),
+        "{\"nodes\":[%s]}".formatted(list(nodes, ",", node -> "\"n" + node + "\"")));
+    Files.writeString(
+        folder.resolve("rules.obl"),
+        """
+        event ask(id: int, to: node)
+        event refuse(id: int)
+        rule granted on a: ask at all expect always[0,2] not refuse(id == a.id) at a.to
+        """);
+    Path trace = Files.createDirectory(folder.resolve("trace"));
+    var ids = new AtomicLong();
+    IntFunction<String> ask =
+        index ->
+            "{\"type\":\"ask\",\"id\":%d,\"to\":\"n%d\"}"
+                .formatted(ids.incrementAndGet(), index % nodes);
+    for (int node = 0; node < nodes; node++) {
+      String batch = "{\"node\":\"n" + node + "\",\"epoch\":%d,\"events\":[%s]}\n";
+      Files.writeString(
+          trace.resolve("n" + node + ".jsonl"),
+          list(70, "", epoch -> batch.formatted(epoch, list(nodes * asksAPair, ",", ask))));
+    }
+  }
+
+  private static String list(int count, String separator, IntFunction<String> item) {
+    return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(separator));
+  }
+
+  private JsonNode study(Capacity capacity, Optional<Disturbance> disturbance) throws IOException {
     Path results = folder.resolve("results.json");
     new TrafficStudy(Settings.DEFAULT, capacity, disturbance)
         .run(WorkloadFolder.load(folder), 1, Optional.empty(), _ -> {})
