@@ -21,10 +21,7 @@ verdicts come. An owner that restarts with a backlog has heard no such word, so 
 Both cases of `BacklogTest` fail without this. Owners whose backlogs meet a peer that has lately been empty are still not held back.
 
 **U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
-its ledgers ignore refusals, and its rules may have no deadline. Instances that never end can fill any heap, and what is behind them waits until they are abandoned.
-
-That is still open: `BackpressureTest.instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules` is marked as expected to fail. If such instances read their own node, a ledger that insists
-is let in, so its events are saved and then wait, and its journal grows. No fix was tried. Old instances would have to leave memory and take turns with new ones, each turn reading the journal again.
+its ledgers ignore refusals, and its rules may have no deadline. Those now [take turns](u11-instances-with-no-deadline-held-up-other-rules.md).
 
 **Tests.** `BackpressureTest`, and `cramped` in `SimulatorTest`. `SmallHeapTest` now waits for room with an event that needs some.
 

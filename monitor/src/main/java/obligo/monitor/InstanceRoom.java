@@ -1,6 +1,7 @@
 package obligo.monitor;
 
 import java.util.function.LongSupplier;
+import obligo.monitor.owner.EndlessGroups;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.InstanceEvaluator;
 import obligo.verdicts.pending.PendingInstances;
@@ -16,11 +17,20 @@ final class InstanceRoom {
   /** Their pending set is compacted once that can free this part of its share. */
   private static final int COMPACTED_PART = 2;
 
+  /** Groups with no deadline begin to leave once the room has been full for so long. */
+  private static final int STUCK_MS = 2_000;
+
+  /** Their turns may have half the room, or only this part if others want it. */
+  private static final int TURNS_PART = 8;
+
   private final Budget budget;
   private final InstanceEvaluator evaluator;
   private final LongSupplier stateBytes;
   private long spilledBytes;
   private long borrowedBytes;
+  private long clearAtMs = Long.MAX_VALUE;
+  private boolean clearingHelped;
+  private boolean endlessAreWaiting;
 
   /** Some have had to leave. None is opened until a quarter is free, or they would only swap. */
   private boolean hasEvicted;
@@ -55,22 +65,49 @@ final class InstanceRoom {
 
   /** Whether ingest should stop. */
   boolean isFull() {
-    return hasEvicted || heldBytes() > budget.ingestLimitBytes(stateBytes.getAsLong());
+    return endlessAreWaiting || isNearlyUsed();
+  }
+
+  boolean hasRoomForATurn(EndlessGroups endless) {
+    long limit = limitBytes();
+    long most = heldBytes() < limit / 4 * 3 ? limit / 2 : limit / TURNS_PART;
+    return hasRoomToOpen() && endless.turnBytes() < most;
   }
 
   /** Makes room if there is too little, and tells the process's other monitors what is held. */
-  void enforce(EventOwner owner, PendingInstances pending) {
+  void enforce(EventOwner owner, PendingInstances pending, long nowMs) {
     spilledBytes = owner.spilledBytes();
     weigh(pending);
-    if (isFull()) {
+    if (isNearlyUsed()) {
       evaluator.makeRoom();
     }
     long limit = limitBytes();
+    rotate(owner.endless(), limit, nowMs);
     if (evaluator.bytes() > limit + limit / SLACK_PART) {
       hasEvicted |= owner.evictDownTo(limit);
     }
     hasEvicted &= evaluator.bytes() > limit / 4 * 3 && owner.hasGroupsInMemory();
     budget.charge(HeapShare.INSTANCES, heldBytes());
+  }
+
+  private boolean isNearlyUsed() {
+    return hasEvicted || heldBytes() > budget.ingestLimitBytes(stateBytes.getAsLong());
+  }
+
+  /** While groups with no deadline take turns, the newest of them may keep a quarter. */
+  private void rotate(EndlessGroups endless, long limit, long nowMs) {
+    endless.endTurns(nowMs);
+    boolean isUsedUp = hasEvicted || heldBytes() >= limit;
+    if (!isUsedUp && !endless.areWaiting()) {
+      clearAtMs = Long.MAX_VALUE;
+    } else if (nowMs >= clearAtMs || (isUsedUp && endless.areWaiting() && clearingHelped)) {
+      endless.makeRoom(endless.turnBytes() + limit / 4 - borrowedBytes);
+      clearingHelped = !hasEvicted && heldBytes() < limit;
+      clearAtMs = nowMs + STUCK_MS;
+    } else {
+      clearAtMs = Math.min(clearAtMs, nowMs + STUCK_MS);
+    }
+    endlessAreWaiting = endless.areWaiting();
   }
 
   private void weigh(PendingInstances pending) {

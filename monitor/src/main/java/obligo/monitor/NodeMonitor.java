@@ -25,6 +25,7 @@ import obligo.monitor.obligation.LocalSource;
 import obligo.monitor.obligation.ObligationHandler;
 import obligo.monitor.obligation.Retention;
 import obligo.monitor.owner.CannotResume;
+import obligo.monitor.owner.EndlessGroups;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.FailureWindow;
 import obligo.monitor.owner.InstanceEvaluator;
@@ -316,10 +317,11 @@ public final class NodeMonitor implements Monitor {
     policy.setOrigin(policy.nowMs());
     owner.followVersions();
     evaluator.followVersions();
-    instanceRoom.enforce(owner, producer.pending());
+    instanceRoom.enforce(owner, producer.pending(), policy.nowMs());
     boolean isLeft = repeat(() -> takeEpoch(owner));
     isLeft |= settler.readPast(budget.eventsAStep());
     isLeft |= repeat(() -> mayAskAboutThePast() ? catchUp(owner) : 0);
+    isLeft |= repeat(() -> beginTurn(owner.endless()));
     isLeft |= progress();
     progressCostly();
     isLeft |= repeat(() -> producer.congested() ? 0 : owner.endAbandoned(settler.through()));
@@ -509,6 +511,17 @@ public final class NodeMonitor implements Monitor {
       progress();
     }
     return work;
+  }
+
+  private long beginTurn(EndlessGroups endless) {
+    if (!endless.areWaiting()
+        || producer.congested()
+        || !instanceRoom.hasRoomForATurn(endless)
+        || !mayAskAboutThePast()) {
+      return 0;
+    }
+    policy.setUrgent();
+    return endless.beginTurn(policy.nowMs());
   }
 
   private boolean hasRoom() {

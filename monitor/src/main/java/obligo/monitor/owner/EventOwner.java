@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Owns the instances that one node's events trigger. Each open entry of its pending set is in the
  * evaluator, or in its spill store, or <b>unopened</b>: it waits for room, or for its turn after a
- * restart. Those outside the evaluator are read again from the journal, or from the {@link
- * StoredGroups}.
+ * restart, or among the {@link EndlessGroups}. Those outside the evaluator are read again from the
+ * journal, or from the {@link StoredGroups}.
  */
 public final class EventOwner {
   /** The instances of one epoch that are in memory, each at the place of its entry. */
@@ -158,6 +158,7 @@ public final class EventOwner {
   private final NavigableSet<Long> toSweep = new TreeSet<>();
 
   private final StoredGroups stored;
+  private final EndlessGroups endless;
   private final LongSupplier roomBytes;
 
   /** The events of an epoch that is partly opened, so that they are not read for every slice. */
@@ -187,6 +188,7 @@ public final class EventOwner {
     this.evaluator = evaluator;
     this.policy = policy;
     this.stored = new StoredGroups(BatchBytes.stored(plans.rulebook().firstSchema()));
+    this.endless = new EndlessGroups(this, evaluator);
     pending
         .pendingEpochs()
         .forEach(epochInstances -> unopened.put(epochInstances.epoch(), new BitSet(0)));
@@ -281,7 +283,9 @@ public final class EventOwner {
     toSweep.remove(epoch);
     inHand = null;
     if (pending.epochInstances(epoch) == null) {
-      unopened.remove(epoch); // Or it would keep the journals from being trimmed.
+      // Or it would keep the journals from being trimmed.
+      unopened.remove(epoch);
+      endless.epochs().remove(epoch);
     }
     return work;
   }
@@ -314,6 +318,10 @@ public final class EventOwner {
   /** What the spill store keeps for each rule of each epoch. The pending set counts the entries. */
   public long spilledBytes() {
     return spilledBytes;
+  }
+
+  public EndlessGroups endless() {
+    return endless;
   }
 
   public boolean hasGroupsInMemory() {
@@ -357,6 +365,7 @@ public final class EventOwner {
           .forEach(loadedEpoch -> loadedEpoch.all().forEach(evaluator::wake));
       unopened.keySet().forEach(this::sweepIfAbandoned);
       spilledEpochs.keySet().forEach(this::sweepIfAbandoned);
+      endless.epochs().keySet().forEach(this::sweepIfAbandoned);
     }
   }
 
@@ -400,7 +409,7 @@ public final class EventOwner {
         break;
       }
     }
-    for (NavigableMap<Long, ?> epochs : List.of(spilledEpochs, unopened)) {
+    for (NavigableMap<Long, ?> epochs : List.of(spilledEpochs, unopened, endless.epochs())) {
       lowWatermark =
           epochs.isEmpty()
               ? lowWatermark
@@ -453,6 +462,28 @@ public final class EventOwner {
       items.add(spilled);
     }
     spilled.add(group);
+  }
+
+  /** Those in which some rule has none, oldest first. */
+  List<LoadedEpoch> loadedEpochsWithNoDeadline() {
+    return loadedEpochs.values().stream().filter(each -> !each.plan.bounded()).toList();
+  }
+
+  /** Opens an entry that has left memory, if it is still open. Returns its work. */
+  long openAgain(long epoch, int entry, Consumer<TriggerInstances> then) {
+    EpochInstances epochInstances = pending.epochInstances(epoch);
+    if (epochInstances == null
+        || entry >= epochInstances.size()
+        || !isOutside(epochInstances, entry)) {
+      return 1;
+    }
+    Consumer<TriggerInstances> open = evaluator::open;
+    TriggerInstances group = takeStored(epochInstances, entry);
+    if (group == null) {
+      return readFromJournal(epochInstances, entry, open.andThen(then));
+    }
+    open.andThen(then).accept(group);
+    return 1;
   }
 
   private LoadedEpoch loadedEpochOf(EpochInstances epochInstances) {

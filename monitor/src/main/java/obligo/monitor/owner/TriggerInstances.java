@@ -21,6 +21,9 @@ final class TriggerInstances extends InstanceGroup {
   /** Whether a checkpoint holds it, so that the journal may no longer have its event. */
   boolean isCheckpointed;
 
+  /** Whether {@link EndlessGroups} has brought it back for a while. */
+  boolean hasTurn;
+
   TriggerInstances(
       EventOwner.LoadedEpoch loadedEpoch, int entry, Event trigger, @Nullable RulePlan[] rules) {
     super(

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full heap never keeps out the epochs that would make room. */
@@ -20,6 +20,7 @@ class BackpressureTest {
   private static final int A = 0;
   private static final int B = 1;
   private static final int RATE = 50;
+  private static final int HEAP_BYTES = 4 << 20;
 
   @ParameterizedTest
   @ValueSource(strings = {"here", "all"})
@@ -112,7 +113,6 @@ class BackpressureTest {
   }
 
   @Test
-  @KnownBug("U11")
   void instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules() {
     SmallCluster cluster =
         start(
@@ -126,6 +126,47 @@ class BackpressureTest {
     cluster.idle(300, A, B);
 
     assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * saved);
+  }
+
+  /** Some are in checkpoints by then, and the journal has forgotten their events. */
+  @ParameterizedTest
+  @CsvSource({"here, 0, false", "b, 1, false", "all, 1, true"})
+  void instancesThatHadToLeaveMemoryAreJudgedWhenTheyCanBe(
+      String place, int settler, boolean restarts) {
+    SmallCluster cluster = start("at a expect eventually ack(k == r.k) at " + place);
+    for (int epoch = 0; epoch < 120; epoch++) {
+      cluster.seal(A, requests(cluster, A));
+      cluster.idle(epoch == 10 ? 700 : 0, A, B);
+      cluster.idle(1, B);
+    }
+    cluster.idle(400, A, B);
+    if (restarts) {
+      cluster.restartAll();
+    }
+
+    // One instance in ten is met, which frees too little room for all the rest.
+    cluster.seal(settler, events(ACK, RATE * 82, i -> 20 * i));
+    cluster.idle(2_000, A, B);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * 12).containsOnly(Verdict.MET);
+    assertThat(cluster.monitor(A).pressure().openBytes()).isLessThan(HEAP_BYTES / 3);
+  }
+
+  @Test
+  void instancesThatHadToLeaveMemoryCanBeAbandonedAndThenTheirLedgerIsLetIn() {
+    SmallCluster cluster = start("at a expect eventually ack(k == r.k) at b");
+    for (int epoch = 0; epoch < 120; epoch++) {
+      cluster.seal(A, requests(cluster, A));
+      cluster.idle(1, B);
+    }
+    cluster.idle(100, A, B);
+    assertThat(cluster.hasRoom(A, requests(cluster, A))).isFalse();
+
+    cluster.change("rule other on r: req at a expect not ack at here", "long");
+    cluster.idle(100, A, B);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * 120).containsOnly(Verdict.UNDECIDED);
+    assertThat(cluster.hasRoom(A, requests(cluster, A))).isTrue();
   }
 
   /** For so many epochs' time, these ledgers send requests, and send again what is refused. */
@@ -144,6 +185,6 @@ class BackpressureTest {
 
   private static SmallCluster start(String rules) {
     return new SmallCluster(
-        List.of("a", "b"), "rule long on r: req " + rules, Budget.forHeap(4 << 20));
+        List.of("a", "b"), "rule long on r: req " + rules, Budget.forHeap(HEAP_BYTES));
   }
 }

@@ -1,0 +1,17 @@
+# U11: instances with no deadline held up their node's other rules
+
+**How it showed.** A rule with no deadline filled a node's room for instances. Its ledger insisted and was let in, and those events were saved and never judged, by any rule.
+
+**Cause.** An owner starts no epoch while its room is full, and counts on later epochs to free it. None need ever end such instances.
+
+**Fix.** Once the room has been full for 2 s, the groups whose open instances all have no deadline leave memory, oldest first. `EndlessGroups` brings them back in turns, in up to half of the room, and each turn asks
+again about all that has happened. A turn lasts 10 s, since no watermark is due that would say when a group has been answered.
+It is prolonged if the group had to ask again, or a settler is still reading its journal for it. With turns of 2 s, seed 512 of `starved` never got one verdict. Ingest counts the node as full until none waits.
+
+**Tests.** `BackpressureTest.instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules`, and the two cases after it.
+
+**Cost.** An instance that is out of memory gets its verdict in its next turn: within 200 s if they are five times the room. Before, the oldest were on time and the rest had none.
+Each turn has settlers read their journals from the instance's epoch, so those are not trimmed meanwhile. No format changed.
+
+**What is left.** An open instance takes about ten bytes in the pending set, at its owner and in the log, and only its verdict frees those. A ledger that insists for long enough still fills that room.
+To refuse it for good is no answer, since the events that would end the instances may be in the same batches.

@@ -1,0 +1,167 @@
+package obligo.monitor.owner;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import obligo.monitor.plan.RulePlan;
+
+/**
+ * The groups whose open instances all have no deadline. No epoch need ever end them, so if they
+ * filled an owner's room they would hold up its other rules for good. Instead they leave memory,
+ * and come back in turns. Each turn asks again about all that has happened since they began.
+ */
+public final class EndlessGroups {
+  /** {@code messages} changes whenever the group has to ask again. */
+  private record Turn(TriggerInstances group, long sinceMs, long bytes, long messages) {}
+
+  /**
+   * Many round trips. Silence decides nothing for such a group, so no watermark is due that would
+   * say when it has been answered.
+   */
+  private static final int TURN_MS = 10_000;
+
+  private final EventOwner owner;
+  private final InstanceEvaluator evaluator;
+
+  /** By epoch, the entries that wait for a turn. */
+  private final NavigableMap<Long, BitSet> waiting = new TreeMap<>();
+
+  private final Queue<Turn> turns = new ArrayDeque<>();
+  private long turnBytes;
+
+  // The turns go round the waiting entries, and have come this far.
+  private long nextEpoch;
+  private int nextEntry;
+
+  /** A round ends here, or a stream of new entries would keep the old ones waiting. */
+  private long lastEpoch = -1;
+
+  EndlessGroups(EventOwner owner, InstanceEvaluator evaluator) {
+    this.owner = owner;
+    this.evaluator = evaluator;
+  }
+
+  /** Whether any are out of memory. */
+  public boolean areWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  /** What those that are having a turn took when it began. */
+  public long turnBytes() {
+    return turnBytes;
+  }
+
+  /** Takes out the oldest that are not having a turn, until all groups take only so much. */
+  public void makeRoom(long bytes) {
+    for (EventOwner.LoadedEpoch loadedEpoch : owner.loadedEpochsWithNoDeadline()) {
+      for (TriggerInstances group : loadedEpoch.all()) {
+        if (evaluator.bytes() <= bytes) {
+          return;
+        }
+        if (!group.hasTurn && isEndless(group) && !isBeingJudged(group)) {
+          takeOut(group);
+        }
+      }
+    }
+  }
+
+  /** Takes out those whose turn is over. Once none waits, the others may stay. */
+  public void endTurns(long nowMs) {
+    while (!turns.isEmpty() && isOver(turns.element(), nowMs)) {
+      Turn turn = turns.remove();
+      TriggerInstances group = turn.group;
+      boolean mustLeave = group.isLive && areWaiting() && isEndless(group);
+      if (mustLeave
+          && (isBeingJudged(group) || isDeferred(group) || messagesOf(group) != turn.messages)) {
+        turns.add(new Turn(group, nowMs, turn.bytes, messagesOf(group)));
+        continue;
+      }
+      group.hasTurn = false;
+      turnBytes -= turn.bytes;
+      if (mustLeave) {
+        takeOut(group);
+      }
+    }
+  }
+
+  /** Gives the next group its turn. Returns its work, or 0 if none waits. */
+  public long beginTurn(long nowMs) {
+    if (!areWaiting()) {
+      return 0;
+    }
+    Map.Entry<Long, BitSet> next = waiting.ceilingEntry(nextEpoch);
+    if (next == null || next.getKey() > lastEpoch) {
+      nextEpoch = 0;
+      nextEntry = 0;
+      lastEpoch = waiting.lastKey();
+      return 1;
+    }
+    long epoch = next.getKey();
+    int entry = next.getValue().nextSetBit(epoch == nextEpoch ? nextEntry : 0);
+    nextEpoch = entry < 0 ? epoch + 1 : epoch;
+    nextEntry = entry + 1;
+    if (entry < 0) {
+      return 1;
+    }
+    next.getValue().clear(entry);
+    if (next.getValue().isEmpty()) {
+      waiting.remove(epoch);
+    }
+    long before = evaluator.bytes();
+    return owner.openAgain(
+        epoch,
+        entry,
+        group -> {
+          long bytes = evaluator.bytes() - before;
+          group.hasTurn = true;
+          turnBytes += bytes;
+          turns.add(new Turn(group, nowMs, bytes, messagesOf(group)));
+        });
+  }
+
+  NavigableMap<Long, ?> epochs() {
+    return waiting;
+  }
+
+  private static boolean isOver(Turn turn, long nowMs) {
+    return !turn.group.isLive || turn.sinceMs + TURN_MS <= nowMs;
+  }
+
+  private void takeOut(TriggerInstances group) {
+    waiting.computeIfAbsent(group.anchor, _ -> new BitSet()).set(group.entry);
+    evaluator.close(group);
+  }
+
+  private static boolean isEndless(TriggerInstances group) {
+    for (RulePlan rule : group.rules) {
+      if (rule != null && rule.reach().bounded()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isBeingJudged(TriggerInstances group) {
+    return group.isWoken || (group.queued != null && !group.queued.isEmpty());
+  }
+
+  private static long messagesOf(TriggerInstances group) {
+    long sum = 0;
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      sum += each.obligation.message();
+    }
+    return sum;
+  }
+
+  private static boolean isDeferred(TriggerInstances group) {
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      if (!each.isReleased && each.obligation.isDeferred()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
