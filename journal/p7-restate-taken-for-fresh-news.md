@@ -13,13 +13,18 @@ already spent three epochs on its way waited 1.9 more for a record to ride in.
 
 **Cost.** Such a verdict may now take a packet of its own. No format changed.
 
-## Still open: a change of rules just as idle ledgers begin
+## A change of rules just as idle ledgers begin
 
-Seed 2800 of `changing_healthy` now passes, but only because timings have moved. Its [cause](late-in-the-simulator.md) is another one, and is still there. A partition that has had no record
-for a second names a limit with no margin. If its ledgers end an epoch before the owners have heard of the version, the owners give up their leases and start again.
+**How it showed.** With 40 ms between all machines, the first verdict took up to 644 ms and not 431, if the change came at about the first epoch's end.
 
-Of 120 runs with a change within 300 ms of the first epoch, 41 had such a restart and none was late. With 40 ms between all machines, the first verdict takes up to 644 ms and not 431,
-if the change comes within about 50 ms of the first epoch's end. With 25 ms it takes 437. A cluster whose ledgers are running has a margin, even if no rule is triggered.
+**Cause.** A partition that has had no record for a second names a limit with no margin. If its ledgers ended an epoch before the owners had heard of the version, the owners gave up their leases and started again.
+A margin on an idle cluster is no answer, since it would judge the first seconds of whatever is sent next by the old rules.
 
-We made no fix. A margin on an idle cluster would judge the first seconds of whatever is sent next by the old rules. To do without one, every owner would have to vote on a change.
-`ChangeAsLedgersBeginTest` is expected to fail.
+**Fix.** A partition that seems idle first asks its owners for their version, and waits up to 150 ms for them. One that has begun sends its first record with the answer, and the partition then takes the usual margin.
+One that is idle starts no epoch until the version comes, for up to 500 ms, and is sent it without being asked again. Nothing depends on this but time: an owner that misses the question starts again as before.
+
+**Test.** `ChangeAsLedgersBeginTest`, which moves the change from 300 ms before the first epoch's end to 300 ms after it.
+
+**Cost.** A change on an idle cluster takes one or two round trips longer, or up to 300 ms if owners are away. No format changed.
+
+**What is left.** With several partitions the owners of partition 0 wait for the others' polls too. By counting the legs, that is about 200 ms at 20 ms between machines, which the five epochs allow, and 340 ms at 40, which they may not.

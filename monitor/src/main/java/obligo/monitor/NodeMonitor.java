@@ -445,6 +445,7 @@ public final class NodeMonitor implements Monitor {
 
   private boolean mayDeclare() {
     return producer.logHasRoom()
+        && !producer.awaitsAVersion(policy.nowMs())
         && producer.pending().keptOfIncomplete() + budget.instancesASlice()
             <= budget.mostKeptOfAnEpoch()
         && instanceRoom.hasRoomToDeclare(producer.pending())

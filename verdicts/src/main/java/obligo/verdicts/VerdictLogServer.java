@@ -37,7 +37,10 @@ public final class VerdictLogServer {
   private static final int GATHER_MS = 12;
 
   /** A partition that has had no record for so long is idle, and needs no margin. */
-  private static final int IDLE_MS = 1_000;
+  static final int IDLE_MS = 1_000;
+
+  /** How long a partition that seems idle waits for its owners to say that they are. */
+  private static final int POLL_MS = 150;
 
   /** How long a request for prompt acknowledgements lasts. */
   private static final int PROMPT_MS = 2_000;
@@ -89,6 +92,8 @@ public final class VerdictLogServer {
   private long uncommittedBytes;
   private long lastMs;
   private long lastRecordMs = Long.MIN_VALUE;
+  private Message.@Nullable Prepare polled;
+  private long pollEndsMs = Long.MAX_VALUE;
 
   public VerdictLogServer(
       Layout layout, int partition, int epochMs, Partition log, Listener listener) {
@@ -215,12 +220,15 @@ public final class VerdictLogServer {
   /** Proposes what has waited long enough. Returns when to call again, or Long.MAX_VALUE. */
   public long step(long nowMs) {
     lastMs = nowMs;
+    if (polled != null && (distributor.haveAllAnswered() || nowMs >= pollEndsMs)) {
+      endPoll(polled);
+    }
     if (nowMs >= dueMs) {
       propose();
     }
     long restoreMs = status == null ? Long.MAX_VALUE : checkForRestore(status, nowMs);
     long nextMs = Math.min(distributor.step(nowMs), coordinator.step(nowMs));
-    return Math.min(Math.min(nextMs, restoreMs), dueMs);
+    return Math.min(Math.min(nextMs, restoreMs), Math.min(dueMs, pollEndsMs));
   }
 
   /** Returns when to call again. */
@@ -258,13 +266,36 @@ public final class VerdictLogServer {
     if (to != partition) {
       listener.sendToEveryReplica(layout.hub(to), change.toBytes());
     } else if (partition == 0 || hasRoom()) {
-      boolean idle = lastMs - IDLE_MS >= lastRecordMs;
-      Message own =
-          idle && change instanceof Message.Prepare(int attempt, int version, _)
-              ? new Message.Prepare(attempt, version, 0)
-              : change;
-      gather(new Envelope(layout.hub(partition), 0, own));
+      if (change instanceof Message.Prepare prepare && isIdle()) {
+        pollBefore(prepare);
+      } else {
+        gather(new Envelope(layout.hub(partition), 0, change));
+      }
     }
+  }
+
+  private boolean isIdle() {
+    return lastMs - IDLE_MS >= lastRecordMs;
+  }
+
+  /**
+   * An owner whose ledger has just begun sends its first record with its answer, and then the
+   * partition takes a margin after all. The others wait for the version: see {@link IdlePause}.
+   */
+  private void pollBefore(Message.Prepare prepare) {
+    if (polled == null) {
+      pollEndsMs = lastMs + POLL_MS;
+      distributor.poll();
+    }
+    polled = prepare;
+  }
+
+  private void endPoll(Message.Prepare prepare) {
+    int margin = isIdle() ? 0 : prepare.margin();
+    polled = null;
+    pollEndsMs = Long.MAX_VALUE;
+    var own = new Message.Prepare(prepare.attempt(), prepare.version(), margin);
+    gather(new Envelope(layout.hub(partition), 0, own));
   }
 
   private void stand(Message.ChangeStatus taken) {

@@ -31,6 +31,7 @@ public final class VerdictProducer {
   private final Outbox outbox = new Outbox();
 
   private final PendingWindow window = new PendingWindow();
+  private final IdlePause pause = new IdlePause();
   private Rulebook rulebook;
   private boolean owesVersion;
   private boolean owesCheck;
@@ -69,6 +70,7 @@ public final class VerdictProducer {
       case Message.Grant grant -> {
         if (grant.nonce() == nonce && lease == null && !stopped()) {
           assemble(grant);
+          pause.noteActivity(nowMs);
         }
       }
       case Message.Ack(long of, long offset, long windowBytes) -> {
@@ -93,10 +95,14 @@ public final class VerdictProducer {
         }
       }
       case Message.LeaseQuery _ -> owesCheck = lease != null;
-      case Message.VersionQuery _ -> owesVersion = true;
+      case Message.VersionQuery _ -> {
+        owesVersion = true;
+        pause.beginIfIdle(nowMs);
+      }
       case Message.Version version -> {
         if (version.number() == rulebook.version() + 1 && !stopped()) {
           learn(version);
+          pause.noteActivity(nowMs);
         }
       }
       default -> throw new BadInput("A hub sent what only an owner may say");
@@ -236,6 +242,11 @@ public final class VerdictProducer {
     return outbox.congested();
   }
 
+  /** Whether the owner should declare nothing yet, since a new version may claim its next epoch. */
+  public boolean awaitsAVersion(long nowMs) {
+    return pause.lasts(nowMs);
+  }
+
   /** Whether the log has room for the instances of another epoch. */
   public boolean logHasRoom() {
     return window.isOpen(pending().declaredBytes());
@@ -329,6 +340,7 @@ public final class VerdictProducer {
     for (Report report : held.pending.cut()) {
       out.writeBytes(held.codec.encode(report));
     }
+    pause.noteActivity(nowMs);
     long declared = held.pending.declaredBytes();
     wantsPromptAck |= window.isHalfUsed(declared);
     window.written(outbox.add(out.toByteArray(), held.pending.firstIncomplete()), declared, nowMs);

@@ -1,7 +1,9 @@
 package obligo.verdicts;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -15,6 +17,11 @@ final class VersionDistributor {
   private final VerdictLogServer.Listener listener;
   private final Map<Integer, Holder> holders = new TreeMap<>();
   private final Backoff backoff = new Backoff();
+
+  /** The owners that have yet to answer the last {@link #poll}, and those that have. */
+  private final Set<Integer> unanswered = new HashSet<>();
+
+  private final Set<Integer> answered = new HashSet<>();
   private long dueMs = Long.MAX_VALUE;
 
   /** The list holds the versions after the first, and grows. */
@@ -35,20 +42,28 @@ final class VersionDistributor {
     dueMs = 0;
   }
 
+  /** Asks every owner for its version, before there is a new one. */
+  void poll() {
+    answered.clear();
+    unanswered.addAll(holders.keySet());
+    holders.forEach(this::query);
+  }
+
+  boolean haveAllAnswered() {
+    return unanswered.isEmpty();
+  }
+
   void receive(int owner, int replica, Message.VersionAck knows, long nowMs) {
+    if (unanswered.remove(owner)) {
+      answered.add(owner);
+    }
     holders.computeIfPresent(
         owner,
         (_, holder) ->
             holder.fencingToken == knows.fencingToken() && holder.version < knows.version()
                 ? new Holder(holder.replica, holder.fencingToken, knows.version())
                 : holder);
-    if (knows.version() >= 1 && knows.version() <= versions.size()) {
-      Message.Version next = versions.get(knows.version() - 1);
-      long what = knows.fencingToken() << 32 | next.number();
-      if (backoff.allows(owner, what, next.text().length, nowMs)) {
-        listener.send(owner, replica, next.toBytes(), true);
-      }
-    }
+    sendNext(owner, new Holder(replica, knows.fencingToken(), knows.version()), nowMs);
   }
 
   /** Returns when to call again. */
@@ -58,11 +73,29 @@ final class VersionDistributor {
       holders.forEach(
           (owner, holder) -> {
             if (holder.version <= versions.size()) {
-              listener.send(owner, holder.replica, new Message.VersionQuery().toBytes(), true);
+              if (answered.remove(owner)) {
+                sendNext(owner, holder, nowMs);
+              } else {
+                query(owner, holder);
+              }
               dueMs = nowMs + Outbox.RESEND_MS;
             }
           });
     }
     return dueMs;
+  }
+
+  private void query(int owner, Holder holder) {
+    listener.send(owner, holder.replica, new Message.VersionQuery().toBytes(), true);
+  }
+
+  private void sendNext(int owner, Holder holder, long nowMs) {
+    if (holder.version >= 1 && holder.version <= versions.size()) {
+      Message.Version next = versions.get(holder.version - 1);
+      long what = holder.fencingToken << 32 | next.number();
+      if (backoff.allows(owner, what, next.text().length, nowMs)) {
+        listener.send(owner, holder.replica, next.toBytes(), true);
+      }
+    }
   }
 }

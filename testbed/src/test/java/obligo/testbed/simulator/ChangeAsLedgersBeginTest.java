@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import obligo.golden.KnownBug;
+import java.util.stream.IntStream;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -14,6 +14,8 @@ import obligo.model.Verdict;
 import obligo.monitor.Tuning;
 import obligo.monitor.plan.Plans;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * An idle cluster starts a new version at its next epoch, which its ledgers may be about to end.
@@ -33,11 +35,35 @@ class ChangeAsLedgersBeginTest {
     assertThat(verdictsInTime(2_500)).containsExactly(Verdict.MET);
   }
 
-  /** The owners are past the version's first epoch when they hear of it, and must start again. */
+  /** Owners that were past the version's first epoch when they heard of it had to start again. */
   @Test
-  @KnownBug("P7")
   void theFirstVerdictIsOnTimeAfterAChangeAtThatVeryMoment() {
     assertThat(verdictsInTime(0)).containsExactly(Verdict.MET);
+  }
+
+  /** A negative lead puts the change after the end of the first epoch. */
+  @ParameterizedTest
+  @MethodSource("leads")
+  void everyVerdictIsOnTimeWheneverTheChangeComes(int changeLeadsByMs) {
+    int epochs = 4;
+    run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(LATENCY_MS);
+    run.time.after(
+        3_000 - changeLeadsByMs, () -> addRule("rule q on p: ping at a expect ack at b"));
+    run.runFor(3_000);
+
+    for (int epoch = 0; epoch < epochs + PROMISED_EPOCHS; epoch++) {
+      assertThat(run.verdicts).hasSizeGreaterThan(epoch - PROMISED_EPOCHS);
+      run.seal("a", epoch, epoch, run.event("pay", epoch));
+      run.seal("b", epoch, epoch, run.event("approve", epoch));
+      run.seal("c", epoch, epoch);
+      run.runFor(Ledger.EPOCH_MS);
+    }
+
+    assertThat(run.cluster.rulebook(0).version()).isEqualTo(2);
+  }
+
+  private static IntStream leads() {
+    return IntStream.rangeClosed(-15, 15).map(step -> 20 * step);
   }
 
   private List<Verdict> verdictsInTime(long changeLeadsByMs) {
