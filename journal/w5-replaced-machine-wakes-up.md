@@ -10,14 +10,16 @@ A process that hears of its successor, from a peer or from its file, exits, and 
 
 Two ways round that were found afterwards, and closed:
 - A peer that was restarted from an older file heard the old machine again. Every process now marks the generations that are over, and does not start from a file that names one.
-- A local journal has no other replica to refuse it. After a start, or a pause of over 5 s, its process now answers no ledger until a majority of its partition's seats has answered it.
-  The successor passes the same barrier, so once it has acknowledged anything, its predecessor cannot.
+- A local journal has no other replica to refuse it. A machine that was replaced while it was running but cut off went on acknowledging for as long as the cut lasted, so its ledger never learnt
+  that it must send again. Such a node now answers only under a lease of 30 s from a majority of its partition's seats (`IngestLease`), which it checks again after the batch is saved. A start or a pause ends the lease.
+  A successor waits until all three seats have heard it, and then for 33 s. So the two never both answer, and the successor's first position accounts for all that was lost.
 
-**Tests.** `ReplacedMachineTest`, `ReplacedLocalJournalTest`, `WakeBarrierTest`, and the two tests of replaced processes in `LinksTest`.
+What the old machine acknowledged before that is on the disk which the operator gave up. That is the contract's lost local disk, and no protocol can bring it back: the ledger gets 409, and sends it again.
+Asking the log before every answer would lose no less. It would need no clock, but each batch would wait for the log, and every failure of two of its seats would stop ingest at once.
+
+**Tests.** `ReplacedMachineTest`, `ReplacedLocalJournalTest`, `IngestLeaseTest`, and the two tests of replaced processes in `LinksTest`.
 
 **Cost.** The link format is now 4, for the frame that tells a process it is replaced. A successor waits until the other members have the new file, where it used to dial them and go on.
-With `journal: local`, a node that starts or wakes while it cannot reach a majority of the log gives its ledger 503 until it can, and each node keeps three idle connections to the log's `copy` ports.
-
-**What is left.** With `journal: local`, a machine that was replaced while it was running but cut off goes on acknowledging until it reaches any other process.
-`ReplacedLocalJournalTest.oneThatWasOnlyCutOff...` shows it. It cannot tell a replacement from any other cut. A lease would stop all ingest whenever the log is out of reach,
-and would still lose what was acknowledged before it ran out, since that is on the disk which the operator gave up. As after any lost local disk, the successor's 409 tells the ledger what to send again.
+With `journal: local`, a ledger gets 503 once its node has been without a majority of the log for 27 to 30 s, or at once if the node starts or wakes meanwhile. It used to be acknowledged throughout.
+A replacement takes 33 s longer, and needs all three seats of the partition. Each node calls the `copy` ports of those seats every 3 s.
+The lease assumes that clocks run at the same rate within a tenth, and that the time of day shows a suspension.

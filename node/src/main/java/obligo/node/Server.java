@@ -5,6 +5,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import obligo.model.BadInput;
 import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
@@ -50,6 +51,16 @@ public final class Server implements AutoCloseable {
   /** The same, for a caller that has the rules compiled already. */
   public static Server start(
       Path deploymentFile, String name, Function<Deployment, Cluster> cluster) {
+    return start(
+        deploymentFile, name, cluster, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  /** The same, with the clock that times a local journal's lease. */
+  static Server start(
+      Path deploymentFile,
+      String name,
+      Function<Deployment, Cluster> cluster,
+      LongSupplier monotonicMs) {
     Directory directory = new Directory(deploymentFile);
     Deployment deployment = directory.deployment();
     ProcessSpec process = deployment.process(name);
@@ -59,7 +70,7 @@ public final class Server implements AutoCloseable {
       secrets.requireCertified(process);
     }
     Tokens tokens = secrets.tokens();
-    Host host = new Host(identity, cluster.apply(deployment), directory);
+    Host host = new Host(identity, cluster.apply(deployment), directory, monotonicMs);
     try {
       host.open();
       Api api = new Api(host, directory, identity);

@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import obligo.node.deployment.Cluster;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
@@ -93,6 +95,11 @@ final class LocalServers implements AutoCloseable {
   /** Starts a process that does not see the others' deployment file. */
   void start(String process, Path ownFile) {
     running.put(process, Server.start(ownFile, process));
+  }
+
+  /** The same, with a clock of its own for the lease of its local journal. */
+  void start(String process, Path ownFile, LongSupplier monotonicMs) {
+    running.put(process, Server.start(ownFile, process, Cluster::of, monotonicMs));
   }
 
   Server server(String process) {

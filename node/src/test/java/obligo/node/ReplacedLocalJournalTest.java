@@ -3,12 +3,16 @@ package obligo.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import obligo.golden.KnownBug;
+import java.util.concurrent.atomic.AtomicLong;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Machine;
+import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplacedLocalJournalTest {
   private static final List<String> LOG = List.of("log-0", "log-1", "log-2");
 
+  private final AtomicLong nowMs = new AtomicLong();
   private LocalServers cluster;
   private Path ownFile;
 
@@ -33,7 +38,7 @@ class ReplacedLocalJournalTest {
             .withProcesses(it -> it.name().equals("a") ? it.on("m1", it.host()) : it);
     DeploymentFile.write(deployment, cluster.file);
     ownFile = Files.copy(cluster.file, folder.resolve("on-m1.json"));
-    cluster.start("a", ownFile);
+    cluster.start("a", ownFile, nowMs::get);
     LOG.subList(0, 2).forEach(cluster::start);
     Await.until("a serves", () -> post(0) == 200);
     LOG.subList(0, 2).parallelStream().forEach(cluster::stop);
@@ -57,12 +62,41 @@ class ReplacedLocalJournalTest {
     Await.until("a serves again", () -> post(1) == 200);
   }
 
+  /** The old process is cut off by its file, in which the log has the ports that it has left. */
   @Test
-  @KnownBug("W5")
-  void oneThatWasOnlyCutOffAcknowledgesNothingOnceItIsReplaced() throws IOException {
-    DeploymentFile.write(cluster.deployment().replacing("m1", "m9", "127.0.0.1"), cluster.file);
+  void oneThatWasOnlyCutOffAnswersNothingOnceItsSuccessorDoes() throws IOException {
+    PortPlan ports = PortPlan.free();
+    Deployment before = cluster.deployment();
+    Deployment replaced =
+        before
+            .replacing("m1", "m9", "127.0.0.1")
+            .withProcesses(it -> it.withPorts(ports.next(Machine.LOCAL)))
+            .withProcesses(it -> it.name().equals("a") ? it.withData("m9") : it);
+    DeploymentFile.write(replaced, cluster.file);
+    cluster.secrets.certify(replaced.processesOn("m9"));
+    var old =
+        HttpRequest.newBuilder(before.process("a").url(before.settings()).resolve("/v1/batches"))
+            .header("Authorization", "Bearer " + cluster.token)
+            .POST(HttpRequest.BodyPublishers.ofString("{\"node\":\"a\",\"epoch\":1}"));
 
-    assertThat(post(1)).isNotEqualTo(200);
+    try (Server _ = cluster.server("a")) {
+      LOG.forEach(cluster::start);
+      cluster.start("a", cluster.file, nowMs::get);
+      Await.until("the log has heard it", () -> position().body().contains("first heard this one"));
+      nowMs.addAndGet(40_000);
+      Await.until("the successor answers", () -> position().statusCode() == 200);
+
+      assertThat(cluster.send(old).statusCode()).isEqualTo(503);
+      Await.until("the ledger is told to send epoch 0 again", () -> post(1) == 409);
+    }
+
+    cluster.stop("a");
+    cluster.start("a", cluster.file, nowMs::get);
+    Await.until("it serves, and does not wait again", () -> post(0) == 200);
+  }
+
+  private HttpResponse<String> position() {
+    return cluster.get("a", "/v1/nodes/a/position");
   }
 
   private int post(int epoch) {

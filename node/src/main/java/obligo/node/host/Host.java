@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.formats.PrivateFiles;
@@ -65,12 +66,12 @@ public final class Host implements AutoCloseable {
   private final CompletableFuture<BadInput> fatal = new CompletableFuture<>();
   private final Replacements replacements;
   private final RpcProtocol calls;
-  private final WakeBarrier barrier;
+  private final IngestLease lease;
   private volatile @Nullable Store store;
   private boolean settledIn;
   private long notServingNanos = System.nanoTime();
 
-  public Host(Identity identity, Cluster cluster, Directory directory) {
+  public Host(Identity identity, Cluster cluster, Directory directory, LongSupplier monotonicMs) {
     this.name = identity.process();
     this.cluster = cluster;
     this.directory = directory;
@@ -87,14 +88,22 @@ public final class Host implements AutoCloseable {
         new Links(
             credentials, process -> directory.process(process).copyPort(), replacements, false);
     calls = new RpcProtocol(copy);
-    barrier = new WakeBarrier(witnesses(), calls::ping, System::currentTimeMillis);
+    lease =
+        new IngestLease(
+            witnesses(),
+            process ->
+                process.equals(name)
+                    ? CompletableFuture.completedFuture(null)
+                    : calls.ping(process),
+            replacements,
+            new IngestLease.Clocks(monotonicMs, System::currentTimeMillis));
     List<String> hubs =
         directory.deployment().partitions().stream().map(it -> it.seats().getFirst()).toList();
     hubsDialledAhead = hubs.size() > MOST_HUBS_DIALLED_AHEAD ? List.of() : hubs;
     monitoring.expectTrafficWith(peer -> hubs.contains(peer) || hubs.contains(name));
   }
 
-  /** The other seats of the partition that logs this process's local journal, if it has one. */
+  /** The seats of the partition that logs this process's local journal, if it has one. */
   private List<String> witnesses() {
     Seats seats = cluster.seats();
     return seats.heldBy(name).stream()
@@ -102,7 +111,6 @@ public final class Host implements AutoCloseable {
         .filter(held -> !cluster.layout().isHub(held) && seats.of(held).size() == 1)
         .limit(1)
         .flatMap(node -> seats.of(cluster.layout().hubOf(node)).stream())
-        .filter(process -> !process.equals(name))
         .toList();
   }
 
@@ -136,11 +144,9 @@ public final class Host implements AutoCloseable {
     }
   }
 
-  /**
-   * Whether it may answer ledgers, having not been replaced while it was away. It waits briefly.
-   */
-  public boolean confirmSeats() {
-    return barrier.awaitOpen();
+  /** Why it may not answer ledgers now, if it lacks the {@link IngestLease}. It waits briefly. */
+  public Optional<String> whyLedgersMustWait() {
+    return lease.awaitRefusal();
   }
 
   /** Waits until this process must stop, and says why. */
@@ -233,7 +239,7 @@ public final class Host implements AutoCloseable {
   public synchronized boolean serving() {
     List<Replica> own =
         replicas().stream().filter(replica -> replica.address.replica() == 0).toList();
-    if (!barrier.isOpen()
+    if (lease.refusal().isPresent()
         || !(own.isEmpty() ? replicas() : own).stream().allMatch(Replica::serving)) {
       notServingNanos = System.nanoTime();
       return false;
@@ -265,7 +271,7 @@ public final class Host implements AutoCloseable {
       LOG.warn("Keeping the deployment as it was. {}", unusable.getMessage());
     }
     replacements.review();
-    var _ = barrier.isOpen();
+    var _ = lease.refusal();
     replicas.values().forEach(Replica::tend);
     if (replicas.values().stream().anyMatch(Replica::leading)) {
       hubsDialledAhead.stream().filter(hub -> !hub.equals(name)).forEach(monitoring::prepare);

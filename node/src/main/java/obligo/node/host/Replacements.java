@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Tells the links whose machines have been replaced, and stops this process for good if its own
  * has. Being refused by its peers is not enough: a local journal acknowledges without them.
  */
-final class Replacements implements Generations {
+final class Replacements implements Generations, IngestLease.Predecessors {
   private static final Logger LOG = LoggerFactory.getLogger(Replacements.class);
 
   private final String name;
@@ -66,8 +66,25 @@ final class Replacements implements Generations {
     }
   }
 
+  @Override
+  public boolean mayStillAnswer() {
+    return own > 0 && !Files.exists(outlastedMark());
+  }
+
+  @Override
+  public synchronized void noteOutlasted() {
+    note(outlastedMark());
+  }
+
+  private Path outlastedMark() {
+    return marks.resolve("outlasted-by-" + own);
+  }
+
   private void noteOver(String process, int generation) {
-    Path mark = mark(process, generation);
+    note(mark(process, generation));
+  }
+
+  private void note(Path mark) {
     try {
       if (!noted.contains(mark) && !Files.exists(mark)) {
         Files.createDirectories(marks);
@@ -76,7 +93,7 @@ final class Replacements implements Generations {
       }
       noted.add(mark);
     } catch (IOException e) {
-      LOG.warn("Cannot note in {} that {} has been replaced: {}", marks, process, e.toString());
+      LOG.warn("Cannot note a replacement as {}: {}", mark, e.toString());
     }
   }
 

@@ -2,6 +2,7 @@ package obligo.node.http;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import obligo.formats.BatchRequest;
 import obligo.formats.NodeBatch;
@@ -173,14 +174,20 @@ final class Ingest {
     JournalReplica journal =
         host.journal(node)
             .orElseThrow(() -> moved(request, host.cluster().seats().of(node).getFirst()));
-    if (!host.confirmSeats()) {
-      throw Problem.unavailable(
-          "this process has been away, and waits to hear from a majority of the verdict log that its machine has not been replaced");
-    }
+    requireLease();
     return journal;
   }
 
+  private void requireLease() {
+    Optional<String> why = host.whyLedgersMustWait();
+    if (why.isPresent()) {
+      throw Problem.unavailable(why.get());
+    }
+  }
+
   private void answer(Request request, Outcome outcome) throws IOException {
+    // The lease may have ended while the body was read, or the batch saved.
+    requireLease();
     Position next = positionIn(request, outcome);
     request.json("{\"epoch\":" + next.epoch() + ",\"offset\":" + next.offset() + "}");
   }
