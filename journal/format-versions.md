@@ -21,12 +21,11 @@ stopping would kill all three replicas after every restart. If this build reads 
 | an entry that confirms each rejection | catches failures only. A record can also be read without a failure, to other verdicts |
 | **the leader's running checksum of its verdicts and rejections, in each later command** | chosen. It costs about 8 bytes a command and one CRC of each block |
 
-The last verdicts before a pause would have no later command, so the leader writes an empty one after 300 ms of quiet. We started a build with two
+The last verdicts before a pause would have no later command, so the leader writes an empty one, and [serves them only after that](u10-one-leader-two-histories.md). We started a build with two
 of the coder's constants changed, and no new version, on a real cluster's data. The log's replicas stopped at entry 12 with status 2 and served
 nothing. The first build then served the same 96 verdicts at the same cursors.
 
-Two risks remain. Verdicts of the last 300 ms before a crash have no checksum yet; a failure there is logged as an error, and stops nothing.
-And a leader whose memory is corrupt would log a checksum that no replica can match, and so stop its partition. It would also have
+One risk remains. A leader whose memory is corrupt would log a checksum that no replica can match, and so stop its partition. It would also have
 served verdicts that no other replica has, so we prefer the stop.
 
 **Salvage** used Ratis's reader and took any exception for corruption. We meant to narrow the catch, but that reader wraps everything, a failed read

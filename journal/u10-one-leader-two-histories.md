@@ -10,10 +10,14 @@ machine that gets back its memory gets back its clock and its random numbers too
 **Fix.** Each block's id is a digest of the block, its leader's id and the id before it, and is stored with the block. In both cases the cursor is now refused
 with 410, so the subscriber knows. Blocks of which a filter leaves nothing are still merged into the next frame.
 
-**What is left.** A build that misreads the last 300 ms, without a new version of the format, still does not stop: it logs what it makes of them, and only the
-cursors tell. `LastEntryTest` shows that, and is expected to fail. To prevent that, no verdict could be served until a second commit had brought its checksum. Nor is a restore with memory a way to restore
-that the docs offer: the hub does not start anew, so it makes none of [its checks](w10-a-restored-partition-lost-versions.md).
+That still let a misreading build take verdicts back. So a verdict is now served only once a later entry has committed its checksum. The leader writes that entry at once, and a new leader does
+so for what its predecessor left. A build that misreads an entry then either stops, or is the first whose verdicts of it anybody sees. The checksum cannot go in the entry itself:
+the leader would have to apply an entry before it is committed, and the state machine cannot be rolled back.
 
-**Test.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`.
+**What is left.** A partition that is put back with its memory does not start anew, so it makes none of [the checks](w10-a-restored-partition-lost-versions.md) that follow a restore, and passes no gate.
+Its processes cannot tell that from a pause: their clocks and random numbers come back with them. The docs say to stop the replicas first.
 
-**Cost.** `verdict-log` changed: four more bytes for each block. Checking a cursor reads a block, and a reader that is behind gets a frame for each block, and not for each 128 KiB.
+**Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, and `PartitionTest.verdictsThatALeaderLeftUnconfirmed...`.
+
+**Cost.** Each verdict is later by one commit of the log: a round trip to a follower, and a sync. The delay in the console leaves that out. A busy partition writes up to twice as many entries, 100 a second.
+`verdict-log` changed: four more bytes for each block, and a snapshot lists the checksums that are not yet confirmed. Checking a cursor reads a block, and a reader that is behind gets a frame for each block, and not for each 128 KiB.

@@ -22,12 +22,12 @@ public interface LogPartition {
   /** The number of the oldest verdict that is kept. */
   long first();
 
-  /** The number after the last verdict that this replica holds. */
+  /** The number after the last verdict that this replica holds. The last few may be unconfirmed. */
   long end();
 
   /**
-   * An {@link #end} that covers every verdict which any replica had shown before this call. Fails
-   * if no leader confirms that within a few seconds.
+   * An {@link #end} that covers every verdict which any replica had applied before this call, and
+   * up to which all are confirmed. Fails if no leader confirms that within a few seconds.
    */
   CompletableFuture<Long> committedEnd();
 
@@ -42,15 +42,19 @@ public interface LogPartition {
 
   /**
    * The blocks from the one that holds verdict {@code from}: about {@code maxBytes} of them, and at
-   * least one unless {@code from} is at or past the {@link #end}. May wait for the disk.
+   * least one unless {@code from} is past the confirmed verdicts. Those are the ones whose checksum
+   * is committed too, which takes one more entry. May wait for the disk.
    *
    * @throws IOException if this replica cannot serve them now; another may
    * @throws obligo.formats.CursorRefused if {@code from} is older than what is kept
    */
   List<StoredBlock> read(long from, int maxBytes) throws IOException;
 
+  /** The same, up to the {@link #end}. It is for statistics: these may not be shown to anybody. */
+  List<StoredBlock> peek(long from, int maxBytes) throws IOException;
+
   /**
-   * Completes, on the store's thread, once this replica holds verdict {@code number}, or sooner:
+   * Completes, on the store's thread, once this replica can read verdict {@code number}, or sooner:
    * read again, and wait again.
    */
   CompletableFuture<Void> await(long number);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import obligo.formats.CursorRefused;
@@ -222,12 +223,7 @@ class PartitionTest {
     try (var cluster = Partitions.rejecting(root, unreadable::get).startAll()) {
       logUpTo(cluster, 10);
       logUpTo(cluster, 20);
-      long last = cluster.at(cluster.leader()).status().applied();
-      await(
-          "the last verdicts have their checksum",
-          () ->
-              cluster.seats().stream()
-                  .allMatch(seat -> cluster.at(seat).status().applied() > last));
+      assertHolds(cluster.at(cluster.leader()), 0, 20);
       cluster.killAll();
 
       unreadable.set(20);
@@ -244,6 +240,25 @@ class PartitionTest {
       cluster.killAll();
       unreadable.set(-1);
       assertHolds(cluster.startAll().at(0), 0, 20);
+    }
+  }
+
+  @Test
+  void verdictsThatALeaderLeftUnconfirmedAreServedByTheNextThoughNothingIsProposed() {
+    var cutOff = new AtomicReference<Runnable>(() -> {});
+    LongConsumer whileApplying =
+        number -> {
+          if (number == 10) {
+            cutOff.getAndSet(() -> {}).run();
+          }
+        };
+    try (var cluster = Partitions.cluster(root, whileApplying).startAll()) {
+      logUpTo(cluster, 10);
+      int old = cluster.leader();
+      cutOff.set(() -> cluster.cutOff(old));
+      logUpTo(cluster, 20);
+
+      assertHolds(cluster.at((old + 1) % 3), 0, 20);
     }
   }
 

@@ -71,7 +71,7 @@ final class VerdictCounter {
     long end = log.end();
     try {
       while (next.get() != SUSPENDED && next.get() < end) {
-        List<StoredBlock> blocks = log.read(next.get(), READ_BYTES);
+        List<StoredBlock> blocks = log.peek(next.get(), READ_BYTES);
         if (blocks.isEmpty()) {
           return;
         }

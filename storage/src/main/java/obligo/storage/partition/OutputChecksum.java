@@ -17,6 +17,9 @@ import obligo.formats.VerdictBlock;
  * <p>So every replica keeps a running checksum of the verdicts that it lets through and of what it
  * rejects, and the leader puts its own into each later command. A record that the leader rejected
  * too leaves them equal. Any difference stops the replica.
+ *
+ * <p>A verdict is <b>confirmed</b> once such a command covers it. Only then may it be served, since
+ * until then a crash would leave the next build free to make another of the same entry.
  */
 final class OutputChecksum {
   /** The checksum after the entry at this index, which is the last that changed it. */
@@ -33,18 +36,45 @@ final class OutputChecksum {
     }
   }
 
+  /** A mark, and the number of verdicts that it covers. */
+  private record Reached(Mark mark, long end) {}
+
   /** From the last that a leader has confirmed. */
-  private final Deque<Mark> marks = new ArrayDeque<>();
+  private final Deque<Reached> marks = new ArrayDeque<>();
 
   private final CRC32C ofEntry = new CRC32C();
   private boolean entryHasVerdicts;
 
-  OutputChecksum(Mark start) {
-    marks.add(start);
+  OutputChecksum() {
+    marks.add(new Reached(Mark.START, 0));
+  }
+
+  OutputChecksum(ByteReader saved) {
+    for (int left = saved.readCount(); left > 0; left--) {
+      marks.add(new Reached(Mark.read(saved), saved.readVarint()));
+    }
+  }
+
+  synchronized void write(ByteWriter out) {
+    out.writeVarint(marks.size());
+    for (Reached reached : marks) {
+      reached.mark.write(out);
+      out.writeVarint(reached.end);
+    }
   }
 
   synchronized Mark latest() {
-    return marks.getLast();
+    return marks.getLast().mark;
+  }
+
+  /** The last that a committed command has carried. */
+  synchronized Mark confirmed() {
+    return marks.getFirst().mark;
+  }
+
+  /** The number after the last verdict that it covers. */
+  synchronized long confirmedEnd() {
+    return marks.getFirst().end;
   }
 
   synchronized void add(VerdictBlock block) {
@@ -52,11 +82,11 @@ final class OutputChecksum {
     entryHasVerdicts = true;
   }
 
-  /** The entry at this index has added all its blocks, and rejected so many things. */
-  synchronized void endEntry(long index, int rejected) {
+  /** The entry at this index has added its blocks up to that end, and rejected so many things. */
+  synchronized void endEntry(long index, long end, int rejected) {
     if (entryHasVerdicts || rejected > 0) {
       ofEntry.update(ByteBuffer.allocate(12).putLong(latest().checksum()).putInt(rejected).flip());
-      marks.add(new Mark(index, ofEntry.getValue()));
+      marks.add(new Reached(new Mark(index, ofEntry.getValue()), end));
       ofEntry.reset();
       entryHasVerdicts = false;
     }
@@ -64,16 +94,16 @@ final class OutputChecksum {
 
   /** Throws {@link UnreadableData} unless this replica came to the same as that leader. */
   synchronized void verify(Mark leaders) {
-    // One from before the snapshot cannot be checked. The next covers it, since they are chained.
-    if (leaders.index() < marks.getFirst().index()) {
+    // An earlier one than is confirmed already says nothing new, since they are chained.
+    if (leaders.index() < confirmed().index()) {
       return;
     }
-    if (!marks.contains(leaders)) {
+    if (marks.stream().noneMatch(reached -> reached.mark.equals(leaders))) {
       throw new UnreadableData(
           "this build makes other verdicts of the entries up to "
               + leaders.index()
               + " than the leader that logged them");
     }
-    marks.removeIf(mark -> mark.index() < leaders.index());
+    marks.removeIf(reached -> reached.mark.index() < leaders.index());
   }
 }

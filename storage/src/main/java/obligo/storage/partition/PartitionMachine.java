@@ -13,7 +13,9 @@ import obligo.formats.Format;
 import obligo.formats.VerdictBlock;
 import obligo.model.Evidence;
 import obligo.model.Verdict;
+import obligo.storage.LogPartition;
 import obligo.storage.Settings;
+import obligo.storage.StoredBlock;
 import obligo.storage.disk.Archive;
 import obligo.storage.disk.Disk;
 import obligo.storage.disk.Histories;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * command  = header leader's-id leader's-checksum (length proposal)*
- * snapshot = header histories checksum length state
+ * snapshot = header histories checksums length state
  * </pre>
  */
 final class PartitionMachine implements Machine {
@@ -67,12 +69,12 @@ final class PartitionMachine implements Machine {
     this.clerk = clerk;
     if (snapshot.isNone()) {
       histories = new Histories();
-      output = new OutputChecksum(OutputChecksum.Mark.START);
+      output = new OutputChecksum();
     } else {
       ByteReader in = snapshot.state().reader();
       Format.VERDICT_LOG.readHeader(in);
       histories = Histories.read(in);
-      output = new OutputChecksum(OutputChecksum.Mark.read(in));
+      output = new OutputChecksum(in);
       clerk.load(in.readRope());
     }
     this.archive = new Archive(disk, snapshot.chunks(), histories, repairs);
@@ -98,15 +100,33 @@ final class PartitionMachine implements Machine {
     return output.latest();
   }
 
+  OutputChecksum.Mark confirmedChecksum() {
+    return output.confirmed();
+  }
+
+  /** The number after the last verdict that may be served. */
+  long confirmedEnd() {
+    return output.confirmedEnd();
+  }
+
+  /** As {@link LogPartition#read}. */
+  List<StoredBlock> read(long from, int maxBytes) throws IOException {
+    long end = confirmedEnd();
+    return archive.read(from, maxBytes).stream().takeWhile(held -> held.end() <= end).toList();
+  }
+
   @Override
   public List<byte[]> apply(Pieces.Command command) throws IOException {
     ByteReader in = new ByteReader(command.bytes());
     Format.VERDICT_LOG.readHeader(in);
     leader = in.readInt();
+    long before = confirmedEnd();
     output.verify(OutputChecksum.Mark.read(in));
+    if (confirmedEnd() > before) {
+      onVerdicts.run();
+    }
     List<byte[]> replies = new ArrayList<>();
     List<String> rejected = new ArrayList<>();
-    long before = archive.end();
     try {
       while (in.hasMore()) {
         replies.add(clerk.apply(in.readBytes(), this::collect, rejected::add));
@@ -123,10 +143,7 @@ final class PartitionMachine implements Machine {
     if (block.count() > 0) {
       archiveBlock();
     }
-    output.endEntry(command.span().last(), rejected.size());
-    if (archive.end() > before) {
-      onVerdicts.run();
-    }
+    output.endEntry(command.span().last(), archive.end(), rejected.size());
     commandBytes += command.bytes().length;
     cutIfDue(command.span());
     return replies;
@@ -170,7 +187,7 @@ final class PartitionMachine implements Machine {
     ByteWriter out = new ByteWriter();
     Format.VERDICT_LOG.writeHeader(out);
     histories.write(out);
-    output.latest().write(out);
+    output.write(out);
     return ByteRope.of(out.toByteArray()).addWithLength(clerk.save());
   }
 

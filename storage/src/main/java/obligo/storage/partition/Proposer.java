@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,9 +20,6 @@ import obligo.verdicts.Partition;
 final class Proposer implements Partition {
   private static final Duration BETWEEN_ENTRIES = Duration.ofMillis(20);
 
-  /** When proposals stop, the last verdicts still need a command that carries their checksum. */
-  private static final Duration CONFIRM_AFTER = Duration.ofMillis(300);
-
   private static final long MAX_PENDING_BYTES = 64 << 20;
   private static final int PROPOSAL_OVERHEAD_BYTES = 64;
 
@@ -32,14 +30,17 @@ final class Proposer implements Partition {
   /** Not the Raft term, which comes again once the replicas are restored from a copy. */
   private final int leader = new SecureRandom().nextInt(Integer.MAX_VALUE);
 
-  private OutputChecksum.Mark logged = OutputChecksum.Mark.START;
+  /** The last checksum that is in the log, or on its way there. Only the writer uses it. */
+  private OutputChecksum.Mark logged;
+
   private ByteWriter gathered = new ByteWriter();
   private List<Consumer<byte[]>> callbacks = new ArrayList<>();
   private long submittedNanos = System.nanoTime() - BETWEEN_ENTRIES.toNanos();
   private long pendingBytes;
 
-  Proposer(Tenure tenure, ScheduledExecutorService writer, Supplier<OutputChecksum.Mark> checksum) {
-    this.checksum = checksum;
+  Proposer(Tenure tenure, ScheduledExecutorService writer, PartitionMachine machine) {
+    this.checksum = machine::checksum;
+    this.logged = machine.confirmedChecksum();
     this.tenure = tenure;
     this.writer = writer;
   }
@@ -88,26 +89,30 @@ final class Proposer implements Partition {
     var _ = tenure.submit(command).thenAccept(replies -> reply(waiting, replies, proposalBytes));
   }
 
-  private void confirmIfQuiet() {
-    synchronized (this) {
-      boolean quiet =
-          callbacks.isEmpty() && System.nanoTime() - submittedNanos >= CONFIRM_AFTER.toNanos();
-      if (!quiet || logged.equals(checksum.get())) {
-        return;
-      }
+  /** Verdicts are not served until a command carries their checksum, so that one goes at once. */
+  void confirmSoon() {
+    try {
+      writer.execute(this::confirm);
+    } catch (RejectedExecutionException closing) {
+      // The next leader confirms them.
     }
-    submit();
+  }
+
+  private void confirm() {
+    OutputChecksum.Mark latest = checksum.get();
+    if (!latest.equals(logged)) {
+      logged = latest;
+      var _ = tenure.submit(PartitionMachine.command(leader, latest, new ByteWriter()));
+    }
   }
 
   private void reply(List<Consumer<byte[]>> waiting, List<byte[]> replies, int proposalBytes) {
+    confirmSoon();
     synchronized (this) {
       pendingBytes -= proposalBytes + (long) waiting.size() * PROPOSAL_OVERHEAD_BYTES;
     }
     for (int i = 0; i < waiting.size(); i++) {
       waiting.get(i).accept(replies.get(i));
-    }
-    if (!writer.isShutdown()) {
-      var _ = writer.schedule(this::confirmIfQuiet, CONFIRM_AFTER.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 }

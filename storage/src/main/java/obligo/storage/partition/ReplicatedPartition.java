@@ -1,6 +1,7 @@
 package obligo.storage.partition;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition of the verdict log, on a replica. */
 public final class ReplicatedPartition implements LogPartition, Machine.Factory {
+  private static final Duration CONFIRMED_WITHIN = Duration.ofSeconds(3);
+
   private final Settings settings;
   private final Replica replica;
   private final Supplier<Clerk> clerks;
@@ -54,6 +57,12 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
     return Optional.ofNullable(machine).map(PartitionMachine::archive);
   }
 
+  /** The last leader may have left verdicts unconfirmed, and nothing need be proposed again. */
+  @Override
+  public void beginLeading(long term) {
+    var _ = proposer(term);
+  }
+
   @Override
   public synchronized Partition proposer(long term) {
     if (proposer == null || proposer.term() != term) {
@@ -61,8 +70,8 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
       if (tenure.isEmpty()) {
         return (_, _) -> {};
       }
-      proposer =
-          new Proposer(tenure.get(), replica.writer(), Objects.requireNonNull(machine)::checksum);
+      proposer = new Proposer(tenure.get(), replica.writer(), Objects.requireNonNull(machine));
+      proposer.confirmSoon();
     }
     return proposer;
   }
@@ -84,7 +93,22 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
 
   @Override
   public CompletableFuture<Long> committedEnd() {
-    return caughtUp().thenApply(Archive::end);
+    return caughtUp()
+        .thenApply(Archive::end)
+        .thenCompose(end -> whenConfirmed(end, CONFIRMED_WITHIN.toNanos() + System.nanoTime()));
+  }
+
+  private CompletableFuture<Long> whenConfirmed(long end, long deadlineNanos) {
+    if (end <= confirmedEnd()) {
+      return CompletableFuture.completedFuture(end);
+    } else if (System.nanoTime() - deadlineNanos > 0) {
+      return CompletableFuture.failedFuture(new IOException("no leader confirms the verdicts"));
+    }
+    return await(end - 1).thenCompose(_ -> whenConfirmed(end, deadlineNanos));
+  }
+
+  private long confirmedEnd() {
+    return Optional.ofNullable(machine).map(PartitionMachine::confirmedEnd).orElse(0L);
   }
 
   @Override
@@ -126,16 +150,25 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
 
   @Override
   public List<StoredBlock> read(long from, int maxBytes) throws IOException {
-    Optional<Archive> current = archive();
-    if (current.isEmpty() || !status().serving()) {
+    return serving().read(from, maxBytes);
+  }
+
+  @Override
+  public List<StoredBlock> peek(long from, int maxBytes) throws IOException {
+    return serving().archive().read(from, maxBytes);
+  }
+
+  private PartitionMachine serving() throws IOException {
+    PartitionMachine current = machine;
+    if (current == null || !status().serving()) {
       throw new IOException(replica.peers() + " has not caught up");
     }
-    return current.get().read(from, maxBytes);
+    return current;
   }
 
   @Override
   public synchronized CompletableFuture<Void> await(long number) {
-    if (number < end()) {
+    if (number < confirmedEnd()) {
       return CompletableFuture.completedFuture(null);
     }
     if (growth == null || growth.isDone()) {

@@ -12,6 +12,9 @@ public interface Machine extends AutoCloseable {
   @FunctionalInterface
   interface Factory {
     Machine restore(Snapshot snapshot, Commands log) throws IOException;
+
+    /** Comes just before {@link obligo.storage.Leadership#gained}, and must not block either. */
+    default void beginLeading(long term) {}
   }
 
   /** Reads back a command that was applied and is not yet purged. */

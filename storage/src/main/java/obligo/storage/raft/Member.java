@@ -44,6 +44,7 @@ public final class Member implements AutoCloseable {
   private final Gate gate;
   private final Leadership leadership;
   private final long timeoutNanos;
+  private final Machine.Factory machines;
   private final Machine machine;
   private final Applier applier;
   private final RaftServer server;
@@ -74,6 +75,7 @@ public final class Member implements AutoCloseable {
     this.disk = disk;
     this.gate = gate;
     this.leadership = leadership;
+    this.machines = machines;
     this.timeoutNanos = settings.electionTimeout().toNanos();
     try {
       this.machine = machines.restore(snapshot, this::readCommand);
@@ -228,6 +230,7 @@ public final class Member implements AutoCloseable {
       tenure =
           new Tenure(
               peers, division, term, () -> senders.values().forEach(Sender::notifyLogAppender));
+      machines.beginLeading(term);
       leadership.gained(term);
     }
   }
