@@ -6,6 +6,6 @@
 
 **Why it stays.** Suppose that A and B saved an entry which C lacks, A died, and B came back with an older disk. Neither B nor C can tell that from a history in which the entry was never written. If they went on, an acknowledged event would be lost. `GateTest.withoutTheGateItIsLost` shows exactly that. So while a disk may be rolled back unseen, B must in general hear from A, or from an operator.
 
-**Left to do.** `status` and the 503 do not yet name the absent replica and the way out.
+**What was done.** `status` and a ledger's 503, at either replica that runs, name the one that waits, the absent one and the ways out. To know that, a replica with no leader asks both others where they stand, five times a second.
 
-**Test.** `GateTest.withOneDeadARestartOfASecondDoesNotHaltTheGroup` is expected to fail.
+**Tests.** `GateTest.withOneDeadARestartOfASecondDoesNotHaltTheGroup` is expected to fail. `HaltedGroupTest` checks what is said.

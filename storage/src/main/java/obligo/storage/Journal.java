@@ -1,6 +1,7 @@
 package obligo.storage;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import obligo.model.Batch;
@@ -32,4 +33,7 @@ public interface Journal {
   SavedEpochs epochs(Executor monitorThread, Runnable whenMore);
 
   ReplicaStatus status();
+
+  /** If the gate holds its group up: who waits for whom, and what an operator can do. */
+  Optional<String> whyHalted();
 }

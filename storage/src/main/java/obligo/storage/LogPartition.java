@@ -2,6 +2,7 @@ package obligo.storage;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import obligo.formats.LogPosition;
 import obligo.language.Rulebook;
@@ -60,4 +61,7 @@ public interface LogPartition {
   CompletableFuture<Void> await(long number);
 
   ReplicaStatus status();
+
+  /** If the gate holds its group up: who waits for whom, and what an operator can do. */
+  Optional<String> whyHalted();
 }

@@ -259,6 +259,11 @@ public final class JournalReplica extends Replica {
   }
 
   @Override
+  Optional<String> whyHalted() {
+    return journal.whyHalted();
+  }
+
+  @Override
   CompletableFuture<Optional<Lead>> lead(Depth depth) {
     // The position comes first: if it proves the lead, what the monitor sees is not stale.
     CompletableFuture<Outcome> position =

@@ -151,6 +151,11 @@ public final class PartitionReplica extends Replica {
   }
 
   @Override
+  Optional<String> whyHalted() {
+    return log.whyHalted();
+  }
+
+  @Override
   void tend() {
     checked.watch(status().phase(), log.end());
     Rulebook.Version newest = log.rulebook().versions().getLast();

@@ -48,6 +48,9 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
 
   abstract ReplicaStatus status();
 
+  /** If the gate holds its group up: who waits for whom, and what an operator can do. */
+  abstract Optional<String> whyHalted();
+
   /** The versions of the rules that it has heard of. */
   abstract Rulebook rulebook();
 
@@ -172,7 +175,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         phase,
         status.term(),
         lead.orElse(null),
-        monitors.whyStopped().orElse(null));
+        whyHalted().or(monitors::whyStopped).orElse(null));
   }
 
   Lead describe(

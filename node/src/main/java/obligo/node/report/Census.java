@@ -80,10 +80,17 @@ public final class Census {
 
   private Map<String, String> stopped() {
     Map<String, String> reasons = new TreeMap<>();
-    for (Leader leader : leaders.values()) {
-      String reason = leader.replica().stopped();
-      if (reason != null) {
-        reasons.put(leader.replica().name(), reason);
+    for (ProcessReport report : reports.values()) {
+      for (Replica replica : report.replicas()) {
+        Leader leader = leaders.get(replica.participant());
+        boolean speaksForItsGroup =
+            leader == null
+                ? replica.phase().equals("at_gate")
+                : leader.process().equals(report.name());
+        String reason = replica.stopped();
+        if (speaksForItsGroup && reason != null) {
+          reasons.put(replica.name(), reason);
+        }
       }
     }
     return reasons;

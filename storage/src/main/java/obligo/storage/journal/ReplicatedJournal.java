@@ -132,7 +132,8 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     Peers peers = replica.peers();
     int leader = status().leaderSeat().orElse(peers.seat());
     return leader == peers.seat()
-        ? new Outcome.Unavailable("the journal has no leader yet")
+        ? new Outcome.Unavailable(
+            "the journal has no leader yet" + whyHalted().map(why -> ": " + why).orElse(""))
         : new Outcome.Moved(peers.group().seats().get(leader));
   }
 
@@ -154,6 +155,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
   @Override
   public ReplicaStatus status() {
     return replica.status();
+  }
+
+  @Override
+  public Optional<String> whyHalted() {
+    return replica.whyHalted();
   }
 
   /** The journal as one tenure's monitor sees it. */

@@ -193,4 +193,9 @@ public final class ReplicatedPartition implements LogPartition, Machine.Factory 
   public ReplicaStatus status() {
     return replica.status();
   }
+
+  @Override
+  public Optional<String> whyHalted() {
+    return replica.whyHalted();
+  }
 }

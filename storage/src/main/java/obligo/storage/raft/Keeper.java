@@ -40,6 +40,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private final Fetcher fetcher;
   private final Succession succession;
   private final Vigil vigil;
+  private final Absences absences;
   private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -53,6 +54,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     this.disk = disk;
     this.fetcher = new Fetcher(peers, disk, this::isClosing);
     this.succession = new Succession(peers, settings.electionTimeout());
+    this.absences = new Absences(peers);
     this.vigil = new Vigil(peers, settings.electionTimeout());
   }
 
@@ -72,6 +74,10 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   /** Whether the disk has more free space than the reserve. */
   boolean isRoomy() {
     return room == Room.AMPLE;
+  }
+
+  Absences absences() {
+    return absences;
   }
 
   Room room() {
@@ -136,6 +142,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     while (!isClosing()) {
       running.checkHealth();
       measureRoom();
+      absences.review(running.status());
       askAround(running);
       succession.review(running, isRoomy());
       cut(running);

@@ -80,6 +80,11 @@ public final class Replica implements AutoCloseable {
     return keeper.member().map(Member::status).orElse(DOWN);
   }
 
+  /** If the gate holds its group up: who waits for whom, and what an operator can do. */
+  public Optional<String> whyHalted() {
+    return status().leaderSeat().isPresent() ? Optional.empty() : keeper.absences().explanation();
+  }
+
   /** Completes once this replica has applied all that was committed before the call. */
   public CompletableFuture<?> catchUp() {
     CompletableFuture<?> caughtUp;
