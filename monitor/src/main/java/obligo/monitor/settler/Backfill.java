@@ -167,7 +167,10 @@ final class Backfill {
   }
 
   private long readEpoch(Chunk chunk) {
-    Batch epoch = journal.read(chunk.next);
+    Batch epoch = ReleasedEpochs.readIfKept(journal, chunk.next);
+    if (epoch == null) {
+      return 1;
+    }
     var events = new EventsByType(epoch, digests);
     if (chunk.bytesFor(events) <= mostBytes || !narrow(chunk)) {
       chunk.append(events);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.plan.Digests;
 
@@ -114,10 +115,11 @@ final class HistoryLoader {
       }
       epoch = isDone(load) ? epoch : Math.min(epoch, load.past.next());
     }
-    if (epoch == Long.MAX_VALUE) {
+    Batch kept = epoch == Long.MAX_VALUE ? null : ReleasedEpochs.readIfKept(journal, epoch);
+    if (kept == null) {
       return 1;
     }
-    var events = new EventsByType(journal.read(epoch), digests);
+    var events = new EventsByType(kept, digests);
     for (Load load : pass) {
       if (load.past.next() == epoch && !isDone(load)) {
         long bytesBefore = load.past.bytes();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import obligo.model.BadInput;
+import obligo.model.Batch;
 import obligo.model.SavedEpochs;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Fetch;
@@ -138,7 +139,12 @@ final class JournalFeeds {
       if (epoch == end) {
         break;
       }
-      work += feed(new EventsByType(journal.read(epoch), digests), epoch, end);
+      Batch kept = ReleasedEpochs.readIfKept(journal, epoch);
+      if (kept == null) {
+        // The settler's next step has the feeds skip it, and tells their routers so.
+        return work + 1;
+      }
+      work += feed(new EventsByType(kept, digests), epoch, end);
     }
     return work;
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import obligo.language.Rulebook;
 import obligo.language.Rules;
 import obligo.model.Batch;
@@ -15,6 +16,8 @@ import obligo.model.Event;
 import obligo.model.Topology;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
+import obligo.monitor.obligation.Feed;
+import obligo.monitor.obligation.Gaps;
 import obligo.monitor.obligation.IncomingObligation;
 import obligo.monitor.plan.Index;
 import obligo.monitor.plan.NodeSet;
@@ -157,6 +160,40 @@ class CatchingUpTest {
 
     assertThat(journal.reads).isPositive();
     assertThat(isAnswered(asked)).isTrue();
+  }
+
+  @Test
+  void aFeedOfThePastLeavesOutEpochsThatAreTrimmedAsItReadsThem() {
+    var terms = new Feed.Terms(1, index(each -> !each.ofState()), 0, 1, 64, 128);
+    Feed feed = settler.openInSlices(terms, () -> {});
+    journal.trimsTo = 100;
+    IntStream.range(0, 100).forEach(_ -> settler.readPast(STEP));
+
+    assertThat(feed.take().epochs().toLongArray())
+        .containsExactlyInAnyOrder(LongStream.range(100, 128).toArray());
+    assertThat(settler.gaps()).extractingByKey(0).returns(100L, Gaps::firstReadable);
+  }
+
+  @Test
+  void soDoesTheLoadingOfAHistory() {
+    IncomingObligation asked = ask(TYPES - 1, START - 500, START);
+    journal.trimsTo = START - 500;
+    while (settler.readPast(STEP)) {}
+
+    assertThat(isAnswered(asked)).isTrue();
+  }
+
+  @Test
+  void soDoesASearchOfTheJournal() {
+    ask(0, START - 1, START);
+    while (settler.readPast(STEP)) {}
+    ask(0, 90, 110);
+    IncomingObligation kept = ask(0, 100, 110);
+    journal.trimsTo = 100;
+    while (settler.readPast(STEP)) {}
+
+    assertThat(isAnswered(kept)).isTrue();
+    assertThat(settler.gaps()).extractingByKey(0).returns(100L, Gaps::firstReadable);
   }
 
   private static Index index(Predicate<Index> test) {

@@ -1,5 +1,7 @@
 package obligo.monitor.settler;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import obligo.model.Batch;
@@ -9,7 +11,11 @@ import obligo.model.SavedEpochs;
 /** A journal that makes up each epoch when it is read, and counts how often that is. */
 final class CountingJournal implements SavedEpochs {
   private final LongFunction<Batch> epochs;
+  private long first;
   int reads;
+
+  /** The next read finds that the epochs before this one have just been trimmed. */
+  long trimsTo;
 
   CountingJournal(LongFunction<Batch> epochs) {
     this.epochs = epochs;
@@ -17,7 +23,7 @@ final class CountingJournal implements SavedEpochs {
 
   @Override
   public long first() {
-    return 0;
+    return first;
   }
 
   @Override
@@ -33,6 +39,10 @@ final class CountingJournal implements SavedEpochs {
   @Override
   public Batch read(long epoch) {
     reads++;
+    first = trimsTo;
+    if (epoch < first) {
+      throw new UncheckedIOException(new IOException("epoch " + epoch + " is purged"));
+    }
     return epochs.apply(epoch);
   }
 
