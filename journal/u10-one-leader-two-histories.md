@@ -15,7 +15,8 @@ so for what its predecessor left. A build that misreads an entry then either sto
 the leader would have to apply an entry before it is committed, and the state machine cannot be rolled back.
 
 **What is left.** A partition that is put back with its memory does not start anew, so it makes none of [the checks](w10-a-restored-partition-lost-versions.md) that follow a restore, and passes no gate.
-Its processes cannot tell that from a pause: their clocks and random numbers come back with them. The docs say to stop the replicas first.
+Its processes cannot tell that from a pause: their clocks and random numbers come back with them. `RestoreTest.soDoesOneThatIsPutBackWithItsMemory` shows it, and is expected to fail.
+To make the checks at every new lead would not reach a hub that runs on, and would make every failover wait for other partitions. The docs say to stop the replicas first.
 
 **Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, and `PartitionTest.verdictsThatALeaderLeftUnconfirmed...`.
 

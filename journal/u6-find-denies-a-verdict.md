@@ -9,4 +9,7 @@ In each case, not having found a verdict was reported as there being none.
 
 **Test.** `LogSearchTest.onlyASearchOfTheWholeLogSaysThatAnInstanceHasNoVerdict`.
 
-**Cost.** In a long log, an instance that is really open is `unknown` too. `find` still does not find a verdict that lies outside its search; that would take an index.
+**Cost.** In a long log, an instance that is really open is `unknown` too.
+
+**What is left.** `find` still does not find a verdict that lies outside its search. `LogSearchTest.aVerdictThatWasLoggedLongAfterItsEventIsFound` shows it, and is expected to fail.
+A verdict may be logged any time after its event, so a bounded search needs an index of the archive by node and epoch, which is a new stored format. That has not been tried.

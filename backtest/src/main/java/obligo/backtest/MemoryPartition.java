@@ -95,6 +95,12 @@ public final class MemoryPartition {
     isChecked = false;
   }
 
+  /** The same, but its processes get their memory back too, and so do not start cold. */
+  public void restoreWithMemory(byte[] copy) {
+    restore(copy);
+    isChecked = true;
+  }
+
   /** Tells a new hub if it must check for a restore. */
   void introduce(HubMonitor hub, long nonce) {
     if (!isChecked) {

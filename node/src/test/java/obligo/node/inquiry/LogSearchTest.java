@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import obligo.formats.VerdictBlock;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
@@ -19,6 +20,11 @@ class LogSearchTest {
   private static final int BLOCK = 2 * EVENTS;
   private static final long BLOCKS = 100_000;
   private static final long BEHIND = 20_000;
+
+  /** One instance of this rule, of epoch 1, waited until that block. */
+  private static final int LATE_RULE = 2;
+
+  private static final long LATE_BLOCK = 2_000;
 
   private long first;
   private long blocks = BLOCKS;
@@ -62,6 +68,14 @@ class LogSearchTest {
     assertThat(verdictOfAbsentRule(() -> true)).as("with retention").isEqualTo("unknown");
   }
 
+  @Test
+  @KnownBug("U6")
+  void aVerdictThatWasLoggedLongAfterItsEventIsFound() {
+    var search = new LogSearch(log, 1, 1, 7, () -> true);
+
+    assertThat(search.find(Set.of(LATE_RULE), 1)).containsOnlyKeys(LATE_RULE);
+  }
+
   private @Nullable String verdictOfAbsentRule(BooleanSupplier mayGoOn) {
     var search = new LogSearch(log, 1, 1, 7, mayGoOn);
     return Findings.Instance.of("r", search.find(Set.of(1), 1).get(1), search).verdict();
@@ -72,7 +86,11 @@ class LogSearchTest {
     var block = new VerdictBlock.Builder();
     for (int i = 0; i < BLOCK; i++) {
       int node = i / EVENTS;
-      block.accept(0, node, number + (node == 0 ? BEHIND : 0), i % EVENTS, Verdict.MET, null);
+      if (number == LATE_BLOCK && i == BLOCK - 1) {
+        block.accept(LATE_RULE, 1, 1, 7, Verdict.MET, null);
+      } else {
+        block.accept(0, node, number + (node == 0 ? BEHIND : 0), i % EVENTS, Verdict.MET, null);
+      }
     }
     return new StoredBlock(number * BLOCK, BLOCK, 1, block.build().bytes());
   }

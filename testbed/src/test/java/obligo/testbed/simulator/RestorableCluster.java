@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
+import obligo.backtest.MemoryPartition;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualMonitor;
 import obligo.backtest.VirtualTime;
@@ -100,11 +102,15 @@ final class RestorableCluster {
 
   /** Puts copies back and starts their hubs, while all else runs on. */
   void restore(Copy... copies) {
+    restore(MemoryPartition::restore, copies);
+  }
+
+  void restore(BiConsumer<MemoryPartition, byte[]> how, Copy... copies) {
     for (Copy copy : copies) {
       stopHub(copy.partition);
     }
     for (Copy copy : copies) {
-      virtual.partitionOf(LAYOUT.hub(copy.partition)).restore(copy.state);
+      how.accept(virtual.partitionOf(LAYOUT.hub(copy.partition)), copy.state);
       logged.removeIf(each -> each.partition == copy.partition);
       logged.addAll(copy.logged);
       restartHub(copy.partition);

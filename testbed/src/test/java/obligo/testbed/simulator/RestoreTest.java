@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import obligo.backtest.MemoryPartition;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
@@ -172,6 +174,20 @@ class RestoreTest {
     long later = cluster.change(paidWithin(4));
     cluster.trade(70);
     assertAll(cluster, MET, later);
+  }
+
+  @Test
+  @KnownBug("U10")
+  void soDoesOneThatIsPutBackWithItsMemory() {
+    var cluster = started(paidWithin(2));
+    Copy copy = cluster.copy(1);
+    long start = cluster.change(paidWithin(1));
+    cluster.trade(70);
+
+    cluster.restore(MemoryPartition::restoreWithMemory, copy);
+    cluster.trade(10);
+
+    assertAll(cluster, BROKEN, start);
   }
 
   @ParameterizedTest
