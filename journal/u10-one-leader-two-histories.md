@@ -14,11 +14,15 @@ That still let a misreading build take verdicts back. So a verdict is now served
 so for what its predecessor left. A build that misreads an entry then either stops, or is the first whose verdicts of it anybody sees. The checksum cannot go in the entry itself:
 the leader would have to apply an entry before it is committed, and the state machine cannot be rolled back.
 
-**What is left.** A partition that is put back with its memory does not start anew, so it makes none of [the checks](w10-a-restored-partition-lost-versions.md) that follow a restore, and passes no gate.
-Its processes cannot tell that from a pause: their clocks and random numbers come back with them. `RestoreTest.soDoesOneThatIsPutBackWithItsMemory` shows it, and is expected to fail.
-To make the checks at every new lead would not reach a hub that runs on, and would make every failover wait for other partitions. The docs say to stop the replicas first.
+A partition that is put back with its memory does not start anew, so it made none of [the checks](w10-a-restored-partition-lost-versions.md) that follow a restore, and its nodes judged by rules
+that had been changed since the copy. A hub now makes them again whenever one of its owners proves to be ahead of the log, before it gives that owner a new lease.
 
-**Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, and `PartitionTest.verdictsThatALeaderLeftUnconfirmed...`.
+**What is left.** If all the nodes of such a partition restart before it has heard from them, or are put back with it, none is ahead. `RestoreTest.evenIfItsNodesRestartBeforeItHasHeardFromThem` shows that, and is
+expected to fail. The restored processes cannot tell this from a pause, since their clocks and random numbers come back with them. To be sure, a partition would have to ask the others before every record that it takes,
+so that any one partition's absence would stop all verdicts. The docs say to stop the replicas first.
+
+**Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, `PartitionTest.verdictsThatALeaderLeftUnconfirmed...` and `RestoreTest.soDoesOneThatIsPutBackWithItsMemory`.
 
 **Cost.** Each verdict is later by one commit of the log: a round trip to a follower, and a sync. The delay in the console leaves that out. A busy partition writes up to twice as many entries, 100 a second.
 `verdict-log` changed: four more bytes for each block, and a snapshot lists the checksums that are not yet confirmed. Checking a cursor reads a block, and a reader that is behind gets a frame for each block, and not for each 128 KiB.
+After any restore, each node that is found to be ahead can hold its partition up for one more comparison.

@@ -10,10 +10,16 @@ import java.util.stream.IntStream;
 final class LeaseAudit {
   private final BitSet unchecked = new BitSet();
   private final VerdictLogServer.Listener listener;
+  private final int[] nodes;
   private long dueMs;
 
   LeaseAudit(int[] nodes, VerdictLogServer.Listener listener) {
     this.listener = listener;
+    this.nodes = nodes;
+    beginAgain();
+  }
+
+  void beginAgain() {
     IntStream.of(nodes).forEach(unchecked::set);
   }
 

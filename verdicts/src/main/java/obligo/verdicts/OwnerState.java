@@ -24,7 +24,7 @@ final class OwnerState {
   private static final int MAX_NONCES = 64;
   private static final int RANDOM_STEP_BITS = 36;
   private static final String SUCCEEDED = "a later monitor has taken the lease";
-  private static final String RESTORED =
+  static final String RESTORED =
       "it follows what the log has lost, so the log was restored from an older copy while this"
           + " monitor ran. A new monitor will start from what the log has";
 

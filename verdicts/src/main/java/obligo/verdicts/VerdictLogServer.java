@@ -1,5 +1,6 @@
 package obligo.verdicts;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -87,6 +88,9 @@ public final class VerdictLogServer {
   /** By owner: until when it wants its acknowledgements at once. */
   private final Map<Integer, Long> promptUntilMs = new HashMap<>();
 
+  /** By owner: the last of its leases that was found to be ahead of the log. */
+  private final Map<Integer, Long> aheadOfTheLog = new HashMap<>();
+
   private final ByteWriter command = new ByteWriter();
   private long dueMs = Long.MIN_VALUE;
   private long uncommittedBytes;
@@ -108,7 +112,9 @@ public final class VerdictLogServer {
     new Envelope(0, 0, new Message.ListLeases()).write(command);
   }
 
-  /** Says, before the first {@link #step}, that the partition may have been restored. */
+  /**
+   * Says that the partition may have been restored. A hub does so before the first {@link #step}.
+   */
   public void start(ColdStart start) {
     cold = start;
     comparison.begin(layout.partitions(), start.nonce());
@@ -377,9 +383,23 @@ public final class VerdictLogServer {
         listener.send(owner, replica, message.toBytes(), isAwaited);
       }
       default -> {
+        if (message instanceof Message.Fenced(long fencingToken, String reason)
+            && reason.equals(OwnerState.RESTORED)) {
+          checkAgain(owner, fencingToken);
+        }
         asked.remove(owner);
         listener.send(owner, replica, message.toBytes(), true);
       }
+    }
+  }
+
+  /** A partition that is put back with its memory has no cold start. Only its owners can tell. */
+  private void checkAgain(int owner, long fencingToken) {
+    Long before = aheadOfTheLog.put(owner, fencingToken);
+    if (cold == null && (before == null || before != fencingToken)) {
+      start(new ColdStart(HashCommon.mix(fencingToken + lastMs), () -> {}));
+      audit.beginAgain();
+      dueMs = Math.min(dueMs, lastMs);
     }
   }
 

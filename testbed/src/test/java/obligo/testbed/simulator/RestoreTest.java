@@ -176,15 +176,32 @@ class RestoreTest {
     assertAll(cluster, MET, later);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soDoesOneThatIsPutBackWithItsMemory(int partition) {
+    var cluster = started(paidWithin(2));
+    Copy copy = cluster.copy(partition);
+    long start = cluster.change(paidWithin(1));
+    cluster.trade(70);
+
+    cluster.restore(MemoryPartition::restoreWithMemory, copy);
+    cluster.trade(10);
+
+    assertAll(cluster, BROKEN, start);
+  }
+
   @Test
   @KnownBug("U10")
-  void soDoesOneThatIsPutBackWithItsMemory() {
+  void evenIfItsNodesRestartBeforeItHasHeardFromThem() {
     var cluster = started(paidWithin(2));
     Copy copy = cluster.copy(1);
     long start = cluster.change(paidWithin(1));
     cluster.trade(70);
 
+    cluster.virtual.leader(1).orElseThrow().stop();
+    cluster.rest();
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
+    cluster.restart(1);
     cluster.trade(10);
 
     assertAll(cluster, BROKEN, start);
