@@ -188,13 +188,13 @@ final class SpillStore {
     sections.forEach(
         (nodes, section) -> {
           long watermark = nodes.stream().mapToLong(laggingNodes::watermarkOf).min().orElseThrow();
-          Map<String, Long> byRule = new HashMap<>();
+          List<InstanceGroup> parked = new ArrayList<>();
+          section.parked.forEachDueBefore(FOREVER, each -> parked.add(each.group));
+          Map<String, Long> byRule = Waits.count(parked, watermark, late);
           section
               .items
               .values()
               .forEach(items -> items.forEach(item -> item.countWaits(watermark, late, byRule)));
-          section.parked.forEachDueBefore(
-              FOREVER, each -> each.group.countWaits(watermark, late, byRule));
           nodes.stream()
               .filter(laggingNodes::contains)
               .forEach(node -> waits.add(node, laggingNodes.watermarkOf(node), byRule));

@@ -70,6 +70,15 @@ final class TriggerInstances extends InstanceGroup {
     return List.of(loadedEpoch.epochInstances.rule(entry, slot));
   }
 
+  /** Adds one at the number of each open instance's rule. */
+  void countOpen(long[] byNumber) {
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (rules[slot] != null) {
+        byNumber[loadedEpoch.epochInstances.rule(entry, slot)]++;
+      }
+    }
+  }
+
   @Override
   long otherBytes() {
     return Footprint.of(trigger);

@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.monitor.obligation.Watermarks;
+import obligo.monitor.plan.Plan;
 
 /** A count of the instances that wait for nodes that are behind. */
 public final class Waits {
@@ -48,10 +50,28 @@ public final class Waits {
     waiting.forEach(
         (node, groups) -> {
           long watermark = requireNonNull(watermarks.get(node));
-          Map<String, Long> byRule = new HashMap<>();
-          groups.forEach(group -> group.countWaits(watermark, late, byRule));
-          add(node, watermark, byRule);
+          add(node, watermark, count(groups, watermark, late));
         });
+  }
+
+  /** Events can keep tens of millions of instances open, so each rule is named only once. */
+  static Map<String, Long> count(Collection<InstanceGroup> groups, long watermark, long late) {
+    Map<String, Long> byRule = new HashMap<>();
+    Map<Plan, long[]> byNumber = new HashMap<>();
+    for (InstanceGroup group : groups) {
+      if (group instanceof TriggerInstances triggered) {
+        triggered.countOpen(
+            byNumber.computeIfAbsent(group.plan, plan -> new long[plan.rules().size()]));
+      } else {
+        group.countWaits(watermark, late, byRule);
+      }
+    }
+    byNumber.forEach(
+        (plan, counts) ->
+            IntStream.range(0, counts.length)
+                .filter(rule -> counts[rule] > 0)
+                .forEach(rule -> byRule.merge(plan.written(rule).name(), counts[rule], Long::sum)));
+    return byRule;
   }
 
   void add(int node, long watermark, Map<String, Long> byRule) {
