@@ -1,6 +1,6 @@
 # X2: every entry of a journal takes heap, and any reader could write entries
 
-**Half of this is fixed.** No token can write entries by asking any more. A journal that cannot be trimmed for days still grows in the heap.
+## Entries that anybody could write
 
 **How it showed.** A reader asked for a node's position 250,000 times, and the journal's replicas ran out of heap, again after each restart.
 
@@ -12,9 +12,19 @@
 
 **Cost.** None: the round trip is the same, and two writes to disk are saved.
 
-## Still open
+## Ordinary batches while a ledger is silent
 
-Ordinary batches are entries too. While one ledger is silent no journal is trimmed, and at ten batches a second each journal takes about 170 MB of heap more each day.
-`JournalHeapTest.entriesThatCannotBeTrimmedYetLeaveTheHeap` shows it, and is expected to fail. No fix has been tried yet. Refusing batches at some number of entries would
-let a silent ledger get all others refused, and would stop a rule with a window of days from ever ending. The way to try is to move old entries out of Ratis into sealed
-files, as a partition's archive does.
+**How it showed.** While one ledger is silent no journal is trimmed. At ten batches a second, each replica took about 170 MB more heap a day.
+
+**Cause.** Ratis has its record for each entry, and the journal's own index had another.
+
+**Fix.** Beyond 32,768 entries, a replica links its oldest applied files into `sealed/`, syncs that, and lets Ratis purge them (`SealedLog`, `WholeLog`). Ratis takes the last sealed entry for its snapshot.
+The real snapshot stays where it was, so no format or message changes and replicas need not agree on what is sealed. A leader sends sealed entries as it sends any others. A start checks both folders as one log,
+and applies the sealed part itself. In the index, old commands share one entry for each MiB, or for each 4,096 of them (`EpochIndex`).
+
+Refusing batches was no way out: a silent ledger would have got all others refused.
+
+**Tests.** `JournalHeapTest.entriesThatCannotBeTrimmedYetLeaveTheHeap` and `EpochIndexTest`. `LongJournalTest` has followers that catch up, a power cut while sealing, damage and trimming.
+`RandomFaultsTest -Dunreleased=300` harms sealed files at random.
+
+**Cost.** To read an old epoch, a replica first reads the MiB around it. The heap still grows with the disk, by about 300 bytes for each MiB. A start reads the whole journal, as it did before.

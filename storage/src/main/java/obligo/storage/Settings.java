@@ -27,6 +27,14 @@ public record Settings(
         process, directory, 3_000, Long.MAX_VALUE, 256L << 20, Duration.ofMillis(600), 1 << 20);
   }
 
+  /**
+   * How many of a log's latest entries are each known in the heap: 32,768 by default. That is more
+   * than a journal usually has, and more than fit in one file.
+   */
+  public int entriesInHeap() {
+    return segmentBytes / 32;
+  }
+
   public Settings withRetention(long journalEpochs, long verdictBytes) {
     return new Settings(
         process,

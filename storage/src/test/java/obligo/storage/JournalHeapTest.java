@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.storage.raft.RatisMemory;
 import org.junit.jupiter.api.Test;
@@ -39,7 +38,6 @@ class JournalHeapTest {
   }
 
   @Test
-  @KnownBug("X2")
   void entriesThatCannotBeTrimmedYetLeaveTheHeap() {
     int entries = 1000;
     try (var cluster = Journals.cluster(root, 1).startAll()) {
@@ -47,6 +45,12 @@ class JournalHeapTest {
         send(cluster, List.of(Batch.sealed(epoch, List.of())));
       }
 
+      await("they have left", () -> RatisMemory.indexedEntries(cluster.at(0)) < entries / 2);
+
+      cluster.kill(0);
+      cluster.start(0);
+
+      assertHolds(cluster, 0, entries, entries);
       assertThat(RatisMemory.indexedEntries(cluster.at(0))).isLessThan(entries / 2);
     }
   }

@@ -455,7 +455,7 @@ class JournalTest {
     }
   }
 
-  private static void saveCheckpoint(Cluster<Journal> cluster, byte[] checkpoint) {
+  static void saveCheckpoint(Cluster<Journal> cluster, byte[] checkpoint) {
     AtomicBoolean saved = new AtomicBoolean();
     while (!saved.get()) {
       int leader = cluster.leader();

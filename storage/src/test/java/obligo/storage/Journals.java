@@ -20,7 +20,7 @@ import obligo.model.Schema;
 
 /** A ledger for tests, whose every epoch can be worked out from its number. */
 public final class Journals {
-  static final Schema SCHEMA =
+  public static final Schema SCHEMA =
       new Schema(List.of(EventType.of(0, "tick", new LinkedHashMap<>(Map.of("n", FieldType.INT)))));
 
   private Journals() {}

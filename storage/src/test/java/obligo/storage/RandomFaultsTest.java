@@ -26,10 +26,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Rounds of faults under load. In each, one replica may lag, any may die, one disk is harmed, and
- * they come back in any order. {@code -Dseed}, {@code -Drounds} and {@code -Dgate=false} vary it.
+ * they come back in any order. {@code -Dseed}, {@code -Drounds} and {@code -Dgate=false} vary it,
+ * and {@code -Dunreleased=300} makes the journal long enough for its files to be sealed.
  */
 class RandomFaultsTest {
   private static final int ROUNDS = Integer.getInteger("rounds", 5);
+  private static final int UNRELEASED = Integer.getInteger("unreleased", 0);
   private static final long CHANCE_TO_ELECT_NANOS = 800_000_000;
   private static final int VERDICTS_IN_A_STEP = 2_000;
 
@@ -51,7 +53,10 @@ class RandomFaultsTest {
       Journals.feed(cluster, end - 1, end);
       cluster
           .seats()
-          .forEach(seat -> Journals.assertHolds(cluster, seat, Math.max(0, end - 40), end));
+          .forEach(
+              seat ->
+                  Journals.assertHolds(
+                      cluster, seat, Math.max(0, end - Math.max(40, UNRELEASED)), end));
     } catch (AssertionError | ExecutionException e) {
       throw new AssertionError("seed " + seed + ", after " + story + ": " + e.getMessage(), e);
     }
@@ -76,7 +81,7 @@ class RandomFaultsTest {
   /** It never resends what was acknowledged, so any loss shows as a refusal. */
   private void sendBatch(Cluster<Journal> cluster, int seat) {
     long epoch = acknowledged.get();
-    Journals.view(cluster, seat).releaseBefore(epoch);
+    Journals.view(cluster, seat).releaseBefore(Math.max(0, epoch - UNRELEASED));
     Outcome outcome = cluster.at(seat).append(List.of(Journals.epoch(epoch))).join();
     assertThat(outcome).isNotInstanceOf(Outcome.Refused.class);
     if (outcome instanceof Outcome.Saved) {
@@ -109,7 +114,7 @@ class RandomFaultsTest {
       Future<?> load = thread.submit(() -> load(cluster, step, done));
       try {
         for (int round = 0; round <= ROUNDS && !load.isDone(); round++) {
-          awaitSteps(10, load);
+          awaitSteps(10 + UNRELEASED / 3, load);
           // Only one disk may be lost at a time, so each round begins with all three whole.
           cluster.seats().stream().takeWhile(_ -> !load.isDone()).forEach(awaitWhole::accept);
           if (round < ROUNDS) {

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * snapshot               where the log begins
  * archive/FIRST.chunk    a partition's verdicts
  * raft/ID/current/       Ratis's log and its term
+ * sealed/                the older files of a long log, which Ratis no longer has
  * incoming/              a fetched snapshot that is not yet installed, and its chunks
  * damaged/               what was last found damaged, for an operator to look at
  * </pre>
@@ -37,6 +38,7 @@ public final class Disk {
   private final Path root;
   private final Path archive;
   private final Path incoming;
+  private final Path sealedLog;
   private final Path log;
   private volatile Snapshot snapshot = Snapshot.NONE;
   private volatile FileTime logNamesSynced = FileTime.fromMillis(0);
@@ -45,6 +47,7 @@ public final class Disk {
     this.root = root;
     this.archive = root.resolve("archive");
     this.incoming = root.resolve("incoming");
+    this.sealedLog = root.resolve("sealed");
     this.log = ratisRoot().resolve(group.getUuid().toString()).resolve("current");
   }
 
@@ -83,7 +86,7 @@ public final class Disk {
 
   /** Leaves only what is intact, and gives the snapshot. To the gate this is just an old disk. */
   public Snapshot recover() throws IOException {
-    for (Path directory : List.of(archive, incoming, log)) {
+    for (Path directory : List.of(archive, incoming, sealedLog, log)) {
       Files.createDirectories(directory);
     }
     if (freeBytes() < ROOM_TO_START_BYTES) {
@@ -92,7 +95,7 @@ public final class Disk {
     Damaged damaged = new Damaged();
     Snapshot loaded = load(damaged);
     snapshot = loaded.withoutState();
-    new Salvage(log, snapshot.last(), damaged).run();
+    new Salvage(log, sealedLog, snapshot.last(), damaged).run();
     Set<Path> sealed = new HashSet<>();
     snapshot.chunks().forEach(chunk -> sealed.add(chunkFile(chunk.first())));
     for (Path file : list(archive)) {
@@ -100,10 +103,16 @@ public final class Disk {
         Files.delete(file);
       }
     }
-    for (Path directory : List.of(log, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
+    for (Path directory :
+        List.of(log, sealedLog, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
       DurableFiles.sync(directory);
     }
     return loaded;
+  }
+
+  /** For one life of the replica, after {@link #recover}. */
+  public SealedLog openSealedLog() throws IOException {
+    return new SealedLog(sealedLog, log);
   }
 
   private Snapshot load(Damaged damaged) throws IOException {
@@ -147,10 +156,12 @@ public final class Disk {
 
   /** Replaces the log with a fetched snapshot. A crash on the way leaves an old disk. */
   public void install(Snapshot fetched) throws IOException {
-    for (Path segment : Salvage.segments(log).reversed()) {
-      Files.delete(segment);
+    for (Path directory : List.of(log, sealedLog)) {
+      for (Path segment : Salvage.segments(directory).reversed()) {
+        Files.delete(segment);
+      }
+      DurableFiles.sync(directory);
     }
-    DurableFiles.sync(log);
     for (Chunk chunk : fetched.chunks()) {
       if (Files.exists(incomingFile(chunk.first()))) {
         adopt(chunk);

@@ -51,6 +51,10 @@ public final class Pieces {
 
   /** Takes the next entry, and gives the command if that completes one. */
   public @Nullable Command join(LogEntryProto entry) {
+    if (!entry.hasStateMachineLogEntry()) {
+      // Ratis begins each term with an entry of its own.
+      return null;
+    }
     ByteString piece = entry.getStateMachineLogEntry().getLogData();
     ByteReader head =
         new ByteReader(piece.substring(0, Math.min(MAX_HEAD_BYTES, piece.size())).toByteArray());

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 /**
  * Before Ratis starts, cuts its log back to the entries that follow on from the snapshot and match
  * their checksums. Dropping the whole log would not do: one power cut can tear all three at once.
+ * The {@linkplain SealedLog sealed files} count as the start of the log.
  */
 final class Salvage {
   private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
@@ -36,14 +38,16 @@ final class Salvage {
   private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
 
   private final Path directory;
+  private final Path sealed;
   private final TermIndex snapshot;
   private final Disk.Damaged damaged;
   private long next;
   private long term;
   private int intactBytes;
 
-  Salvage(Path directory, TermIndex snapshot, Disk.Damaged damaged) {
+  Salvage(Path directory, Path sealed, TermIndex snapshot, Disk.Damaged damaged) {
     this.directory = directory;
+    this.sealed = sealed;
     this.snapshot = snapshot;
     this.damaged = damaged;
     this.term = snapshot.getTerm();
@@ -60,7 +64,7 @@ final class Salvage {
   void run() throws IOException {
     boolean intact = true;
     next = -1;
-    for (Path segment : segments(directory)) {
+    for (Path segment : wholeLog()) {
       if (lastIn(segment) <= snapshot.getIndex() || Files.size(segment) == 0) {
         Files.delete(segment);
       } else if (intact && followsOn(firstIn(segment))) {
@@ -70,9 +74,35 @@ final class Salvage {
         damaged.setAside(segment);
       }
     }
+    unsealWhatFollowsRatis();
     // The members never change, and this file has no checksum.
     Files.deleteIfExists(directory.resolve("raft-meta.conf"));
     mendTerm(directory.resolve("raft-meta"));
+  }
+
+  /** A file is in both places if the process stopped after sealing it, before Ratis's purge. */
+  private List<Path> wholeLog() throws IOException {
+    List<Path> files = new ArrayList<>(segments(sealed));
+    for (Path segment : segments(directory)) {
+      if (Files.exists(sealed.resolve(segment.getFileName()))) {
+        Files.delete(segment);
+        DurableFiles.sync(directory);
+      } else {
+        files.add(segment);
+      }
+    }
+    files.sort(Comparator.comparingLong(Salvage::firstIn));
+    return files;
+  }
+
+  /** A power cut while several files are being sealed may leave any of them unsealed. */
+  private void unsealWhatFollowsRatis() throws IOException {
+    List<Path> unsealed = segments(directory);
+    for (Path segment : segments(sealed)) {
+      if (!unsealed.isEmpty() && firstIn(segment) > firstIn(unsealed.getFirst())) {
+        Files.move(segment, directory.resolve(segment.getFileName()));
+      }
+    }
   }
 
   private boolean followsOn(long first) {
@@ -106,7 +136,7 @@ final class Salvage {
     // A process that was killed may have written entries that it never synced.
     DurableFiles.sync(segment);
     if (!whole) {
-      Files.move(segment, segment.resolveSibling("log_inprogress_" + first));
+      Files.move(segment, directory.resolve("log_inprogress_" + first));
     }
     return whole;
   }
@@ -234,12 +264,12 @@ final class Salvage {
     DurableFiles.replace(file, "term=" + term + "\nvotedFor=\n");
   }
 
-  private static long firstIn(Path segment) {
+  static long firstIn(Path segment) {
     return Long.parseLong(name(segment).group(1));
   }
 
   /** The largest long, for the segment that is still being written. */
-  private static long lastIn(Path segment) {
+  static long lastIn(Path segment) {
     String last = name(segment).group(2);
     return last == null ? Long.MAX_VALUE : Long.parseLong(last);
   }

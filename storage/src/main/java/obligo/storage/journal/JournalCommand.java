@@ -2,6 +2,7 @@ package obligo.storage.journal;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import obligo.formats.BatchBytes;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -29,6 +30,13 @@ final class JournalCommand {
     }
   }
 
+  /** The last epoch that a command's batches speak of, and where they leave the journal. */
+  record Reach(long through, Frontier after) {
+    static Reach read(ByteReader in) {
+      return new Reach(in.readVarint(), Frontier.read(in));
+    }
+  }
+
   private JournalCommand() {}
 
   static byte[] batches(long released, List<Batch> batches, BatchBytes codec) {
@@ -39,13 +47,20 @@ final class JournalCommand {
     return out.toByteArray();
   }
 
-  static List<Batch> readBatches(byte[] command, BatchBytes codec) {
-    ByteReader in = new ByteReader(command);
+  /** Empty unless it is a command of batches. */
+  static Optional<Reach> reachOf(byte[] command) {
+    return readHead(new ByteReader(command));
+  }
+
+  private static Optional<Reach> readHead(ByteReader in) {
     Format.JOURNAL.readHeader(in);
     in.readVarint();
-    Kind.read(in);
-    in.readVarint();
-    Frontier.read(in);
+    return Kind.read(in) == Kind.BATCHES ? Optional.of(Reach.read(in)) : Optional.empty();
+  }
+
+  static List<Batch> readBatches(byte[] command, BatchBytes codec) {
+    ByteReader in = new ByteReader(command);
+    var _ = readHead(in).orElseThrow();
     List<Batch> batches = new ArrayList<>();
     while (in.hasMore()) {
       batches.add(codec.read(in));

@@ -16,8 +16,10 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.Batch;
+import obligo.storage.Settings;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
+import obligo.storage.journal.EpochIndex.Entry;
 import obligo.storage.raft.Machine;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +40,6 @@ final class JournalMachine implements Machine {
   private static final int MOST_RECENT_COMMANDS = 256;
   private static final int FEW_EPOCHS = 4;
 
-  /** A command of batches, which speak of the epochs {@code from} to {@code through}. */
-  private record Entry(Pieces.Span span, long from, long through, Frontier after) {}
-
   /** Batches that this replica has submitted as the leader of a term. */
   private record Expected(long term, List<Batch> batches) {}
 
@@ -51,7 +50,7 @@ final class JournalMachine implements Machine {
   private final BatchBytes codec;
   private final Commands log;
   private final Runnable onEpochs;
-  private final List<Entry> entries = new ArrayList<>();
+  private final EpochIndex index;
   private final SequencedMap<Entry, Recent> recent = new LinkedHashMap<>();
   private final Queue<Expected> expected = new ArrayDeque<>();
   private Map<Entry, List<Batch>> lastDecoded = Map.of();
@@ -60,6 +59,7 @@ final class JournalMachine implements Machine {
   private long released;
   private long term;
   private long recentBytes;
+  private long bytesSinceBatches;
   private byte @Nullable [] checkpoint;
   private boolean isCheckpointFromSnapshot;
   private byte @Nullable [] arriving;
@@ -67,12 +67,13 @@ final class JournalMachine implements Machine {
 
   JournalMachine(
       long firstEpoch,
-      long retention,
+      Settings settings,
       BatchBytes codec,
       Snapshot snapshot,
       Commands log,
       Runnable onEpochs) {
-    this.retention = retention;
+    this.retention = settings.journalEpochs();
+    this.index = new EpochIndex(settings, log);
     this.codec = codec;
     this.log = log;
     this.onEpochs = onEpochs;
@@ -90,6 +91,11 @@ final class JournalMachine implements Machine {
 
   synchronized Frontier frontier() {
     return frontier;
+  }
+
+  /** How many entries its index keeps in the heap. */
+  int indexSize() {
+    return index.size();
   }
 
   synchronized long first() {
@@ -124,7 +130,7 @@ final class JournalMachine implements Machine {
   boolean anyCommandOf(long epoch, Predicate<byte[]> test) throws IOException {
     for (Entry entry : entriesOf(epoch)) {
       // One of many epochs is decoded once, but would be read for each.
-      if (entry.through() - entry.from() > FEW_EPOCHS || test.test(log.read(entry.span()))) {
+      if (entry.through() - entry.from() > FEW_EPOCHS || test.test(bytesOf(entry))) {
         return true;
       }
     }
@@ -155,21 +161,23 @@ final class JournalMachine implements Machine {
       recentBytes = 0;
       lastDecoded = Map.of();
     }
+    bytesSinceBatches += in.remaining();
     Format.JOURNAL.readHeader(in);
     released = Math.max(released, in.readVarint());
     switch (JournalCommand.Kind.read(in)) {
-      case BATCHES ->
-          takeBatches(
-              new Entry(span, frontier.next().epoch(), in.readVarint(), Frontier.read(in)),
-              in.remaining());
+      case BATCHES -> takeBatches(span, JournalCommand.Reach.read(in), in.remaining());
       case CHECKPOINT -> takeCheckpointPart(in.readInt(), in.readInt(), in.readBytes());
       case RELEASE -> {}
     }
     return frontier;
   }
 
-  private void takeBatches(Entry entry, int bytes) {
-    entries.add(entry);
+  private void takeBatches(Pieces.Span span, JournalCommand.Reach reach, int bytes) {
+    var entry =
+        new Entry(
+            span, frontier.next().epoch(), reach.through(), reach.after(), bytesSinceBatches, 1);
+    bytesSinceBatches = 0;
+    index.add(entry);
     frontier = entry.after();
     if (!expected.isEmpty() && expected.element().term() == term) {
       while (recentBytes > MOST_RECENT_BYTES || recent.size() >= MOST_RECENT_COMMANDS) {
@@ -221,12 +229,11 @@ final class JournalMachine implements Machine {
     if (horizon - first <= retention / CUTS_IN_RETENTION || arriving != null) {
       return Optional.empty();
     }
-    List<Entry> dropped = entries.subList(0, firstReaching(horizon));
+    Optional<Entry> dropped = index.dropBefore(horizon);
     if (dropped.isEmpty()) {
       return Optional.empty();
     }
-    Entry last = dropped.getLast();
-    dropped.clear();
+    Entry last = dropped.get();
     first = horizon;
     ByteWriter state = new ByteWriter();
     Format.JOURNAL.writeHeader(state);
@@ -238,19 +245,19 @@ final class JournalMachine implements Machine {
     return Optional.of(new Cut(new Snapshot(at, List.of(), state.toByteArray()), at.getIndex()));
   }
 
-  private synchronized List<Entry> entriesOf(long epoch) throws IOException {
+  private List<Entry> entriesOf(long epoch) throws IOException {
+    return index.commandsOf(epoch, runsOf(epoch));
+  }
+
+  private synchronized List<Entry> runsOf(long epoch) throws IOException {
     if (epoch < first) {
       throw new IOException("epoch " + epoch + " is purged; the oldest is " + first);
     }
-    List<Entry> found = new ArrayList<>();
-    for (int i = firstReaching(epoch); i < entries.size() && entries.get(i).from() <= epoch; i++) {
-      found.add(entries.get(i));
-    }
-    return found;
+    return index.runsOf(epoch);
   }
 
-  private int firstReaching(long epoch) {
-    return Batches.firstReaching(epoch, entries, Entry::through);
+  private byte[] bytesOf(Entry entry) throws IOException {
+    return log.read(entry.span()).getFirst().bytes();
   }
 
   private List<Batch> decode(Entry entry) throws IOException {
@@ -261,7 +268,7 @@ final class JournalMachine implements Machine {
         return known;
       }
     }
-    List<Batch> batches = JournalCommand.readBatches(log.read(entry.span()), codec);
+    List<Batch> batches = JournalCommand.readBatches(bytesOf(entry), codec);
     synchronized (this) {
       lastDecoded = Map.of(entry, batches);
     }

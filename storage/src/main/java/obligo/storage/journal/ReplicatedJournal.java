@@ -63,14 +63,12 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     this.replica = replica;
     this.codec = BatchBytes.stored(schema);
     this.machine =
-        new JournalMachine(firstEpoch, 0, codec, Snapshot.NONE, _ -> new byte[0], whenMore);
+        new JournalMachine(firstEpoch, settings, codec, Snapshot.NONE, _ -> List.of(), whenMore);
   }
 
   @Override
   public Machine restore(Snapshot snapshot, Machine.Commands log) {
-    machine =
-        new JournalMachine(
-            firstEpoch, settings.journalEpochs(), codec, snapshot, log, () -> whenMore.run());
+    machine = new JournalMachine(firstEpoch, settings, codec, snapshot, log, () -> whenMore.run());
     return machine;
   }
 

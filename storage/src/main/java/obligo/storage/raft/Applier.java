@@ -3,6 +3,7 @@ package obligo.storage.raft;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -27,15 +28,26 @@ final class Applier extends BaseStateMachine {
   private final Member member;
   private final Machine machine;
   private final Disk disk;
+  private final WholeLog log;
   private final Pieces pieces = new Pieces();
   private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
 
-  Applier(Member member, Machine machine, Disk disk) {
+  /** Brings the machine from the snapshot to where Ratis's entries begin. */
+  Applier(Member member, Machine machine, Disk disk, WholeLog log) throws IOException {
     this.member = member;
     this.machine = machine;
     this.disk = disk;
-    setLastAppliedTermIndex(disk.snapshot().last());
+    this.log = log;
+    TermIndex last = log.beforeRatis();
+    for (long index = log.snapshotEntry().getIndex() + 1; index <= last.getIndex(); index++) {
+      try {
+        var _ = repliesTo(pieces.join(Objects.requireNonNull(log.getSealed(index))));
+      } catch (BadInput e) {
+        throw new UnreadableData("entry " + index + " of the log", e);
+      }
+    }
+    setLastAppliedTermIndex(last);
   }
 
   CompletableFuture<Void> whenApplied(long index) {
@@ -64,12 +76,15 @@ final class Applier extends BaseStateMachine {
 
   private void apply(LogEntryProto entry) throws IOException {
     Pieces.Command command = pieces.join(entry);
-    List<byte[]> replies =
-        command == null || command.bytes().length == 0 ? List.of() : machine.apply(command);
+    List<byte[]> replies = repliesTo(command);
     notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
     if (command != null) {
       member.tenure(entry.getTerm()).ifPresent(tenure -> tenure.applied(replies));
     }
+  }
+
+  private List<byte[]> repliesTo(Pieces.@Nullable Command command) throws IOException {
+    return command == null || command.bytes().length == 0 ? List.of() : machine.apply(command);
   }
 
   @Override
@@ -94,7 +109,7 @@ final class Applier extends BaseStateMachine {
 
   @Override
   public @Nullable SnapshotInfo getLatestSnapshot() {
-    TermIndex last = disk.snapshot().last();
+    TermIndex last = log.beforeRatis();
     return last.getIndex() < 0 ? null : new FileListSnapshotInfo(List.of(), last);
   }
 

@@ -192,8 +192,9 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     Optional<Machine.Cut> cut = running.machine().dueCut();
     if (cut.isPresent()) {
       disk.save(cut.get().snapshot());
-      var _ = running.log().purge(cut.get().purgeThrough());
+      running.wholeLog().purgeThrough(cut.get().purgeThrough());
     }
+    running.wholeLog().sealIfLong(running.applied().getIndex());
   }
 
   private Optional<Snapshot> fetchIfBehind(Member running) {

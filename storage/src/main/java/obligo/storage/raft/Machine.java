@@ -17,10 +17,10 @@ public interface Machine extends AutoCloseable {
     default void beginLeading(long term) {}
   }
 
-  /** Reads back a command that was applied and is not yet purged. */
+  /** Reads back the commands in some entries that were applied and are not yet purged. */
   @FunctionalInterface
   interface Commands {
-    byte[] read(Pieces.Span span) throws IOException;
+    List<Pieces.Command> read(Pieces.Span span) throws IOException;
   }
 
   /** A snapshot to save, after which the log up to an index may go. */

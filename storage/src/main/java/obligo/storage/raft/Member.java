@@ -1,6 +1,7 @@
 package obligo.storage.raft;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ public final class Member implements AutoCloseable {
   private static final int SPARE_THREADS = 16;
 
   private final Peers peers;
-  private final Disk disk;
+  private final WholeLog wholeLog;
   private final Gate gate;
   private final Leadership leadership;
   private final long timeoutNanos;
@@ -72,17 +73,17 @@ public final class Member implements AutoCloseable {
       Leadership leadership)
       throws IOException {
     this.peers = peers;
-    this.disk = disk;
+    this.wholeLog = new WholeLog(disk, this::log, settings.entriesInHeap());
     this.gate = gate;
     this.leadership = leadership;
     this.machines = machines;
     this.timeoutNanos = settings.electionTimeout().toNanos();
     try {
-      this.machine = machines.restore(snapshot, this::readCommand);
+      this.machine = machines.restore(snapshot, this::readCommands);
     } catch (BadInput e) {
       throw new UnreadableData("the snapshot", e);
     }
-    this.applier = new Applier(this, machine, disk);
+    this.applier = new Applier(this, machine, disk, wholeLog);
     this.server =
         RaftServer.newBuilder()
             .setServerId(Peers.id(peers.seat()))
@@ -115,8 +116,8 @@ public final class Member implements AutoCloseable {
     return division.getInfo().getCurrentTerm();
   }
 
-  TermIndex snapshotEntry() {
-    return disk.snapshot().last();
+  WholeLog wholeLog() {
+    return wholeLog;
   }
 
   TermIndex applied() {
@@ -129,7 +130,7 @@ public final class Member implements AutoCloseable {
 
   TermIndex lastEntry() {
     TermIndex last = log().getLastEntryTermIndex();
-    return last == null ? snapshotEntry() : last;
+    return last == null ? wholeLog.beforeRatis() : last;
   }
 
   Standing standing(boolean roomy) {
@@ -353,23 +354,24 @@ public final class Member implements AutoCloseable {
         .anyMatch(thread -> ELECTION_THREAD.matcher(thread.getName()).matches());
   }
 
-  private byte[] readCommand(Pieces.Span span) throws IOException {
+  private List<Pieces.Command> readCommands(Pieces.Span span) throws IOException {
     Pieces pieces = new Pieces();
+    List<Pieces.Command> commands = new ArrayList<>();
     for (long index = span.first(); index <= span.last(); index++) {
       Pieces.Command command = pieces.join(readEntry(index));
-      if (command != null) {
-        return command.bytes();
+      if (command != null && command.bytes().length > 0) {
+        commands.add(command);
       }
     }
-    throw new IllegalArgumentException(span + " is not a whole command");
+    return commands;
   }
 
   private LogEntryProto readEntry(long index) throws IOException {
     LogEntryProto entry;
     try {
-      entry = log().get(index);
+      entry = wholeLog.get(index);
     } catch (IOException | RuntimeException e) {
-      if (!Thread.currentThread().isInterrupted() && index > snapshotEntry().getIndex()) {
+      if (!Thread.currentThread().isInterrupted() && index > wholeLog.snapshotEntry().getIndex()) {
         fail(e);
       }
       throw new IOException("cannot read entry " + index + " of " + peers, e);

@@ -98,13 +98,12 @@ final class Sender extends LogAppenderBase {
   }
 
   private Append nextAppend() throws RaftLogIOException {
-    RaftLog log = getRaftLog();
+    WholeLog log = member.wholeLog();
     long next = getFollower().getNextIndex();
-    long commit = log.getLastCommittedIndex();
-    TermIndex previous =
-        next == 0 && log.getStartIndex() == 0 ? TermIndex.INITIAL_VALUE : getPrevious(next);
+    long commit = getRaftLog().getLastCommittedIndex();
+    TermIndex previous = log.before(next);
     if (previous == null) {
-      return new Append(term, member.snapshotEntry(), commit, true, List.of());
+      return new Append(term, log.snapshotEntry(), commit, true, List.of());
     }
     List<LogEntryProto> entries = new ArrayList<>();
     int most = room == Room.NONE ? 0 : REQUEST_BYTES;

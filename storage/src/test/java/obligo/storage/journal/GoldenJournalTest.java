@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import obligo.formats.BatchBytes;
@@ -17,6 +18,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Position;
 import obligo.model.Topology;
+import obligo.storage.Settings;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import org.junit.jupiter.api.Test;
@@ -76,7 +78,13 @@ class GoldenJournalTest {
 
   private JournalMachine replay(Snapshot from) {
     var machine =
-        new JournalMachine(0, 1, CODEC, from, span -> commands.get((int) span.first()), () -> {});
+        new JournalMachine(
+            0,
+            Settings.defaults("p", Path.of("")).withRetention(1, 0),
+            CODEC,
+            from,
+            span -> List.of(new Pieces.Command(span, commands.get((int) span.first()))),
+            () -> {});
     for (int index = (int) from.last().getIndex() + 1; index < commands.size(); index++) {
       machine.apply(new Pieces.Command(new Pieces.Span(1, index, index), commands.get(index)));
     }
