@@ -21,4 +21,17 @@ which each refused request gave back. And each node quoted 16 matching events wh
 
 **Tests.** `LargeEventsTest`, `RequestTest.whatARefusedRequestGivesBackDoesNotLetAnotherHugeAnswerIn` and `CostOfRequestsTest.theMatchesOfAnInquiryAreQuotedWithLongTextsCut`.
 
-**Cost.** A large answer gets 429 sooner while its token has other requests under way. So does an inquiry for an event that has waited two seconds for its turn: without that, 150 of them kept all other inquiries waiting until they timed out. No test shows this last part.
+**Cost.** A large answer gets 429 sooner while its token has other requests under way. So does an inquiry for an event that has waited two seconds for its turn: without that, 150 of them kept all other inquiries waiting until they timed out. `InquiryQueueTest` shows that, and the same now goes for an inquiry for matches.
+
+## Answers that are passed on
+
+**How it showed.** By reading. A process that passed on an inquiry, an `explain` or a request for the rules read the leader's answer whole, and only then counted it. So did `explain` with its trigger.
+
+**Fix.** The answer is counted by its `Content-Length` before any of its body is read (`PeerAnswer`).
+
+Two more faults were found on the way. The call to a paused seat kept its thread and socket for up to 25 s after another seat had answered; now it is hung up on (`FirstAnswer`).
+And any number of answers as large as the rules could be made at once, uncounted, at `/v1/rules/N`, `/v1/catalog`, `/v1/schema` and `/metrics`; now four of each are (`AnswerLimit`).
+
+**Tests.** `PassedOnTest` and `RequestTest`. No test floods those four routes.
+
+**Cost.** A request for one of those four gets 429 if it has waited 5 s for its turn.

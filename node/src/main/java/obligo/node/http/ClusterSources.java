@@ -20,7 +20,7 @@ import obligo.storage.LogPartition;
 
 /** Reads a partition that this process leads, and asks the nodes' leaders with a reader's token. */
 record ClusterSources(
-    Cluster cluster, Leaders leaders, Records records, LogPartition log, String token)
+    Cluster cluster, Leaders leaders, Records records, LogPartition log, Request request)
     implements Sources {
   @Override
   public Rulebook rulebook() {
@@ -44,7 +44,13 @@ record ClusterSources(
 
   @Override
   public Optional<Search.Result> event(int node, Inquiry.Event inquiry) {
-    return leaders.ask(node, Inquiry.Event.PATH, inquiry, token, Search.Result.class);
+    return leaders.ask(
+        node,
+        Inquiry.Event.PATH,
+        inquiry,
+        request.token(),
+        Search.Result.class,
+        request::countAnswer);
   }
 
   @Override
@@ -54,13 +60,17 @@ record ClusterSources(
         nodes,
         node ->
             leaders.ask(
-                node, Inquiry.Matches.PATH, inquiries.apply(node), token, JournalAnswer.class));
+                node,
+                Inquiry.Matches.PATH,
+                inquiries.apply(node),
+                request.token(),
+                JournalAnswer.class));
   }
 
   @Override
   public Travel travel(int node, Inquiry.Subformulas inquiry) {
     return leaders
-        .ask(node, Inquiry.Subformulas.PATH, inquiry, token, Travel.class)
+        .ask(node, Inquiry.Subformulas.PATH, inquiry, request.token(), Travel.class)
         .orElse(Travel.UNKNOWN);
   }
 

@@ -1,8 +1,8 @@
 package obligo.node.http;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import obligo.model.Epochs;
 import obligo.model.VerdictSink;
 import obligo.node.deployment.Cluster;
@@ -21,7 +21,8 @@ final class Explanations {
   private final Cluster cluster;
   private final Leaders leaders;
   private final Records records;
-  private final Semaphore telling = new Semaphore(AT_ONCE);
+  private final AnswerLimit telling =
+      new AnswerLimit(AT_ONCE, Duration.ZERO, "too many instances are being explained");
 
   Explanations(Cluster cluster, Leaders leaders, Records records) {
     this.cluster = cluster;
@@ -38,15 +39,8 @@ final class Explanations {
       leaders.passOn(request, cluster.layout().hubOf(owner), null, STORY_MS);
       return;
     }
-    if (!telling.tryAcquire()) {
-      throw Problem.busy("too many instances are being explained");
-    }
-    try {
-      var sources = new ClusterSources(cluster, leaders, records, log.get(), request.token());
-      request.json(ReportJson.write(new Investigation(sources, wanted).explain()));
-    } finally {
-      telling.release();
-    }
+    var sources = new ClusterSources(cluster, leaders, records, log.get(), request);
+    telling.json(request, () -> ReportJson.write(new Investigation(sources, wanted).explain()));
   }
 
   private Investigation.Wanted wanted(Query query) {

@@ -1,6 +1,7 @@
 package obligo.node.http;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,7 +11,6 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -40,7 +40,8 @@ final class Finder {
 
   private final Cluster cluster;
   private final Leaders leaders;
-  private final Semaphore finding = new Semaphore(AT_ONCE);
+  private final AnswerLimit finding =
+      new AnswerLimit(AT_ONCE, Duration.ZERO, "too many searches are under way");
 
   Finder(Cluster cluster, Leaders leaders) {
     this.cluster = cluster;
@@ -50,14 +51,7 @@ final class Finder {
   void find(Request request) throws IOException {
     Errand errand =
         new Errand(new Query(request, "key", "node", "from", "to", "limit"), request.token());
-    if (!finding.tryAcquire()) {
-      throw Problem.busy("too many searches are under way");
-    }
-    try {
-      request.json(ReportJson.write(errand.run()));
-    } finally {
-      finding.release();
-    }
+    finding.json(request, () -> ReportJson.write(errand.run()));
   }
 
   /** One search. */

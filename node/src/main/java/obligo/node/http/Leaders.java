@@ -4,15 +4,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import obligo.node.deployment.Cluster;
-import obligo.node.http.Peers.Answer;
 import obligo.node.report.ReportJson;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +21,6 @@ final class Leaders {
 
   private static final int AT_ONCE = 64;
 
-  /** A seat that is paused never refuses, so the next one is asked after this long. */
-  private static final int HEAD_START_MS = 400;
-
   private final Cluster cluster;
   private final Peers peers;
   private final Semaphore asking = new Semaphore(AT_ONCE, true);
@@ -35,19 +30,35 @@ final class Leaders {
     this.peers = peers;
   }
 
-  /** The leader's answer to an inquiry, or nothing if there is none in time. */
+  /** The leader's answer to an inquiry that has only small ones, or nothing if none comes. */
   <R extends Record> Optional<R> ask(
       int participant, String path, Record inquiry, String token, Class<R> type) {
+    return ask(participant, path, inquiry, token, type, _ -> {});
+  }
+
+  /** The same for any inquiry. {@code count} is told the answer's length before it is read. */
+  <R extends Record> Optional<R> ask(
+      int participant,
+      String path,
+      Record inquiry,
+      String token,
+      Class<R> type,
+      LongConsumer count) {
     return call(participant, path, ReportJson.write(inquiry), token, INQUIRY_MS)
-        .filter(answer -> answer.status() == 200)
-        .map(answer -> ReportJson.read(answer.body(), type));
+        .flatMap(answer -> textOfSuccess(answer, count))
+        .map(text -> ReportJson.read(text, type));
   }
 
   /** The leader's answer at a path, or nothing if there is none in time. */
-  Optional<String> get(int participant, String path, String token) {
-    return call(participant, path, null, token, GET_MS)
-        .filter(answer -> answer.status() == 200)
-        .map(Answer::body);
+  Optional<String> get(int participant, String path, Request request) {
+    return call(participant, path, null, request.token(), GET_MS)
+        .flatMap(answer -> textOfSuccess(answer, request::countAnswer));
+  }
+
+  private static Optional<String> textOfSuccess(PeerAnswer answer, LongConsumer count) {
+    try (answer) {
+      return answer.status() == 200 ? answer.text(count) : Optional.empty();
+    }
   }
 
   /** Asks about many things side by side, and gives the answers that came. */
@@ -79,38 +90,22 @@ final class Leaders {
     if (request.relayed()) {
       throw Problem.unavailable("this process does not lead " + name);
     }
-    Answer answer =
+    try (PeerAnswer answer =
         call(participant, request.target(), json, request.token(), silenceMs)
-            .orElseThrow(() -> Problem.unavailable("no leader of " + name + " answers"));
-    if (answer.status() == 429) {
-      throw Problem.busy("the leader of " + name + " has too many such requests");
+            .orElseThrow(() -> Problem.unavailable("no leader of " + name + " answers"))) {
+      if (answer.status() == 429) {
+        throw Problem.busy("the leader of " + name + " has too many such requests");
+      }
+      answer.passTo(request);
     }
-    String type = answer.status() == 200 ? "application/json" : "application/problem+json";
-    request.send(answer.status(), type, answer.body());
   }
 
-  /** The first answer, from any seat, other than that it is unavailable. */
-  private Optional<Answer> call(
+  private Optional<PeerAnswer> call(
       int participant, String path, @Nullable String json, String token, int silenceMs) {
-    List<String> seats = cluster.seats().of(participant);
-    BlockingQueue<Answer> answers = new ArrayBlockingQueue<>(seats.size());
-    try {
-      for (int asked = 0, refused = 0; refused < seats.size(); ) {
-        if (asked < seats.size()) {
-          String process = seats.get(asked++);
-          Thread.startVirtualThread(
-              () -> answers.add(peers.call(process, path, json, token, silenceMs)));
-        }
-        boolean allAsked = asked == seats.size();
-        Answer answer = answers.poll(allAsked ? silenceMs : HEAD_START_MS, TimeUnit.MILLISECONDS);
-        if (answer == null ? allAsked : answer.status() != 503) {
-          return Optional.ofNullable(answer);
-        }
-        refused += answer == null ? 0 : 1;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    return Optional.empty();
+    return FirstAnswer.of(
+        cluster.seats().of(participant).stream()
+            .<Supplier<PeerAnswer>>map(seat -> () -> peers.call(seat, path, json, token, silenceMs))
+            .toList(),
+        silenceMs);
   }
 }

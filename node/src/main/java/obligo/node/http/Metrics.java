@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -96,6 +97,7 @@ final class Metrics {
   }
 
   private final Host host;
+  private final AnswerLimit scrapes = AnswerLimit.of("the metrics");
   private final Histogram acknowledgements =
       Histogram.builder()
           .name("obligo_acknowledgement_seconds")
@@ -125,17 +127,26 @@ final class Metrics {
   }
 
   void scrape(Request request) throws IOException {
+    ProcessReport report = host.report(Depth.GLANCE);
+    scrapes.answer(
+        () -> request.prepare(200, PrometheusTextFormatWriter.CONTENT_TYPE, textOf(report)));
+  }
+
+  private String textOf(ProcessReport report) {
     Reading reading = new Reading();
-    reading.process(host.report(Depth.GLANCE));
+    reading.process(report);
     host.replicas().forEach(reading::replica);
     List<MetricSnapshot> all =
         new ArrayList<>(List.of(acknowledgements.collect(), refusals.collect()));
     reading.counters.values().forEach(counter -> all.add(counter.build()));
     reading.gauges.values().forEach(gauge -> all.add(gauge.build()));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
-    request.send(
-        200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toString(UTF_8) + reading.byRule);
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+    } catch (IOException impossibleInMemory) {
+      throw new UncheckedIOException(impossibleInMemory);
+    }
+    return text.toString(UTF_8) + reading.byRule;
   }
 
   /** The samples of one scrape. */

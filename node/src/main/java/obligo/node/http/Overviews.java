@@ -34,6 +34,10 @@ final class Overviews {
   private final Trends history = new Trends();
   private final Recent overview = new Recent();
   private final Recent counts = new Recent();
+  private final AnswerLimit catalogs = AnswerLimit.of("the catalog");
+
+  /** These ask nobody, so two processes that ask each other cannot both wait for a turn. */
+  private final AnswerLimit relayed = AnswerLimit.of("this process's part of the rules");
 
   Overviews(Host host, Directory directory, Peers peers, Status status) {
     this.host = host;
@@ -47,10 +51,11 @@ final class Overviews {
   }
 
   void counts(Request request) throws IOException {
-    request.json(
-        request.relayed()
-            ? ReportJson.write(ownCounts())
-            : counts.get(() -> allCounts(request.token())));
+    if (request.relayed()) {
+      relayed.json(request, () -> ReportJson.write(ownCounts()));
+    } else {
+      request.json(counts.get(() -> allCounts(request.token())));
+    }
   }
 
   /**
@@ -59,6 +64,11 @@ final class Overviews {
    */
   void catalog(Request request) throws IOException {
     List<PartitionReplica> led = partitions().filter(PartitionReplica::confirmLead).toList();
+    (request.relayed() ? relayed : catalogs)
+        .json(request, () -> ReportJson.write(newestCatalog(request, led)));
+  }
+
+  private RuleCatalog newestCatalog(Request request, List<PartitionReplica> led) {
     boolean asksNobody = request.relayed() || led.stream().anyMatch(it -> it.number() == 0);
     List<String> seatsOfFirst = directory.deployment().partitions().getFirst().seats();
     Function<String, Stream<RuleCatalog>> ask =
@@ -66,19 +76,12 @@ final class Overviews {
             asksNobody || process.equals(host.name())
                 ? Stream.empty()
                 : peers.ask(process, "/v1/catalog", request.token(), RuleCatalog.class).stream();
-    RuleCatalog newest =
-        Stream.concat(
-                led.stream().map(partition -> RuleCatalog.of(partition.log().rulebook())),
-                seatsOfFirst.stream().flatMap(ask))
-            .max(Comparator.comparingInt(RuleCatalog::version))
-            .or(
-                () ->
-                    logProcesses()
-                        .filter(it -> !seatsOfFirst.contains(it))
-                        .flatMap(ask)
-                        .findFirst())
-            .orElseThrow(() -> Problem.unavailable("no leader of the verdict log answers"));
-    request.json(ReportJson.write(newest));
+    return Stream.concat(
+            led.stream().map(partition -> RuleCatalog.of(partition.log().rulebook())),
+            seatsOfFirst.stream().flatMap(ask))
+        .max(Comparator.comparingInt(RuleCatalog::version))
+        .or(() -> logProcesses().filter(it -> !seatsOfFirst.contains(it)).flatMap(ask).findFirst())
+        .orElseThrow(() -> Problem.unavailable("no leader of the verdict log answers"));
   }
 
   private Record look(String token) {

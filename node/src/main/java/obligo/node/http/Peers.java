@@ -93,11 +93,8 @@ final class Peers {
     }
   }
 
-  /** What a process answered, whatever its status. */
-  record Answer(int status, String body) {}
-
   /** Gets a path, or posts JSON to it. A process that is down counts as unavailable. */
-  Answer call(String process, String path, @Nullable String json, String token, int silenceMs) {
+  PeerAnswer call(String process, String path, @Nullable String json, String token, int silenceMs) {
     try {
       HttpURLConnection connection = connect(process, path, token, silenceMs);
       if (json != null) {
@@ -105,15 +102,10 @@ final class Peers {
         connection.setRequestProperty("Content-Type", "application/json");
         connection.getOutputStream().write(json.getBytes(UTF_8));
       }
-      if (connection.getResponseCode() != 200) {
-        return new Answer(connection.getResponseCode(), problemIn(connection));
-      }
-      try (InputStream body = connection.getInputStream()) {
-        return new Answer(200, new String(body.readAllBytes(), UTF_8));
-      }
+      return PeerAnswer.of(connection);
     } catch (IOException down) {
       // The caller tries another replica, or passes the status on.
-      return new Answer(503, "{}");
+      return PeerAnswer.unavailable();
     }
   }
 

@@ -3,17 +3,10 @@ package obligo.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -45,13 +38,11 @@ import tools.jackson.core.JacksonException;
 
 /**
  * Answers inquiries from the journals and partitions that this process leads, and passes on the
- * rest. However many come, they get one thread between them, which exists only while there are any.
+ * rest.
  */
 final class Records {
   static final int MOST_HITS = 200;
 
-  private static final Duration TIME_FOR_AN_INQUIRY = Duration.ofSeconds(2);
-  private static final int MOST_WAITING = 256;
   private static final int MAX_INQUIRY_BYTES = 1 << 20;
   private static final int MOST_LOOKUPS = 1024;
 
@@ -61,14 +52,7 @@ final class Records {
   private final Host host;
   private final Cluster cluster;
   private final Leaders leaders;
-  private final ThreadPoolExecutor reader =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          5,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MOST_WAITING),
-          Thread.ofPlatform().name("inquiries").daemon().factory());
+  private final InquiryQueue queue = new InquiryQueue(System::nanoTime);
 
   Records(Host host, Leaders leaders) {
     this.leaders = leaders;
@@ -82,11 +66,7 @@ final class Records {
         request,
         asked,
         (journal, mayGoOn) -> {
-          // A queue of large events that nobody waits for any more would hold up all other
-          // inquiries.
-          if (!mayGoOn.getAsBoolean()) {
-            throw Problem.busy("too many inquiries are waiting");
-          }
+          InquiryQueue.refuseIfLate(mayGoOn);
           return Search.at(journal, asked.epoch(), asked.index(), vocabulary());
         });
   }
@@ -109,9 +89,12 @@ final class Records {
     fromJournal(
         request,
         asked,
-        (journal, mayGoOn) ->
-            new JournalQuery(declared, asked.lookups(), cluster.offset().internal(journal), mayGoOn)
-                .ask(epochs));
+        (journal, mayGoOn) -> {
+          InquiryQueue.refuseIfLate(mayGoOn);
+          return new JournalQuery(
+                  declared, asked.lookups(), cluster.offset().internal(journal), mayGoOn)
+              .ask(epochs);
+        });
   }
 
   void subformulas(Request request) throws IOException {
@@ -175,23 +158,9 @@ final class Records {
         .map(PartitionReplica::log);
   }
 
-  /** Runs a task that asks, as it goes, whether its time is up. Waiting counts towards that. */
+  /** As {@link InquiryQueue#read}. */
   <T> T read(Function<BooleanSupplier, T> task) {
-    long deadline = System.nanoTime() + TIME_FOR_AN_INQUIRY.toNanos();
-    try {
-      return reader.submit(() -> task.apply(() -> System.nanoTime() - deadline < 0)).get();
-    } catch (RejectedExecutionException full) {
-      throw Problem.busy("too many inquiries are waiting");
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw Problem.unavailable("this process is stopping");
-    } catch (ExecutionException e) {
-      throw switch (e.getCause()) {
-        case UncheckedIOException gone -> Problem.unavailable(String.valueOf(gone.getMessage()));
-        case RuntimeException failure -> failure;
-        case null, default -> new IllegalStateException(e);
-      };
-    }
+    return queue.read(task);
   }
 
   static int numberOf(Cluster cluster, String node) {

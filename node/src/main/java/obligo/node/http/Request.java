@@ -188,7 +188,7 @@ final class Request implements AutoCloseable {
   }
 
   void json(String text) throws IOException {
-    send(200, "application/json", text + "\n");
+    prepareJson(text).send();
   }
 
   /** An answer whose memory is counted. */
@@ -198,7 +198,17 @@ final class Request implements AutoCloseable {
 
   /** For a thread that makes answers one at a time, so that none waits uncounted. */
   Prepared prepareJson(String text) {
+    // A text that many requests share is not copied for one that has no room.
+    countAnswer(text.length());
     return prepare(200, "application/json", text + "\n");
+  }
+
+  /** Takes memory for an answer of this length, or for what it will be made of, or throws a 429. */
+  void countAnswer(long bytes) {
+    if (bytes > SMALL_ANSWER_BYTES && memory != null) {
+      // The text, its bytes, and the socket's copy of them.
+      memory.reserveAnswer(3 * bytes);
+    }
   }
 
   void problem(Problem problem) {
@@ -209,13 +219,15 @@ final class Request implements AutoCloseable {
     prepare(status, contentType, text).send();
   }
 
-  private Prepared prepare(int status, String contentType, String text) {
-    byte[] bytes = text.getBytes(UTF_8);
+  Prepared prepare(int status, String contentType, String text) {
+    return prepare(status, contentType, text.getBytes(UTF_8));
+  }
+
+  Prepared prepare(int status, String contentType, byte[] bytes) {
     if (bytes.length <= SMALL_ANSWER_BYTES || memory == null) {
       return () -> response.send(status, contentType, bytes);
     }
-    // The text, its bytes, and the socket's copy of them.
-    memory.reserveAnswer(3L * bytes.length);
+    countAnswer(bytes.length);
     return () -> {
       response.send(status, contentType, bytes);
       response.awaitSent();

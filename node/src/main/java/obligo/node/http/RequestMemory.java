@@ -17,6 +17,7 @@ final class RequestMemory implements AutoCloseable {
   private final TokenQuota.Reservation reservation;
   private long reserved;
   private long acquired;
+  private long forAnswer;
 
   /** Throws a 429 if this token's other requests leave no room for one more. */
   RequestMemory(long capacity, TokenQuota.Reservation reservation) {
@@ -48,13 +49,15 @@ final class RequestMemory implements AutoCloseable {
   /**
    * Counts an answer. No client can make it smaller, so one that does not fit takes all that is
    * left of its token's share. That must be a good part of the whole, or the crumbs that refused
-   * requests give back would let in any number.
+   * requests give back would let in any number. What was counted for an earlier form of the answer
+   * serves for this one.
    */
   void reserveAnswer(long bytes) {
-    long granted = reservation.acquireUpTo(bytes);
+    long granted = reservation.acquireUpTo(Math.max(0, bytes - forAnswer));
+    forAnswer += granted;
     reserved += granted;
     acquired += granted;
-    if (granted < Math.min(bytes, capacity / MOST_HUGE_ANSWERS)) {
+    if (forAnswer < Math.min(bytes, capacity / MOST_HUGE_ANSWERS)) {
       throw noRoom();
     }
   }

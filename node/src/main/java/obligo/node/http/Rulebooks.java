@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import obligo.formats.AddedTypes;
 import obligo.formats.Json;
 import obligo.language.Amendment;
@@ -31,9 +30,15 @@ final class Rulebooks {
   private static final int PASS_ON_MS = 30_000;
   private static final int MAX_BODY_BYTES = 40 << 20;
 
+  /** What the leader does with a request. */
+  private interface Answer {
+    void send(PartitionReplica leader) throws IOException;
+  }
+
   private final Host host;
   private final Peers peers;
   private final Semaphore changing = new Semaphore(2);
+  private final AnswerLimit showing = AnswerLimit.of("the text of the rules");
 
   Rulebooks(Host host, Peers peers) {
     this.host = host;
@@ -45,11 +50,16 @@ final class Rulebooks {
         request,
         null,
         leader ->
-            ReportJson.write(RuleVersions.of(leader.log().rulebook(), host.cluster().offset())));
+            request.json(
+                ReportJson.write(
+                    RuleVersions.of(leader.log().rulebook(), host.cluster().offset()))));
   }
 
   void show(Request request, int version) throws IOException {
-    serve(request, null, leader -> textOf(leader.log().rulebook(), version));
+    serve(
+        request,
+        null,
+        leader -> showing.json(request, () -> textOf(leader.log().rulebook(), version)));
   }
 
   void change(Request request) throws IOException {
@@ -65,18 +75,18 @@ final class Rulebooks {
       serve(
           request,
           text,
-          leader -> ReportJson.write(change(leader, Json.parse(text, request.memory()::reserve))));
+          leader ->
+              request.json(
+                  ReportJson.write(change(leader, Json.parse(text, request.memory()::reserve)))));
     } finally {
       changing.release();
     }
   }
 
-  private void serve(
-      Request request, @Nullable String body, Function<PartitionReplica, String> answer)
-      throws IOException {
+  private void serve(Request request, @Nullable String body, Answer answer) throws IOException {
     Optional<PartitionReplica> leader = host.partition(0).filter(PartitionReplica::confirmLead);
     if (leader.isPresent()) {
-      request.json(answer.apply(leader.get()));
+      answer.send(leader.get());
       return;
     }
     String token = request.token();
@@ -86,16 +96,16 @@ final class Rulebooks {
             .filter(seat -> peers.ask(seat, "/v1/rules", token, RuleVersions.class).isPresent())
             .findFirst()
             .orElseThrow(() -> Problem.unavailable("partition 0 of the verdict log has no leader"));
-    Peers.Answer theirs = peers.call(process, request.path(), body, token, PASS_ON_MS);
-    switch (theirs.status()) {
-      case 200 -> request.json(theirs.body().strip());
-      case 429, 503 ->
-          throw Problem.unavailable(
-              Json.parse(theirs.body())
-                  .find("detail")
-                  .map(Json::text)
-                  .orElse(process + " did not answer; send the request again"));
-      default -> request.send(theirs.status(), "application/problem+json", theirs.body());
+    try (PeerAnswer theirs = peers.call(process, request.path(), body, token, PASS_ON_MS)) {
+      if (theirs.status() == 429 || theirs.status() == 503) {
+        throw Problem.unavailable(
+            theirs
+                .text(request::countAnswer)
+                .flatMap(problem -> Json.parse(problem).find("detail"))
+                .map(Json::text)
+                .orElse(process + " did not answer; send the request again"));
+      }
+      theirs.passTo(request);
     }
   }
 

@@ -30,6 +30,7 @@ final class Schemas {
 
   private final Host host;
   private final Leaders leaders;
+  private final AnswerLimit showing = AnswerLimit.of("the schema");
   private volatile Readers known;
 
   /** The id of the last version that {@link #known} was set by. */
@@ -44,7 +45,8 @@ final class Schemas {
   /** Answers {@code GET /v1/schema}. */
   void show(Request request) throws IOException {
     boolean confirm = "true".equals(request.parameters().get("confirm"));
-    request.json(SchemaJson.toText((confirm ? confirmed(request) : heardOf()).vocabulary()));
+    Vocabulary vocabulary = (confirm ? confirmed(request) : heardOf()).vocabulary();
+    showing.json(request, () -> SchemaJson.toText(vocabulary));
   }
 
   /** Throws {@link NotDeclared} only if the log says so. */
@@ -95,7 +97,7 @@ final class Schemas {
     Optional<String> answer =
         request.relayed()
             ? Optional.empty()
-            : leaders.get(host.cluster().layout().hub(0), CONFIRMED, request.token());
+            : leaders.get(host.cluster().layout().hub(0), CONFIRMED, request);
     return answer
         .map(text -> learn(SchemaJson.fromText(text).schema()))
         .orElseThrow(

@@ -1,10 +1,10 @@
 package obligo.node.http;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.Directory;
 import obligo.node.host.Depth;
@@ -28,7 +28,8 @@ final class Status {
   private final Directory directory;
   private final Peers peers;
   private final Turns turns = new Turns(PEERS_AT_ONCE, TURN_MS);
-  private final Semaphore censuses = new Semaphore(8);
+  private final AnswerLimit censuses =
+      new AnswerLimit(8, Duration.ZERO, "too many requests for the status are under way");
 
   Status(Host host, Directory directory, Peers peers) {
     this.host = host;
@@ -66,16 +67,10 @@ final class Status {
   }
 
   void cluster(Request request) throws IOException {
-    if (!censuses.tryAcquire()) {
-      throw Problem.busy("too many requests for the status are under way");
-    }
-    try {
-      Deployment deployment = directory.deployment();
-      request.json(
-          ReportJson.write(of(deployment, reports(deployment, Depth.PROOF, request.token()))));
-    } finally {
-      censuses.release();
-    }
+    Deployment deployment = directory.deployment();
+    censuses.json(
+        request,
+        () -> ReportJson.write(of(deployment, reports(deployment, Depth.PROOF, request.token()))));
   }
 
   void lost(Request request, String process) throws IOException {

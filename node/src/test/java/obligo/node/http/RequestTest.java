@@ -1,14 +1,18 @@
 package obligo.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -48,6 +52,34 @@ class RequestTest {
     List<Request> waiting = Stream.generate(this::request).limit(50).toList();
 
     assertThat(waiting.stream().filter(RequestTest::mayHoldAHugeAnswer).count()).isBetween(1L, 2L);
+  }
+
+  @Test
+  void aHugeAnswerThatWasCountedBeforeItWasReadIsNotRefusedWhenItIsSent() {
+    Request request = request();
+    request.countAnswer(MEMORY);
+
+    assertThatNoException().isThrownBy(() -> request.countAnswer(MEMORY + 1));
+  }
+
+  @Test
+  void anAnswerIsNotMadeWhileOthersTakeUpItsLimitAndAFailureGivesItsTurnBack() throws IOException {
+    var limit = new AnswerLimit(1, Duration.ZERO, "too many");
+
+    assertThatThrownBy(() -> limit.answer(() -> answerWithin(limit)))
+        .isInstanceOfSatisfying(Problem.class, no -> assertThat(no.status()).isEqualTo(429));
+
+    // An answer that is being sent has given its turn back.
+    limit.answer(() -> () -> limit.json(request(), () -> "{}"));
+  }
+
+  private Request.Prepared answerWithin(AnswerLimit limit) {
+    try {
+      limit.json(request(), () -> fail("it was made"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return () -> {};
   }
 
   private static boolean mayHoldAHugeAnswer(Request request) {
