@@ -4,8 +4,8 @@
 
 **Cause.** `Admission` put the whole epoch together anew for each batch that it compared with it. The journal's writer also went on with requests that had been answered already.
 
-**Fix.** A request keeps the epoch that it last put together. The writer drops a request as soon as it has been answered with 503. So a request that is built to be slow, by going back and forth between epochs, holds up its own node for 20 s and no longer.
+**Fix.** A request keeps the epoch that it last put together. The writer drops a request as soon as it has been answered with 503. A request that goes back and forth between epochs still needs each put together again. Once that has come to some four million events, it is refused with a 409 that says to send its batches in order.
 
-**Test.** `AdmissionTest.anEpochThatIsSentAgainInManyBatchesIsReadOnce`.
+**Test.** `AdmissionTest.anEpochThatIsSentAgainInManyBatchesIsReadOnce` and `aRequestThatGoesToAndFroBetweenLargeEpochsIsRefusedEarlyAndTakenInOrder`.
 
-**Cost.** None.
+**Cost.** That refusal, which a request whose batches are in order and do not overlap never gets.

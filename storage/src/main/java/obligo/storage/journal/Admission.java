@@ -26,12 +26,21 @@ public final class Admission {
     }
   }
 
+  /** In units of {@link #workOf}: a few epochs of the largest size, or a fraction of a second. */
+  private static final long MOST_WORK_DONE_AGAIN = 4_000_000;
+
+  private static final int WORK_FOR_AN_EPOCH = 16;
+  private static final int CHARS_FOR_A_UNIT = 64;
+
   private final Saved saved;
   private final List<Batch> admitted = new ArrayList<>();
   private Frontier frontier;
 
   /** The epoch that was last put together. A request may repeat it in thousands of batches. */
   private @Nullable Batch lastJoined;
+
+  private long latestJoined = -1;
+  private long workDoneAgain;
 
   public Admission(Frontier frontier, Saved saved) {
     this.frontier = frontier;
@@ -161,11 +170,35 @@ public final class Admission {
     frontier = Frontier.after(batch);
   }
 
-  private Batch epoch(long epoch) throws IOException {
+  private Batch epoch(long epoch) throws Refusal, IOException {
     if (lastJoined == null || lastJoined.epoch() != epoch) {
       lastJoined = join(epoch);
+      if (epoch <= latestJoined) {
+        countAgain(lastJoined);
+      }
+      latestJoined = Math.max(latestJoined, epoch);
     }
     return lastJoined;
+  }
+
+  /** It refuses before it counts, so that a request can always go back once, however far. */
+  private void countAgain(Batch whole) throws Refusal {
+    if (workDoneAgain > MOST_WORK_DONE_AGAIN) {
+      throw new Refusal(
+          "the request goes back too often to what is saved; send its batches in order, or fewer at a time");
+    }
+    workDoneAgain += workOf(whole);
+  }
+
+  private static long workOf(Batch whole) {
+    long work = WORK_FOR_AN_EPOCH;
+    for (Event event : whole.events()) {
+      work++;
+      for (String text : event.texts()) {
+        work += text.length() / CHARS_FOR_A_UNIT;
+      }
+    }
+    return work;
   }
 
   private Batch join(long epoch) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -145,6 +146,30 @@ class AdmissionTest {
     }
 
     assertThat(read).containsExactly(0L);
+  }
+
+  @Test
+  void aRequestThatGoesToAndFroBetweenLargeEpochsIsRefusedEarlyAndTakenInOrder()
+      throws IOException {
+    List<Event> large = events(0, 100_000);
+    var journal = new InList(0, List.of(Batch.sealed(0, large), Batch.sealed(1, large)));
+    Frontier end = Frontier.after(journal.batches().getLast());
+    List<Batch> request =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> new Batch(i % 2, i, events(i, 1), End.MORE, i % 2, false, false))
+            .toList();
+
+    var toAndFro = new Admission(end, journal);
+    int taken = 0;
+    while (taken < request.size() && admits(toAndFro, request.get(taken))) {
+      taken++;
+    }
+    assertThat(taken).isBetween(10, 100);
+
+    var inOrder = new Admission(end, journal);
+    for (Batch batch : request.stream().sorted(Comparator.comparingLong(Batch::epoch)).toList()) {
+      assertThat(admits(inOrder, batch)).isTrue();
+    }
   }
 
   private static void assertSameEpochs(int seed, List<Batch> saved, NaiveJournal naive) {
