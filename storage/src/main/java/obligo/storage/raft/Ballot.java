@@ -30,7 +30,7 @@ record Ballot(long term, TermIndex last, boolean preVote) {
         seat, Peers.Call.VOTE, this::write, in -> new Vote(in.readBool(), in.readVarint()));
   }
 
-  private void write(ByteWriter out) {
+  void write(ByteWriter out) {
     out.writeVarint(term);
     TermIndexes.write(last, out);
     out.writeBool(preVote);
