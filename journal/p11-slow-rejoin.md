@@ -6,6 +6,6 @@
 
 **Fix.** The wait ends when the server is closed (`Lifetime`).
 
-**Test.** `LifetimeTest` shows that the wait ends. It does not inject the file error.
+**Test.** `JournalTest.aFollowerWhoseLogFailsInTheMiddleOfAnAppendIsSoonBack` takes away the file that a follower is writing, and `LifetimeTest` shows that the wait ends.
 
 **Cost.** None.

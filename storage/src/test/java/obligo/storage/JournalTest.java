@@ -277,6 +277,23 @@ class JournalTest {
     }
   }
 
+  /** Ratis never answers that append. To wait for it takes a minute, which is past our patience. */
+  @Test
+  void aFollowerWhoseLogFailsInTheMiddleOfAnAppendIsSoonBack() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 2);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 2));
+      cluster.cutOff(2);
+      feed(cluster, 2, 60);
+
+      // Writes still succeed, until the file is full and must be renamed.
+      Files.delete(cluster.files(2, "log_inprogress_.*").getFirst());
+      cluster.revive(2);
+
+      assertHolds(cluster, 2, 0, 60);
+    }
+  }
+
   @Test
   void candidatesThatCouldNotSaveTheirTermElectALeaderOnceTheDisksAreBack() throws IOException {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
