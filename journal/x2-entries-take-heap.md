@@ -25,6 +25,6 @@ and applies the sealed part itself. In the index, old commands share one entry f
 Refusing batches was no way out: a silent ledger would have got all others refused.
 
 **Tests.** `JournalHeapTest.entriesThatCannotBeTrimmedYetLeaveTheHeap` and `EpochIndexTest`. `LongJournalTest` has followers that catch up, a power cut while sealing, damage and trimming.
-`RandomFaultsTest -Dunreleased=300` harms sealed files at random.
+`RandomFaultsTest -Dunreleased=300` harms sealed files at random. Three replicas in one JVM took between 90 and 130 MiB all the way from 100,000 entries to 900,000, which is a day's worth.
 
 **Cost.** To read an old epoch, a replica first reads the MiB around it. The heap still grows with the disk, by about 300 bytes for each MiB. A start reads the whole journal, as it did before.

@@ -21,7 +21,7 @@ which each refused request gave back. And each node quoted 16 matching events wh
 
 **Tests.** `LargeEventsTest`, `RequestTest.whatARefusedRequestGivesBackDoesNotLetAnotherHugeAnswerIn` and `CostOfRequestsTest.theMatchesOfAnInquiryAreQuotedWithLongTextsCut`.
 
-**Cost.** A large answer gets 429 sooner while its token has other requests under way. So does an inquiry for an event that has waited two seconds for its turn: without that, 150 of them kept all other inquiries waiting until they timed out. `InquiryQueueTest` shows that, and the same now goes for an inquiry for matches.
+**Cost.** A large answer gets 429 sooner while its token has other requests under way. So does an inquiry for an event that has waited two seconds for its turn: without that, 150 of them kept all other inquiries waiting until they timed out. `InquiryQueueTest` shows that, and the same now goes for an inquiry for matches. One for subformulas that has waited as long no longer asks the monitor.
 
 ## Answers that are passed on
 

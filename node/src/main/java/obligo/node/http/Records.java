@@ -108,7 +108,9 @@ final class Records {
     long epoch = cluster.offset().internal(asked.epoch());
     Function<NodeMonitor, Travel> question =
         owner -> Travel.of(owner, asked.rule(), epoch, asked.index(), cluster::nameOf);
-    request.json(ReportJson.write(read(_ -> leader.get().ask(question).orElse(Travel.UNKNOWN))));
+    Optional<Travel> travel =
+        read(mayGoOn -> mayGoOn.getAsBoolean() ? leader.get().ask(question) : Optional.empty());
+    request.json(ReportJson.write(travel.orElse(Travel.UNKNOWN)));
   }
 
   void instances(Request request) throws IOException {
