@@ -134,6 +134,12 @@ final class Applier extends BaseStateMachine {
     member.reviewLeadership();
   }
 
+  /** Ratis may close by itself when a write fails. It calls this before it locks its log. */
+  @Override
+  public void close() {
+    RatisCache.stopEviction(member.log());
+  }
+
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
     member.fail(cause);

@@ -1,0 +1,12 @@
+# A failed write could stop a replica until its process restarted
+
+**How it showed.** The test of P11 takes away the file that a follower is writing. In about one run of twenty the replica never came back.
+
+**Cause.** On such a failure Ratis closes itself, from the thread that writes its log. It holds the log's lock while it waits for the thread that evicts the cache, which may be waiting for that lock.
+Our own close avoided this, but Ratis's did not. The folder then stayed locked, so no new server could start.
+
+**Fix.** Ratis closes the state machine before the log, so `Applier.close` stops that thread first.
+
+**Test.** `JournalTest.aFollowerWhoseLogFailsInTheMiddleOfAnAppendIsSoonBack`. It failed 3 times in 57 without the fix, and never in 300 with it. No test forces the two threads to meet.
+
+**Cost.** None.
