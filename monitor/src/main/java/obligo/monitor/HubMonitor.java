@@ -187,6 +187,11 @@ public final class HubMonitor implements Monitor {
   }
 
   @Override
+  public boolean hasLease() {
+    return owner != null;
+  }
+
+  @Override
   public boolean logIsFull() {
     return producer.logIsFull();
   }

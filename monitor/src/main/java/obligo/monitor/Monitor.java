@@ -24,6 +24,11 @@ public interface Monitor {
 
   MonitorStatus status();
 
+  /** Whether it holds its lease, without which it judges nothing and answers nobody. */
+  default boolean hasLease() {
+    return true;
+  }
+
   /** Whether it starts no instances because the log has no room for them. */
   default boolean logIsFull() {
     return false;

@@ -253,6 +253,11 @@ public final class NodeMonitor implements Monitor {
   }
 
   @Override
+  public boolean hasLease() {
+    return owner != null;
+  }
+
+  @Override
   public boolean logIsFull() {
     return producer.logIsFull();
   }

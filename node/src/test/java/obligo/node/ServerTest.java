@@ -28,6 +28,7 @@ import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Machine;
 import obligo.node.deployment.PortPlan;
 import obligo.node.deployment.Settings;
+import obligo.node.host.Host;
 import obligo.node.subscription.Subscription;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -193,6 +194,19 @@ class ServerTest {
     assertThat(answer.statusCode()).isEqualTo(503);
     assertThat(answer.headers().firstValue("Retry-After")).isPresent();
     assertThat(cluster.get("a", "/healthz").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void aNewProcessServesOnlyOnceItsMonitorHasItsLease() {
+    long frozenNanos = System.nanoTime();
+    List.of("a", "b", "c").forEach(cluster::start);
+    Host host = cluster.server("a").host();
+    Await.until("a leads", () -> host.journal(0).orElseThrow().saved().isPresent());
+
+    assertThat(host.serving(frozenNanos)).isFalse();
+
+    List.of("log-0", "log-1", "log-2").forEach(cluster::start);
+    Await.until("a serves", () -> host.serving(frozenNanos));
   }
 
   @Test

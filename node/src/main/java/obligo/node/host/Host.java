@@ -46,8 +46,8 @@ import org.slf4j.LoggerFactory;
 public final class Host implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Host.class);
 
-  /** How long a first seat that follows is expected to get its lead back. */
-  private static final Duration HANDOVER = Duration.ofSeconds(5);
+  /** How long a new process waits for its leads, leases and links before it serves without them. */
+  private static final Duration SETTLING_IN = Duration.ofSeconds(5);
 
   /** With more hubs, a node is likely to need only some, and connects to each when it does. */
   private static final int MOST_HUBS_DIALLED_AHEAD = 32;
@@ -233,21 +233,33 @@ public final class Host implements AutoCloseable {
 
   /**
    * Whether what this process is meant to lead has a leader, and this process has caught up with
-   * it. Just after a start it also waits a little for that lead, so that its first client is not
-   * sent on.
+   * it. Just after a start it also waits for its rules to be compiled, and a little for its leads,
+   * their leases and its links to the hubs, so that its first epochs do not.
    */
-  public synchronized boolean serving() {
+  public synchronized boolean serving(long nowNanos) {
     List<Replica> own =
         replicas().stream().filter(replica -> replica.address.replica() == 0).toList();
     if (lease.refusal().isPresent()
-        || !(own.isEmpty() ? replicas() : own).stream().allMatch(Replica::serving)) {
-      notServingNanos = System.nanoTime();
+        || !(own.isEmpty() ? replicas() : own).stream().allMatch(Replica::serving)
+        || (!settledIn && own.stream().anyMatch(replica -> replica.monitors.isBeginning()))) {
+      notServingNanos = nowNanos;
       return false;
     }
-    settledIn |=
-        own.stream().allMatch(Replica::leading)
-            || System.nanoTime() - notServingNanos > HANDOVER.toNanos();
+    settledIn =
+        settledIn
+            || own.isEmpty()
+            || (dialHubs() && own.stream().allMatch(replica -> replica.monitors.hasLease()))
+            || nowNanos - notServingNanos > SETTLING_IN.toNanos();
     return settledIn;
+  }
+
+  /** Returns whether all those links are up. */
+  private boolean dialHubs() {
+    boolean areUp = true;
+    for (String hub : hubsDialledAhead) {
+      areUp &= hub.equals(name) || monitoring.prepare(hub);
+    }
+    return areUp;
   }
 
   /** See {@link Store#giveUpOn}. */
@@ -274,7 +286,7 @@ public final class Host implements AutoCloseable {
     var _ = lease.refusal();
     replicas.values().forEach(Replica::tend);
     if (replicas.values().stream().anyMatch(Replica::leading)) {
-      hubsDialledAhead.stream().filter(hub -> !hub.equals(name)).forEach(monitoring::prepare);
+      var _ = dialHubs();
     }
   }
 

@@ -77,6 +77,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
   private volatile boolean logIsFull;
+  private volatile boolean hasBegun;
+  private volatile boolean hasLease;
   private volatile @Nullable Refusal refusal;
   private long inspectedMs = -INSPECT_MS;
   private long complainedMs = -MAX_PAUSE_MS;
@@ -126,6 +128,16 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   boolean leading() {
     return term != NO_TERM;
+  }
+
+  /** Whether its first monitor is still being made, which takes as long as compiling the rules. */
+  boolean isBeginning() {
+    return leading() && !hasBegun;
+  }
+
+  /** See {@link Monitor#hasLease}. */
+  boolean hasLease() {
+    return hasLease;
   }
 
   void deliver(Address from, byte[] packet) {
@@ -252,6 +264,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
         Budget budget = Budget.DEFAULT.drawingOn(account).timedBy(System::nanoTime);
         Monitor monitor = factory.create(ownTerm, inbox, budget);
         running = new Running(monitor, inbox);
+        hasBegun = true;
         while (changes == change) {
           step(monitor, inbox);
         }
@@ -273,6 +286,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
       }
     } finally {
       running = null;
+      hasBegun = true;
+      hasLease = false;
       effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
       logIsFull = false;
@@ -285,6 +300,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     effort = effort.change(startMs, true);
     long dueMs = monitor.step(startMs);
     effort = effort.change(nowMs(), false);
+    hasLease = monitor.hasLease();
     if (startMs - inspectedMs >= INSPECT_MS) {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());

@@ -38,8 +38,9 @@ final class Status {
   }
 
   void health(Request request) throws IOException {
-    if (!host.serving()) {
-      throw Problem.unavailable(host.name() + " is waiting for its replicas, or catching up");
+    if (!host.serving(System.nanoTime())) {
+      throw Problem.unavailable(
+          host.name() + " is waiting for its replicas or the log, or catching up");
     }
     request.send(200, "text/plain", "ok\n");
   }
