@@ -1,16 +1,19 @@
-# P2: a failover with many open instances stalls other rules (open)
+# P2: a failover with many open instances stalls other rules
 
-**How it shows.** Node `a` has a million open holds at node `s`. When either's process is killed, a quick rule between the same two gets no verdicts for over 15 s.
+**How it showed.** Node `a` had a million open holds at node `s`. When either's process was killed, a quick rule between the same two got no verdicts for 6 to 15 s or more.
 
-**Causes.** There are three.
+**Causes.** There were three.
 
-1. An owner asks all that a restarted peer has forgotten in one step, and the answers for new epochs wait behind it.
-2. Old obligations are sent as fast as the transport allows, so a settler that is slower than the owner has a whole window of them ahead of each new one.
-3. On real processes the successor may share a process with the other node, and the million then no longer fit. With `a` killed, the quick rule stayed within 2 s
-   for the first 9 s of the recovery, and then stood still while both monitors were idle. We infer that the recovered instances had filled their room, so that no epoch could start.
+1. An owner asked all that a restarted peer had forgotten in one step, and the answers for new epochs waited behind it.
+2. Old obligations were sent as fast as the transport allows, so a settler that was slower than the owner had a whole window of them ahead of each new one.
+3. A successor that had had no watermark from `s` within a few epochs took it for far behind. It then spilled all that it opened, new instances too, and looked at `s` again only when the million were done. They came back oldest first.
 
-**What was tried.** An owner asked its old obligations again in slices, behind its new epochs. In virtual time that took the worst delay after a settler's failover from 12.2
-to 7.8 s, and left that after an owner's at 11.8 s. On real processes the stall remained, so it was not kept. Keeping room for new epochs would end the third cause, but
-old instances could then stay unjudged while ingest went on. The lead of the node should move to a process with room instead.
+**Fix.** Old obligations are [asked again](../docs/internals.md#restarts-and-absences) in slices, behind new epochs, and each round of slices waits for the peers' receipts. A successor waits up to 2 s for a first watermark before it opens more
+old instances, and resumes what is spilled while it opens the rest. With the million on real processes, the quick rule was then under 2 s late after either kill, election included.
 
-**Tests.** `FailoverTest` shows the first two causes, and is marked as a known bug.
+**Tests.** `FailoverTest`. Its worst delays went from about 12, 12 and 9 s to under 1 s.
+
+**Cost.** Old instances are asked about at no more than some 80,000 for each round trip, or for 150 ms, so their own verdicts can come later: the million took 5 s after a settler's failover. A settler may read its journal more than once for them.
+If a node really is away, a successor's recovery pauses for 2 s.
+
+**What this does not change.** If the old instances do not fit in the successor's process, beside those of the other nodes that it leads, new epochs wait for room like those of any node that is full.

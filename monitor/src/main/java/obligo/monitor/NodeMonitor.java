@@ -76,6 +76,7 @@ public final class NodeMonitor implements Monitor {
   private final LocalSource local;
   private final Sessions sessions;
   private final Transport transport;
+  private final CatchUpPace pace;
   private final ObligationRoom room;
   private final Routes routes;
   private final InstanceEvaluator evaluator;
@@ -115,6 +116,7 @@ public final class NodeMonitor implements Monitor {
         new Sessions(
             layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, new SessionHost());
     transport = sessions.transport();
+    pace = new CatchUpPace(transport, budget);
     room = new ObligationRoom(sessions, budget, HeapShare.OBLIGATIONS);
     crowded = room.worstHeard();
     routes = new Routes(layout, self, tuning, sessions, local);
@@ -325,6 +327,7 @@ public final class NodeMonitor implements Monitor {
     instanceRoom.enforce(owner, producer.pending(), policy.nowMs());
     boolean isLeft = repeat(() -> takeEpoch(owner));
     isLeft |= settler.readPast(budget.eventsAStep());
+    isLeft |= repeat(this::askAgain);
     isLeft |= repeat(() -> mayAskAboutThePast() ? catchUp(owner) : 0);
     isLeft |= repeat(() -> beginTurn(owner.endless()));
     isLeft |= progress();
@@ -509,10 +512,21 @@ public final class NodeMonitor implements Monitor {
     return waits;
   }
 
+  /** Deferred answers do not hold this back, so that one pass over a journal can serve many. */
+  private long askAgain() {
+    boolean mayAsk = pace.allowsMore(policy.nowMs());
+    long work = mayAsk ? evaluator.askAgain(budget.eventsAStep() / 4 + 1) : 0;
+    pace.count(work, policy.nowMs());
+    return work;
+  }
+
   private long catchUp(EventOwner owner) {
     policy.setUrgent();
-    long work = hasRoom() ? owner.recoverSome(settler.through()) : 0;
-    work += work > 0 ? 0 : evaluator.resumeSpilled(budget.eventsAStep() / 4 + 1, hasRoom());
+    boolean mayRecover = mayOpen() && !evaluator.awaitsAFirstWatermark();
+    long work = mayRecover ? owner.recoverSome(settler.through()) : 0;
+    // What was spilled may be of new epochs, so it must not wait until all old ones are open.
+    work += evaluator.resumeSpilled(budget.eventsAStep() / 4 + 1, mayOpen());
+    pace.count(work, policy.nowMs());
     if (work > 0) {
       progress();
     }
@@ -530,8 +544,8 @@ public final class NodeMonitor implements Monitor {
     return endless.beginTurn(policy.nowMs());
   }
 
-  private boolean hasRoom() {
-    return !producer.congested() && instanceRoom.hasRoomToOpen();
+  private boolean mayOpen() {
+    return !producer.congested() && instanceRoom.hasRoomToOpen() && pace.allowsMore(policy.nowMs());
   }
 
   /**

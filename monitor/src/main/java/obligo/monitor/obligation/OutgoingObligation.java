@@ -141,6 +141,7 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     from = Math.max(from, resumePoint());
     source = null;
     message = Long.MAX_VALUE;
+    deferred = false;
   }
 
   /** The first epoch that it must ask about again if its source forgets it. */

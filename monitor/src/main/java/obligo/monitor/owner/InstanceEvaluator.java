@@ -174,6 +174,17 @@ public final class InstanceEvaluator {
     return spillStore.isEmpty() ? 0 : spillStore.resumeSome(this, budget, hasRoom);
   }
 
+  /** See {@link LaggingNodes#awaitsAFirstWatermark}. */
+  public boolean awaitsAFirstWatermark() {
+    return laggingNodes.awaitsAFirstWatermark();
+  }
+
+  /** Asks again some of what its peers have forgotten. Returns its work, or 0. */
+  public long askAgain(long budget) {
+    policy.setUrgent();
+    return obligations.sendSomeLost(budget);
+  }
+
   /** A running count of its work, in the units of {@code Monitor.workDone}. */
   public long work() {
     return work + obligations.work() + progression.work() / FINE_WORK_A_UNIT;

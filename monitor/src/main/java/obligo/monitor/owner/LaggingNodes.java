@@ -53,6 +53,9 @@ final class LaggingNodes {
     /** It is known to have come this far. */
     long reached;
 
+    /** If it has sent no watermark at all, the time by which one that is not away will have. */
+    long firstWatermarkDueMs = Long.MIN_VALUE;
+
     /** Ends when it is no longer far behind the present. */
     @Nullable WatermarkRequest caughtUp;
 
@@ -62,6 +65,8 @@ final class LaggingNodes {
 
   /** The nodes of a place that are too far behind to be asked, and the others if there are any. */
   record Split(NodeSet far, @Nullable NodeSet near) {}
+
+  private static final int FIRST_WATERMARK_MS = 2_000;
 
   private final Routes routes;
   private final FlushPolicy policy;
@@ -140,10 +145,26 @@ final class LaggingNodes {
                   .forEach(
                       node -> {
                         LaggingNode laggingNode =
-                            byNode.computeIfAbsent(node, _ -> new LaggingNode());
+                            byNode.computeIfAbsent(node, _ -> suspect(told.epochOf(node)));
                         laggingNode.reached = Math.max(laggingNode.reached, told.epochOf(node));
                       });
             });
+  }
+
+  private LaggingNode suspect(long watermark) {
+    var laggingNode = new LaggingNode();
+    if (watermark < 0) {
+      laggingNode.firstWatermarkDueMs = policy.nowMs() + FIRST_WATERMARK_MS;
+    }
+    return laggingNode;
+  }
+
+  /**
+   * Whether one of them may only have had no time to answer, as after a restart. Old instances that
+   * were opened meanwhile would be spilled, and the new ones would have to queue behind them.
+   */
+  boolean awaitsAFirstWatermark() {
+    return byNode.values().stream().anyMatch(each -> policy.nowMs() < each.firstWatermarkDueMs);
   }
 
   /** Asks a node to say when an obligation that begins at this epoch can be sent to it. */

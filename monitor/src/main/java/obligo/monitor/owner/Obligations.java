@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -37,6 +39,9 @@ final class Obligations {
 
   /** A key that so many instances have asked about gets the longest span at once. */
   private static final int HOT_READERS = 16;
+
+  /** An obligation for the instances of so many last epochs is never kept waiting. */
+  private static final int RECENT_EPOCHS = 64;
 
   /** What a group wants of one join at some nodes, from an epoch on, with the digest of its key. */
   record Request(
@@ -76,6 +81,8 @@ final class Obligations {
 
   /** Those with no readers that later epochs may still use. */
   private final List<OwnedObligation> unread = new ArrayList<>();
+
+  private final Deque<OwnedObligation> lost = new ArrayDeque<>();
 
   private long[] key = new long[4];
   private long newestAnchor;
@@ -186,10 +193,41 @@ final class Obligations {
     return depend(group, join, parked);
   }
 
-  /** Sends an obligation whose source has restarted or gone, perhaps by another route. */
-  void sendAgain(OwnedObligation asked) {
+  /**
+   * Takes an obligation whose source has restarted or gone. Those of a node's old instances may be
+   * millions, and the answers for new epochs would wait behind them, so they wait for {@link
+   * #sendSomeLost}. Meanwhile they have no source, and so no watermark covers any more of them.
+   */
+  void lost(OwnedObligation asked) {
+    if (!routes.isOfANode() || asked.anchor() + asked.span() >= newestAnchor - RECENT_EPOCHS) {
+      sendAgain(asked);
+      return;
+    }
+    asked.waiters = null;
+    for (Dependency reader = asked.readers; reader != null; reader = reader.nextReader) {
+      WaitQueue.remove(reader);
+    }
+    recount(asked);
+    lost.push(asked);
+  }
+
+  /** Sends up to so many again, those first that were asked last. Returns its work, or 0. */
+  long sendSomeLost(long most) {
+    long work = 0;
+    for (; work < most && !lost.isEmpty(); work++) {
+      OwnedObligation asked = lost.pop();
+      if (!asked.isOver()) {
+        sendAgain(asked);
+      }
+    }
+    return work;
+  }
+
+  /** It may take another route now. Its readers are woken, to wait for the new source. */
+  private void sendAgain(OwnedObligation asked) {
     send(asked);
     noteIfSubformula(asked);
+    announce(asked);
   }
 
   private void send(OwnedObligation asked) {

@@ -42,7 +42,7 @@ final class OwnedObligation extends OutgoingObligation {
   /** Its place among the obligations that later instances may share, if it is there. */
   int sharedHandle = DigestTable.NONE;
 
-  /** Those of the source that it has been sent to. */
+  /** Those of the source that it has been sent to. Null while it waits to be sent again. */
   @Nullable WatermarkWaiters waiters;
 
   @Nullable Dependency readers;
@@ -230,7 +230,6 @@ final class OwnedObligation extends OutgoingObligation {
         }
       }
     }
-    table.sendAgain(this);
-    table.announce(this);
+    table.lost(this);
   }
 }

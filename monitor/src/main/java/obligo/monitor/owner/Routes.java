@@ -81,6 +81,10 @@ public final class Routes {
     detector = new FailureDetector(layout.partitions());
   }
 
+  boolean isOfANode() {
+    return local != null;
+  }
+
   /** Whether these nodes are just this one. */
   boolean isLocal(NodeSet nodes) {
     return nodes.size() == 1 && nodes.get(0) == self;

@@ -59,6 +59,12 @@ final class Connection {
   /** Whether a message was due while there was no room for it. */
   private boolean blocked;
 
+  /** Whether the next message is to be acknowledged at once. */
+  private boolean wantsReceipt;
+
+  /** How many segments had been written with the last such message, or 0. */
+  private long receiptFor;
+
   Connection(Transport transport, int peer) {
     this.transport = transport;
     this.peer = peer;
@@ -93,6 +99,18 @@ final class Connection {
   void sendBy(long timeMs) {
     sendAtMs = Math.min(sendAtMs, timeMs);
     transport.wakeBy(timeMs);
+  }
+
+  void requestReceipt(long nowMs) {
+    wantsReceipt = fencingToken != 0 && transport.listener().hasMessage(peer);
+    receiptFor = 0;
+    if (wantsReceipt) {
+      sendBy(nowMs);
+    }
+  }
+
+  boolean awaitsReceipt() {
+    return wantsReceipt || stream.acknowledged() < receiptFor;
   }
 
   void enclose(byte[] logMessage, long byMs) {
@@ -208,6 +226,8 @@ final class Connection {
   private void restart(int newGeneration, boolean losesState, long nowMs) {
     generation = newGeneration;
     stream = new ReliableStream();
+    wantsReceipt = false;
+    receiptFor = 0;
     renewAtMs = NEVER;
     request = Packet.Request.NOTHING;
     probeAtMs = NEVER;
@@ -245,6 +265,8 @@ final class Connection {
     } else if (canWrite) {
       writtenMs = nowMs;
       stream.write(transport.listener().takeMessage(peer), nowMs);
+      receiptFor = wantsReceipt ? stream.written() : receiptFor;
+      wantsReceipt = false;
     } else if (blocked && fencingToken == 0 && transport.fencingToken() != 0) {
       probeAtMs = Math.min(probeAtMs, nowMs);
     }
@@ -254,6 +276,11 @@ final class Connection {
     owesPacket |= stream.owesAcknowledgement();
     while (!logMessages.isEmpty() || (isOpen && (owesPacket || stream.hasSegmentToSend()))) {
       Packet.Segment segment = isOpen ? stream.nextSegment() : null;
+      if (segment != null
+          && segment.number() + 1 == receiptFor
+          && request == Packet.Request.NOTHING) {
+        request = Packet.Request.REPLY;
+      }
       boolean hasStream = isOpen && (owesPacket || segment != null);
       transport.send(
           new Address(peer, replica),

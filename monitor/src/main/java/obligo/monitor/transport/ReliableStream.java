@@ -71,6 +71,14 @@ final class ReliableStream {
     return next;
   }
 
+  long written() {
+    return written;
+  }
+
+  long acknowledged() {
+    return written - unacknowledged.size() - unsent.size();
+  }
+
   boolean awaitsAcknowledgement() {
     return !unacknowledged.isEmpty();
   }

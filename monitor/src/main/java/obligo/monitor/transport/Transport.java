@@ -176,6 +176,18 @@ public final class Transport {
     return false;
   }
 
+  /**
+   * Sends the messages that are waiting, and has their peers acknowledge them once they are read.
+   */
+  public void requestReceipts(long nowMs) {
+    connections.forEach(each -> each.requestReceipt(nowMs));
+  }
+
+  /** Whether any of those is still unread. */
+  public boolean awaitsAReceipt() {
+    return connections.stream().anyMatch(Connection::awaitsReceipt);
+  }
+
   /** For how long the oldest message that a peer has not acknowledged has been on its way. */
   public long unreadMs(int peer, long nowMs) {
     Connection connection = byPeer[peer];

@@ -8,7 +8,6 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -44,16 +43,23 @@ class FailoverTest {
 
   private final int[] verdicts = new int[2];
 
+  private int settlersPauseMs;
+
   @Test
-  @KnownBug("P2")
   void anOwnersFailoverHardlyDelaysAnUnrelatedRule() {
     failOver(A);
   }
 
   @Test
-  @KnownBug("P2")
   void norDoesItsSettlers() {
     failOver(S);
+  }
+
+  /** Its successor has had no watermark yet when it first looks for nodes that are far behind. */
+  @Test
+  void norDoesAnOwnersWhoseSettlerIsSlowToAnswerAtFirst() {
+    settlersPauseMs = 700;
+    failOver(A);
   }
 
   private void failOver(int victim) {
@@ -70,6 +76,7 @@ class FailoverTest {
     for (int pings = 0; pings < 700; pings++, epoch++) {
       if (pings == 200) {
         cluster.lead(new Address(victim, 0), 1);
+        cluster.leader(S).orElseThrow().pause(settlersPauseMs);
       }
       long id = epoch;
       cluster.save(A, Batch.sealed(epoch, SmallCluster.events(PING, 1, _ -> id)));
