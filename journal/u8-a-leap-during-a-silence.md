@@ -1,9 +1,18 @@
 # U8: a leap while all other ledgers are silent delays changes of rules
 
-**Open. No fix has been tried yet.**
+**Open.** No fix is possible in the throttle, or without a change to what a version of the rules means.
 
 **How it shows.** If one ledger's clock leaps while no other is sending, its owner follows it at once. A change of rules begins after the last epoch that any owner has started, so it may then wait for up to `max_lead_epochs`, or 28 hours. No verdict is wrong or lost.
 
-**Cause.** `ClockThrottle` cannot tell such a leap from one node's history being fed at full speed.
+**Cause.** `ClockThrottle` cannot tell such a leap from one node's history being fed at full speed. The batches are the same, and so is all that the other journals say.
+
+**Why it stays.** A history that is fed alone must get its verdicts, so the leap's far epochs get theirs, under the rules in force. A verdict is never reversed, and its version follows from its epoch alone. So the next version must begin after them.
+The test below and `silentOrUnreachableLedgersHoldNobodyBackForMoreThanASecond` show this: they give the throttle the same first twelve epochs, and one needs it to have followed where the other needs it not to.
+
+**What was considered.** None of this was built.
+- Hold an owner that is far ahead of the timetable and has gone back to the clock's pace. A lone node that is fed its history and then goes live does the same, and its verdicts would be hours late, which is worse.
+- Let a version begin at another epoch for each owner. That would fix it. Records, checkpoints, `explain` and subscribers all find a version from an epoch, and rules of `on epoch` would still leap.
+
+A deployment whose ledgers follow the clock can refuse the leap, with a small `max_lead_epochs`.
 
 **Test.** `ClockThrottleTest.aLeapDuringASilenceDoesNotLeaveItsOwnerFarAheadOnceTheOthersSendAgain` is expected to fail.
