@@ -61,7 +61,7 @@ final class Detours {
     if (to.replica() == Address.EVERY_REPLICA) {
       wire.send(to, packet);
       for (int replica = 0; replica < Address.REPLICAS; replica++) {
-        sendRound(new Address(to.participant(), replica), packet, nowMs);
+        callRound(new Address(to.participant(), replica), packet, nowMs);
       }
       search(to, nowMs);
     } else if (!sendRound(to, packet, nowMs)) {
@@ -105,6 +105,15 @@ final class Detours {
     }
     if (envelope.kind() == Kind.PING) {
       sendThrough(relay, sender, Kind.PONG, NOTHING);
+    }
+  }
+
+  /** The monitor there may be a new one, which must be shown the way back. */
+  private void callRound(Address to, byte[] packet, long nowMs) {
+    Detour detour = detours.get(to);
+    if (detour != null) {
+      sendThrough(detour.relay, to, Kind.PING, NOTHING);
+      sendRound(to, packet, nowMs);
     }
   }
 

@@ -21,7 +21,7 @@ import obligo.monitor.Tuning;
 import obligo.monitor.transport.Relay;
 import org.junit.jupiter.api.Test;
 
-/** Links are lost under a steady load, in which node a asks node b directly. */
+/** Links are lost under a steady load, in which node a asks node b. */
 class DetourTest implements Conditions {
   private static final String RULES =
       """
@@ -29,7 +29,6 @@ class DetourTest implements Conditions {
       event pong(id: int, n: int)
       rule answered on p: ping at a expect eventually[0,2] pong(id == p.id) at b
       """;
-  private static final int PINGS_AN_EPOCH = 10;
   private static final Layout LAYOUT = new Layout(List.of(0, 0), 1);
   private static final Address A = new Address(0, 0);
   private static final Address B = new Address(1, 0);
@@ -47,12 +46,14 @@ class DetourTest implements Conditions {
           new VirtualTime(),
           this,
           (_, _, _, _, verdict, _) -> count(verdict));
+  private int pingsAnEpoch = 10;
   private int epoch;
   private int met;
   private int relayed;
 
   @Test
   void aLinkThatIsLostOneWayIsGoneRound() {
+    pingsAnEpoch = 40; // So many go to b directly.
     for (List<Address> link :
         List.of(List.of(A, HUB), List.of(HUB, A), List.of(A, B), List.of(B, A))) {
       cluster.start();
@@ -138,16 +139,16 @@ class DetourTest implements Conditions {
     run(epochs);
     for (int i = 0; i < 50; i++) {
       run(1);
-      assertThat(met).as("without %s", lost).isGreaterThanOrEqualTo((epoch - 5) * PINGS_AN_EPOCH);
+      assertThat(met).as("without %s", lost).isGreaterThanOrEqualTo((epoch - 5) * pingsAnEpoch);
     }
   }
 
   private void run(int epochs) {
     for (int end = epoch + epochs; epoch < end; epoch++) {
-      long first = (long) epoch * PINGS_AN_EPOCH;
+      long first = (long) epoch * pingsAnEpoch;
       for (int node = 0; node < 2; node++) {
         cluster.save(
-            node, Batch.sealed(epoch, SmallCluster.events(node, PINGS_AN_EPOCH, i -> first + i)));
+            node, Batch.sealed(epoch, SmallCluster.events(node, pingsAnEpoch, i -> first + i)));
       }
       cluster.runFor(100);
     }
