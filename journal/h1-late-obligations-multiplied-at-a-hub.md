@@ -32,10 +32,11 @@ Bounding the copies alone, gating the owners' catch-up alone and stopping the ow
 pass, or 4 s for a silent one, before silence counts for it. Its matches do not wait. With no fault nothing changes but one flag in each subscription.
 An instance that waits for several absent nodes may be 3 s later if only some come back.
 
-**What is left.** Where a state's past has outgrown its share of the heap and been left to `OldStates`, the members cannot feed its keys, and each is still asked about every late
-obligation. The copies wait for room and no verdict is wrong, but the work is the group's size times the backlog, so recovery is slow.
-`HubRecoveryTest.soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap` shows it, with eight times as many copies as instances, and is expected to fail. A state's feed would have to come from
-the journal in slices, which has not been tried. An index with no rendezvous costs the group's size for each obligation too, but it does so without a fault as well. Each wave of returning members makes an owner ask its long obligations once more.
+**A state's past that has outgrown its share** is left to `OldStates`. The members could not feed its keys, so each was asked about every late obligation. Now they feed the keys of the snapshot, and then
+that of each event in the journal which turns one on or off. That is more than were set, which only costs a few copies. `HubRecoveryTest.soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap` had eight times
+as many copies as instances without this, and `OldStateFeedTest` checks the keys. Such a feed now says in `monitor-packets` how far it has come.
+
+**What is left.** An index with no rendezvous costs the group's size for each obligation too, but it does so without a fault as well. Each wave of returning members makes an owner ask its long obligations once more.
 
 On `random` with seed 9125, 20 nodes and 20,000 events a second, an absence of all hubs for 55 s still makes owners ask about twice as much as usual, since they take
 every node for lagging and split their groups. With 23 real processes on four cores, which were behind even before the pause, no process ended and the hubs' live heaps

@@ -20,5 +20,10 @@ With heaps of 3 GiB, 60 requests about 3.9 million acks had their verdicts in ab
 its backlog was sent: 24 s in the test. Now the askers take turns in `DeferredWatches`. If one has stopped reading while another waits, its unsent matches are dropped as `TOO_LARGE`, and it asks again.
 `countsForAnOwnerThatHasPausedHoldUpNobodyElse` shows both. Owners that ask through one hub are one asker, and still share a queue.
 
-**What is not bounded.** Counts take 16 bytes for each epoch that has a match. One obligation may always have all of its own. An owner takes all the counts that it has asked for, and can only evict instances afterwards.
-`theCountsOfOneObligationStayWithinTheHeap` shows the first, and is expected to fail.
+**What is not bounded.** Counts take 16 bytes for each epoch that has a match. The monitor that judges an instance holds all of them, and can only evict instances afterwards.
+`theCountsOfOneObligationStayWithinTheHeap` shows that for a rule that travels whole, and is expected to fail. To add counts up as they come was considered, and not built: an owner asks again from any watermark,
+and checkpoints a residual at any, so a sum over epochs on both sides of one would be counted twice or not at all.
+
+**Slices.** A settler and a hub used to hold all the counts too. Now a watch that reads the journal sends what it has found whenever that fills its room, and goes on once it has left. It stays deferred,
+so no watermark says which slices have come. If the node restarts, a router therefore gives the obligation back, and its owner drops them. `aSettlerAndAHubPassTheCountsOfOneObligationOnInSlices` and
+`slicesAreCountedOnceThoughTheSettlersSuccessorSendsThemAgain` show both. Each slice costs a message. Counts that come from a history in memory still leave whole.

@@ -18,7 +18,14 @@ We did not want to spare only the node that is furthest behind: with level ledge
 **What it broke.** Ledgers that are let in give their owners backlogs. As soon as a full settler had a little room, all its owners sent those at full speed, until its next word reached them.
 Sixteen owners made a settler with a budget of 8 MiB hold 11.5. Now an owner catches up at twice the speed of the clock for 5 s after such a word, and sends no subformulas meanwhile. That settler then holds 2.5 MiB, and as many
 verdicts come. An owner that restarts with a backlog has heard no such word, so it does the same for its first 1.5 s, which delays its catching up by as much.
-Both cases of `BacklogTest` fail without this. Owners whose backlogs meet a peer that has lately been empty are still not held back.
+Both cases of `BacklogTest` fail without this.
+
+**Backlogs that meet an idle peer** had heard no such word, and overfilled it before it could say one. So did one large epoch from each of many owners. Now a peer grants each asker `Credit` from the room that it has left,
+and an owner that has used it up opens no more instances until the peer has acknowledged them. A peer that becomes full says so with that acknowledgement, and the owner heeds it at once. A burst goes straight to its node
+once it is more than the credit, since a hub would pass it all on. `BacklogTest.theyDoNotFloodItWithBacklogsThatCameWhileItWasEmpty` and `theyDoNotFloodItOrTheHubWithOneLargeEpochEach` fail without this.
+
+Credit is a new notice in `monitor-packets`, of a few bytes in a session's first message and whenever it changes. An owner that uses it up waits for a round trip, and sends an extra packet. If that peer has just died,
+it waits for the first probe, so all its verdicts can be a second late. A peer that has been silent is not waited for, and is sent all that was asked meanwhile.
 
 **U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
 its ledgers ignore refusals, and its rules may have no deadline. Those now [take turns](u11-instances-with-no-deadline-held-up-other-rules.md).

@@ -8,6 +8,9 @@
 again about all that has happened. A turn lasts 10 s, since no watermark is due that would say when a group has been answered.
 It is prolonged if the group had to ask again, or a settler is still reading its journal for it. With turns of 2 s, seed 512 of `starved` never got one verdict. Ingest counts the node as full until none waits.
 
+The same happened if their obligations filled a peer first, whose word then stopped the owner for good. `RoomAtPeers` now lowers the room in which they take turns for as long as a peer stays full.
+`BackpressureTest.norDoTheyIfItIsAPeerThatTheyFill` shows that.
+
 **Tests.** `BackpressureTest.instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules`, and the two cases after it.
 
 **Cost.** An instance that is out of memory gets its verdict in its next turn: within 200 s if they are five times the room. Before, the oldest were on time and the rest had none.

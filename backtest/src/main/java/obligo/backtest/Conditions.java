@@ -53,7 +53,7 @@ public interface Conditions {
 
   /** Asked once for each monitor. Those that share a process draw on one heap. */
   default Budget budgetOf(Address seat) {
-    return budget();
+    return budget().alone();
   }
 
   /** Asked once for each monitor. */

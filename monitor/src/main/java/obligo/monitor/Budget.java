@@ -28,6 +28,15 @@ public record Budget(
   /** What is above one share is taken from instances, once several of those seats lead. */
   private static final int STATE_SHARES_OF_ALL_SEATS = 2;
 
+  // In percent of the heap: what open instances can give up, and so what the seats of a process may
+  // have between them for states and obligations, or for routed obligations.
+  private static final int MOST_FROM_INSTANCES = 24;
+  private static final int SETTLERS_OF_ALL_SEATS = 48;
+  private static final int ROUTERS_OF_ALL_SEATS = 29;
+
+  /** These come out of what the shares leave free. */
+  private static final long FIRST_SESSIONS_BYTES = 2 << 20;
+
   /** That of a process with the smallest heap that is chosen by default. */
   public static final Budget DEFAULT = forHeap(3L << 30);
 
@@ -47,6 +56,11 @@ public record Budget(
   /** The same for a monitor that shares its process. */
   public Budget drawingOn(ProcessHeap.Account account) {
     return new Budget(account, workAStep, workAnEpoch, failuresInFlight, stopwatchNanos);
+  }
+
+  /** The same for a monitor that has another such process to itself. */
+  public Budget alone() {
+    return drawingOn(new ProcessHeap(heapBytes(), heap.seats()).open());
   }
 
   /** The whole of its process's heap. */
@@ -112,18 +126,39 @@ public record Budget(
     return room - Math.min(room / 4, HeapShare.INSTANCES.of(heapBytes()) - heapBytes() / 4);
   }
 
-  /**
-   * What open instances may take while states take so much. They can wait in the journal, so they
-   * also give way to what a failover has brought to this process and cannot wait, if that does not
-   * fit in its own shares.
-   */
+  /** What open instances may take while states take so much. They can wait in the journal. */
   long instanceBytes(long stateBytes) {
-    long lent = Math.clamp(stateBytes - HeapShare.STATES.of(heapBytes()), 0, mostLent());
-    long brought = heap.heldByOthers(HeapShare.STATES) + heap.heldByOthers(HeapShare.OBLIGATIONS);
-    long unused =
-        Math.max(0, HeapShare.STATES.of(heapBytes()) - stateBytes)
-            + Math.max(0, HeapShare.OBLIGATIONS.of(heapBytes()) - heap.held(HeapShare.OBLIGATIONS));
-    return heap.roomIn(HeapShare.INSTANCES, lent + Math.max(0, brought - unused));
+    return heap.roomIn(HeapShare.INSTANCES, overdraft(stateBytes));
+  }
+
+  /** What recent events may take. They give way once open instances can give no more. */
+  public long historyBytes() {
+    long beyond = overdraft(heap.held(HeapShare.STATES)) - percent(MOST_FROM_INSTANCES);
+    return heap.roomIn(HeapShare.HISTORIES, Math.max(0, beyond));
+  }
+
+  /** What other monitors' subformulas may take of the share of open instances. */
+  public long subformulaBytes() {
+    long room = instanceBytes(heap.held(HeapShare.STATES));
+    return Math.min(room, HeapShare.INSTANCES.of(heapBytes()) / heap.seats()) / 3;
+  }
+
+  /**
+   * What a settler's obligations may take. A successor is asked them all again, so those of all the
+   * process's seats must fit there at once, beside their states.
+   */
+  long obligationBytes() {
+    long beside = percent(SETTLERS_OF_ALL_SEATS) / heap.seats() - heap.held(HeapShare.STATES);
+    return Math.min(bytesFor(HeapShare.OBLIGATIONS), beside);
+  }
+
+  /** The same for a hub's. They may take up to another share that open instances do not use. */
+  long routedObligationBytes() {
+    long unused = heapBytes() / 4 - heap.heldByAll(HeapShare.INSTANCES);
+    long lent = Math.clamp(unused, 0, HeapShare.ROUTED_OBLIGATIONS.of(heapBytes()));
+    return Math.min(
+        heap.roomIn(HeapShare.ROUTED_OBLIGATIONS, -lent),
+        percent(ROUTERS_OF_ALL_SEATS) / heap.seats());
   }
 
   /**
@@ -134,6 +169,23 @@ public record Budget(
     long share = HeapShare.STATES.of(heapBytes());
     long alone = share + Math.clamp(heapBytes() / 4 - openBytes, 0, mostLent());
     return Math.min(alone, STATE_SHARES_OF_ALL_SEATS * share / heap.seats());
+  }
+
+  /** What cannot leave this process's memory, and does not fit in its own shares. */
+  private long overdraft(long stateBytes) {
+    long lent = Math.clamp(stateBytes - HeapShare.STATES.of(heapBytes()), 0, mostLent());
+    long brought = heap.heldByOthers(HeapShare.STATES) + heap.heldByOthers(HeapShare.OBLIGATIONS);
+    long unused =
+        Math.max(0, HeapShare.STATES.of(heapBytes()) - stateBytes)
+            + Math.max(0, HeapShare.OBLIGATIONS.of(heapBytes()) - heap.held(HeapShare.OBLIGATIONS));
+    long routed =
+        heap.heldByAll(HeapShare.ROUTED_OBLIGATIONS) - HeapShare.ROUTED_OBLIGATIONS.of(heapBytes());
+    long sessions = heap.heldByAll(HeapShare.SESSIONS) - FIRST_SESSIONS_BYTES;
+    return lent + Math.max(0, brought - unused) + Math.max(0, routed) + Math.max(0, sessions);
+  }
+
+  private long percent(int percent) {
+    return heapBytes() / 100 * percent;
   }
 
   /** An owner must keep room for the instances that start before it sees that a node is away. */

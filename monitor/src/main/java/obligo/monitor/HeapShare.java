@@ -27,7 +27,7 @@ public enum HeapShare {
   PAST_MATCHES(4, Holder.NODE, Division.EQUAL),
   /** The pending sets in a replica of the log, with their copies in snapshots and grants. */
   PENDING_SETS(26, Holder.LOG, Division.EQUAL),
-  /** What other monitors have asked a hub's routers. */
+  /** What other monitors have asked a hub's routers. It may borrow from instances. */
   ROUTED_OBLIGATIONS(11, Holder.LOG, Division.POOLED),
   /** The matches that they have yet to pass on. */
   ROUTED_MATCHES(1, Holder.LOG, Division.EQUAL),
@@ -35,6 +35,8 @@ public enum HeapShare {
   RENDEZVOUS(6, Holder.LOG, Division.EQUAL),
   /** Older ones, which are kept while late obligations ask about them. */
   PAST_KEYS(2, Holder.LOG, Division.EQUAL),
+  /** What sessions take beyond the first few comes out of the share of open instances. */
+  SESSIONS(0, Holder.ANY, Division.POOLED),
   /** The packets that a monitor has yet to read. */
   INBOX(2, Holder.ANY, Division.EQUAL),
   /** The bodies of HTTP requests, what they are decoded to, and large answers. */

@@ -93,7 +93,6 @@ public final class HubMonitor implements Monitor {
     sessions =
         new Sessions(layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, host);
     transport = sessions.transport();
-    room = new ObligationRoom(sessions, context.budget(), HeapShare.ROUTED_OBLIGATIONS);
     routes = new Routes(layout, self, tuning, sessions, null);
     evaluator =
         new InstanceEvaluator(
@@ -118,6 +117,9 @@ public final class HubMonitor implements Monitor {
             sessions::with,
             evaluator::admit);
     shards = new RouterShards(context, sessions, plans);
+    var holdings =
+        new RouterHoldings(context.budget(), evaluator, () -> shards.routersWith(router));
+    room = new ObligationRoom(sessions, context.budget(), holdings);
     membership = new Membership(layout, self, sessions::with, this::ownsNothing);
     checkpoints = new Checkpoints(tuning, policy, producer);
   }
@@ -158,6 +160,7 @@ public final class HubMonitor implements Monitor {
     producer.noteAddressedAs(transport.addressedAs());
     router.noteBacklog(isBehind);
     shards.step(isBehind);
+    room.follow();
     long nextMs = owner == null ? Long.MAX_VALUE : work(owner);
     if (producer.hasNews() && nowMs < recordedMs + RECORD_EVERY_MS) {
       nextMs = Math.min(nextMs, recordedMs + RECORD_EVERY_MS);
@@ -233,7 +236,7 @@ public final class HubMonitor implements Monitor {
       reviewAtMs = nowMs + REVIEW_EVERY_MS;
       routes.avoidUnreachableHubs(nowMs);
       sessions.tidy();
-      room.review(evaluator.subformulaBytes());
+      room.review();
       membership.keepInTouch(nowMs);
     }
     router.step();
@@ -295,7 +298,7 @@ public final class HubMonitor implements Monitor {
    */
   private void fitInHeap(GlobalOwner owner) {
     Budget budget = context.budget();
-    long share = Math.max(LEAST_INSTANCE_BYTES, budget.bytesFor(HeapShare.INSTANCES));
+    long share = Math.max(LEAST_INSTANCE_BYTES, budget.instanceBytes(0));
     long held = evaluator.bytes() + producer.pending().bytes();
     budget.charge(HeapShare.INSTANCES, held);
     owner.fitIn(Math.max(share / 4, share - (held - evaluator.matchBytes())), policy.nowMs());

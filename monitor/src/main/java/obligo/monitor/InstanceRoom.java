@@ -4,6 +4,7 @@ import java.util.function.LongSupplier;
 import obligo.monitor.owner.EndlessGroups;
 import obligo.monitor.owner.EventOwner;
 import obligo.monitor.owner.InstanceEvaluator;
+import obligo.monitor.protocol.Crowding;
 import obligo.verdicts.pending.PendingInstances;
 
 /**
@@ -26,6 +27,7 @@ final class InstanceRoom {
   private final Budget budget;
   private final InstanceEvaluator evaluator;
   private final LongSupplier stateBytes;
+  private final RoomAtPeers atPeers = new RoomAtPeers();
   private long spilledBytes;
   private long borrowedBytes;
   private long clearAtMs = Long.MAX_VALUE;
@@ -69,20 +71,22 @@ final class InstanceRoom {
   }
 
   boolean hasRoomForATurn(EndlessGroups endless) {
-    long limit = limitBytes();
+    long limit = Math.min(limitBytes(), atPeers.bytes());
     long most = heldBytes() < limit / 4 * 3 ? limit / 2 : limit / TURNS_PART;
     return hasRoomToOpen() && endless.turnBytes() < most;
   }
 
   /** Makes room if there is too little, and tells the process's other monitors what is held. */
-  void enforce(EventOwner owner, PendingInstances pending, long nowMs) {
+  void enforce(EventOwner owner, PendingInstances pending, Crowding atAPeer, long nowMs) {
+    evaluator.lendToSubformulas(budget.subformulaBytes());
     spilledBytes = owner.spilledBytes();
     weigh(pending);
     if (isNearlyUsed()) {
       evaluator.makeRoom();
     }
     long limit = limitBytes();
-    rotate(owner.endless(), limit, nowMs);
+    atPeers.follow(atAPeer, heldBytes(), nowMs);
+    rotate(owner.endless(), Math.min(limit, atPeers.bytes()), nowMs);
     if (evaluator.bytes() > limit + limit / SLACK_PART) {
       hasEvicted |= owner.evictDownTo(limit);
     }

@@ -117,12 +117,12 @@ public final class NodeMonitor implements Monitor {
             layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, new SessionHost());
     transport = sessions.transport();
     pace = new CatchUpPace(transport, budget);
-    room = new ObligationRoom(sessions, budget, HeapShare.OBLIGATIONS);
-    crowded = room.worstHeard();
     routes = new Routes(layout, self, tuning, sessions, local);
     evaluator =
         new InstanceEvaluator(
             layout.nodes(), plans, tuning, budget, policy, routes, gaps, context.traffic());
+    room = new ObligationRoom(sessions, budget, new SettlerHoldings(budget, evaluator));
+    crowded = room.worstHeard();
     instanceRoom = new InstanceRoom(budget, evaluator, settler::stateBytes);
     failures = new FailureWindow(budget.failuresInFlight(layout.nodesOf(hub).length));
     checkpoints = new Checkpoints(tuning, policy, producer);
@@ -226,6 +226,7 @@ public final class NodeMonitor implements Monitor {
       transport.deliver(nowMs);
     }
     boolean workIsLeft = owner != null && work(owner);
+    room.follow();
     if (producer.retryAtMs() <= nowMs && producer.seeksHub(nowMs)) {
       var everyReplica = new Address(hub, Address.EVERY_REPLICA);
       producer.drain(nowMs, message -> transport.sendLogMessage(everyReplica, message, nowMs));
@@ -324,7 +325,7 @@ public final class NodeMonitor implements Monitor {
     policy.setOrigin(policy.nowMs());
     owner.followVersions();
     evaluator.followVersions();
-    instanceRoom.enforce(owner, producer.pending(), policy.nowMs());
+    instanceRoom.enforce(owner, producer.pending(), crowded.crowding(), policy.nowMs());
     boolean isLeft = repeat(() -> takeEpoch(owner));
     isLeft |= settler.readPast(budget.eventsAStep());
     isLeft |= repeat(this::askAgain);
@@ -338,13 +339,8 @@ public final class NodeMonitor implements Monitor {
       reviewAtMs = policy.nowMs() + REVIEW_EVERY_MS;
       routes.avoidUnreachableHubs(policy.nowMs());
       sessions.tidy();
-      room.review(evaluator.subformulaBytes());
-      crowded = room.worstHeard();
-      evaluator.allowSubformulas(
-          crowded.crowding() == Crowding.NONE && !routes.backpressure().mayAPeerBeCrowded());
-      if (crowded.crowding().isAtLeast(Crowding.TIGHT)) {
-        routes.backpressure().noteCrowdedPeer();
-      }
+      room.review();
+      heed(room.worstHeard());
       isLeft |= progress();
     }
     checkpoints.noteRate(context.alone() ? 0 : settler.eventsAnEpoch());
@@ -378,6 +374,15 @@ public final class NodeMonitor implements Monitor {
             nextEpoch(),
             plans.rulebook());
     return isLeft;
+  }
+
+  private void heed(ObligationRoom.Crowded worst) {
+    crowded = worst;
+    evaluator.allowSubformulas(
+        worst.crowding() == Crowding.NONE && !routes.backpressure().mayAPeerBeCrowded());
+    if (worst.crowding().isAtLeast(Crowding.TIGHT)) {
+      routes.backpressure().noteCrowdedPeer();
+    }
   }
 
   /** Obligations that have just ended may still count, which errs towards letting a ledger in. */
@@ -421,7 +426,8 @@ public final class NodeMonitor implements Monitor {
     boolean mayDeclare = next < Math.min(end, settler.next()) && mayDeclare();
     long work = mayDeclare && isSettlerFarAhead() ? 0 : settleNext();
     boolean wasFull = pressure.openBytes() > pressure.openRoomBytes();
-    if (work == 0 && mayDeclare && wasFull && mayAskAboutThePast()) {
+    boolean oldComeFirst = wasFull || owner.isPartlyOpen(next - 1);
+    if (work == 0 && mayDeclare && oldComeFirst && mayAskAboutThePast()) {
       work = catchUp(owner); // Or a backlog of new epochs would take all the room that is freed.
     }
     if (work == 0 && mayDeclare) {
@@ -459,6 +465,7 @@ public final class NodeMonitor implements Monitor {
         && instanceRoom.hasRoomToDeclare(producer.pending())
         && !producer.congested()
         && crowded.crowding() != Crowding.FULL
+        && !sessions.awaitCredit()
         && (isLive() || mayAskAboutThePast())
         && routes.backpressure().allowsAnEpoch();
   }
@@ -514,7 +521,7 @@ public final class NodeMonitor implements Monitor {
 
   /** Deferred answers do not hold this back, so that one pass over a journal can serve many. */
   private long askAgain() {
-    boolean mayAsk = pace.allowsMore(policy.nowMs());
+    boolean mayAsk = pace.allowsMore(policy.nowMs()) && !sessions.awaitCredit();
     long work = mayAsk ? evaluator.askAgain(budget.eventsAStep() / 4 + 1) : 0;
     pace.count(work, policy.nowMs());
     return work;
@@ -553,6 +560,7 @@ public final class NodeMonitor implements Monitor {
    */
   private boolean mayAskAboutThePast() {
     return !transport.lacksCredit(policy.nowMs())
+        && !sessions.awaitCredit()
         && evaluator.deferredObligations()
             < (crowded.crowding() == Crowding.FULL ? 1 : MOST_DEFERRED);
   }
@@ -655,6 +663,9 @@ public final class NodeMonitor implements Monitor {
 
     @Override
     public void noticed(int peer, Notices notices) {
+      if (!crowded.crowding().isAtLeast(notices.crowding())) {
+        heed(room.worstHeard());
+      }
       if (peer == hub) {
         for (Notices.Lease lease : notices.leases()) {
           transport.meet(

@@ -12,6 +12,9 @@ public final class ProcessHeap {
   /** The seats can count on this part of a pooled share between them. */
   private static final int RESERVED_PART = 2;
 
+  /** However much else gives way to it, this part of a share is left. */
+  private static final int LEAST_PART = 9;
+
   private final long bytes;
   private final int seats;
   private final List<Account> accounts = new ArrayList<>();
@@ -73,14 +76,18 @@ public final class ProcessHeap {
         return partOf(share) - less;
       }
       // However much the others hold, a successor has room to get on with its work.
-      long reserve = partOf(share) / RESERVED_PART;
-      return Math.max(reserve, share.of(bytes) - less - heldByOthers(share));
+      long left = Math.max(share.of(bytes) / LEAST_PART, share.of(bytes) - less);
+      return Math.max(left / seats / RESERVED_PART, left - heldByOthers(share));
     }
 
     long held(HeapShare share) {
       synchronized (ProcessHeap.this) {
         return held[share.ordinal()];
       }
+    }
+
+    long heldByAll(HeapShare share) {
+      return held(share) + heldByOthers(share);
     }
 
     long heldByOthers(HeapShare share) {

@@ -98,6 +98,13 @@ final class RouterShards {
     return shards;
   }
 
+  /** Their routers, and that of the main thread. */
+  List<Router> routersWith(Router ofMain) {
+    List<Router> routers = new ArrayList<>(List.of(ofMain));
+    workers.forEach(each -> routers.add(each.router));
+    return routers;
+  }
+
   /** Any that a peer asks for is begun, so that peers need not agree on how many there are. */
   Shard get(int number) {
     while (workers.size() < number) {

@@ -56,6 +56,38 @@ class HeapShareTest {
   }
 
   @Test
+  void threeNodesThatWereFullFitInTheSharesOfOneProcess() {
+    Budget alone = Budget.DEFAULT.drawingOn(new ProcessHeap(HEAP, 3).open());
+    long states = alone.stateBytes(0);
+    long subformulas = alone.subformulaBytes();
+    alone.charge(HeapShare.STATES, states);
+    long obligations = alone.obligationBytes();
+
+    var heap = new ProcessHeap(HEAP, 3);
+    List<Budget> budgets =
+        Stream.generate(() -> Budget.DEFAULT.drawingOn(heap.open())).limit(3).toList();
+    for (Budget each : budgets) {
+      each.charge(HeapShare.STATES, states);
+      each.charge(HeapShare.OBLIGATIONS, obligations + subformulas);
+    }
+    long held = 3 * (states + obligations + subformulas);
+    for (Budget each : budgets) {
+      long instances = each.instanceBytes(states);
+      long histories = each.historyBytes();
+      each.charge(HeapShare.INSTANCES, instances);
+      each.charge(HeapShare.HISTORIES, histories);
+      held += instances + histories;
+    }
+
+    long shares =
+        Stream.of(HeapShare.INSTANCES, HeapShare.STATES, HeapShare.OBLIGATIONS, HeapShare.HISTORIES)
+            .mapToLong(share -> share.of(HEAP))
+            .sum();
+    // The two that came last have their reserves besides.
+    assertThat(held).isLessThan(shares + HEAP / 50);
+  }
+
+  @Test
   void theStatesOfAllSeatsFitInOneProcess() {
     Budget budget = Budget.DEFAULT.drawingOn(new ProcessHeap(HEAP, 3).open());
     assertThat(3 * budget.stateBytes(0))

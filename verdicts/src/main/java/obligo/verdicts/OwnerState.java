@@ -80,6 +80,11 @@ final class OwnerState {
     return pending;
   }
 
+  /** What its checkpoint takes of the heap, with the copy that a grant makes. */
+  long checkpointBytes() {
+    return checkpoint == null ? 0 : 2L * checkpoint.length;
+  }
+
   long fencingToken() {
     return fencingToken;
   }

@@ -32,8 +32,13 @@ final class Log {
   private VerdictStateMachine stateMachine;
 
   Log(Rulebook rulebook) {
+    this(rulebook, Long.MAX_VALUE);
+  }
+
+  /** It has so much room for pending sets, until it is restored. */
+  Log(Rulebook rulebook, long roomBytes) {
     this.rulebook = rulebook;
-    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
+    stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook, roomBytes);
   }
 
   Rulebook rulebook() {

@@ -41,9 +41,9 @@ public interface Feed {
       return until == Epochs.FOREVER;
     }
 
-    /** Whether its keys are read from the journal, and so may be behind their watermark. */
+    /** Whether its keys may be read from the journal, and so be behind their watermark. */
     public boolean comesInSlices() {
-      return !isLive() && !index.ofState();
+      return !isLive();
     }
   }
 

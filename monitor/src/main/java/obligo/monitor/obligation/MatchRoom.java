@@ -58,6 +58,11 @@ public final class MatchRoom {
     return isFullWithout(0);
   }
 
+  /** Whether so much would fill it alone. */
+  public boolean isFilledBy(long some) {
+    return some > mostBytes;
+  }
+
   /** Whether it would be full even if so much of it were given up. */
   public boolean isFullWithout(long some) {
     return bytes - some > mostBytes;

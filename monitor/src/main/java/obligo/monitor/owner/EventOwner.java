@@ -100,6 +100,7 @@ public final class EventOwner {
     SpilledEntries(EpochInstances epochInstances) {
       this.epochInstances = epochInstances;
       spilledEpochs.merge(epochInstances.epoch(), 1, Integer::sum);
+      spilledBytes += bytes();
     }
 
     void add(TriggerInstances group) {
@@ -110,7 +111,7 @@ public final class EventOwner {
     }
 
     private long bytes() {
-      return (long) BYTES_A_SPILLED_RULE * byRule.size();
+      return BYTES_A_SPILLED_EPOCH + (long) BYTES_A_SPILLED_RULE * byRule.size();
     }
 
     @Override
@@ -133,6 +134,11 @@ public final class EventOwner {
   private static final int BUNCH = Prefetch.BUNCH / 2;
 
   private static final int BYTES_A_LOADED_EPOCH = 80;
+
+  /** With its places here and in the spill store. */
+  private static final int BYTES_A_SPILLED_EPOCH = 340;
+
+  private static final int BYTES_AN_UNOPENED_EPOCH = 96;
 
   /** A rule's place in a table that may be three eighths full. */
   private static final int BYTES_A_SPILLED_RULE = 32;
@@ -315,9 +321,17 @@ public final class EventOwner {
     }
   }
 
-  /** What the spill store keeps for each rule of each epoch. The pending set counts the entries. */
+  /**
+   * What is kept for the epochs whose instances have left memory. The pending set counts the
+   * entries.
+   */
   public long spilledBytes() {
-    return spilledBytes;
+    return spilledBytes + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
+  }
+
+  /** Whether some entries of this epoch are unopened. */
+  public boolean isPartlyOpen(long epoch) {
+    return unopened.containsKey(epoch);
   }
 
   public EndlessGroups endless() {
@@ -519,13 +533,17 @@ public final class EventOwner {
       }
       evaluator.openNew(bunch);
       bunch.clear();
-    } while (entry < epochInstances.size() && evaluator.bytes() < room);
+    } while (entry < epochInstances.size() && mayOpenMore(room));
     if (entry < epochInstances.size()) {
       var rest = new BitSet();
       rest.set(entry, epochInstances.size());
       putOff(epochInstances, rest);
       inHand = epoch;
     }
+  }
+
+  private boolean mayOpenMore(long room) {
+    return evaluator.bytes() < room && !evaluator.awaitsCredit();
   }
 
   private void putOff(EpochInstances epochInstances, BitSet entries) {
@@ -552,7 +570,7 @@ public final class EventOwner {
             openIfStored(epochInstances, entry)
                 ? 1
                 : readFromJournal(epochInstances, entry, read -> evaluator.openNew(List.of(read)));
-        left = evaluator.bytes() < room ? left - 1 : 0;
+        left = mayOpenMore(room) ? left - 1 : 0;
       }
     }
     inHand = null;

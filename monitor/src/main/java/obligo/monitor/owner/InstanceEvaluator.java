@@ -48,6 +48,7 @@ public final class InstanceEvaluator {
 
   private final Plans plans;
   private final FlushPolicy policy;
+  private final Routes routes;
   private final WokenGroups woken;
   private final SentSubformulas sent;
   private final Obligations obligations;
@@ -57,11 +58,11 @@ public final class InstanceEvaluator {
   private final Supplier<GroupProgression> progressions;
   private final GroupProgression progression;
   private final CostlyInstances costly;
-  private final long bytesLentToSubformulas;
 
   /** The groups that have had an obligation replaced, since it was too large. */
   private final Set<InstanceGroup> askedByAtom = new LinkedHashSet<>();
 
+  private long bytesLentToSubformulas;
   private boolean sendsSubformulas = true;
   private int abandoningSeen;
   private long now = -1;
@@ -84,6 +85,7 @@ public final class InstanceEvaluator {
     var subformulas = new SubformulaPolicy(tuning.subformulas());
     this.plans = plans;
     this.policy = policy;
+    this.routes = routes;
     woken = new WokenGroups(policy);
     sent = new SentSubformulas(budget);
     obligations =
@@ -113,7 +115,7 @@ public final class InstanceEvaluator {
     progressions = () -> new GroupProgression(nodes, plans, obligations, gaps, tuning.lagEpochs());
     progression = progressions.get();
     costly = new CostlyInstances(budget.workAStep() / 4, policy.epochMs(), budget.stopwatchNanos());
-    bytesLentToSubformulas = HeapShare.INSTANCES.of(budget.heapBytes()) / 3;
+    bytesLentToSubformulas = budget.subformulaBytes();
     gaps.onRestate(obligations::restated);
   }
 
@@ -225,6 +227,11 @@ public final class InstanceEvaluator {
     return Math.max(0, all - bytesLentToSubformulas);
   }
 
+  /** Says how much of the instances' share other monitors' subformulas may have now. */
+  public void lendToSubformulas(long bytes) {
+    bytesLentToSubformulas = bytes;
+  }
+
   /** Says whether its peers have room for more subformulas. Atoms give the same answers. */
   public void allowSubformulas(boolean allowed) {
     sendsSubformulas = allowed;
@@ -280,6 +287,11 @@ public final class InstanceEvaluator {
   /** See {@link SleepAudit}. It visits every instance that waits. */
   public List<String> auditSleepers() {
     return SleepAudit.of(obligations, progressions.get());
+  }
+
+  /** Whether a peer must acknowledge obligations before it is asked more. */
+  boolean awaitsCredit() {
+    return routes.awaitCredit();
   }
 
   SentSubformulas sentSubformulas() {

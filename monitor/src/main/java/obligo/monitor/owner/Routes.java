@@ -106,7 +106,7 @@ public final class Routes {
       return local;
     }
     asked[node]++;
-    if (nodes.size() == 1 && (direct[node] || asked[node] > BURST || !relay)) {
+    if (nodes.size() == 1 && (direct[node] || isBurst(asked[node]) || !relay)) {
       return sessions.with(node).asker();
     }
     // Hubs see the same rates, so what this node's own hub serves, the key's hub likely does too.
@@ -153,6 +153,11 @@ public final class Routes {
     }
   }
 
+  /** See {@link Sessions#awaitCredit}. */
+  boolean awaitCredit() {
+    return sessions.awaitCredit();
+  }
+
   public Backpressure backpressure() {
     return backpressure;
   }
@@ -172,6 +177,11 @@ public final class Routes {
         Arrays.fill(unreachable, false);
       }
     }
+  }
+
+  /** A hub passes on all that it is sent, so only a node that is asked directly can slow that. */
+  private boolean isBurst(int obligations) {
+    return obligations > Math.min(BURST, sessions.assumedCredit());
   }
 
   /** The keys are partitioned among all the routers of all the hubs. */

@@ -114,6 +114,11 @@ public final class Answerer implements IncomingObligation.Outbox {
     return consumed;
   }
 
+  /** How many obligations it has read. */
+  long asked() {
+    return nextId;
+  }
+
   ServedIndexes served() {
     return handler.served();
   }

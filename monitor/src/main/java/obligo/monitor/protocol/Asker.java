@@ -74,6 +74,7 @@ public final class Asker extends ObligationSource {
   private final GapTable gaps;
   private final int fingerprintBits;
   private final SpareBits spare;
+  private final Credit credit;
   private ObligationTable<OutgoingObligation> open = new ObligationTable<>();
   private final List<OutgoingObligation> unsent = new ArrayList<>();
   private final LongArrayList unsentCancellations = new LongArrayList();
@@ -89,8 +90,15 @@ public final class Asker extends ObligationSource {
   private long epochEndMs;
   private long falseMatches;
 
-  Asker(Session session, FlushPolicy policy, GapTable gaps, int fingerprintBits, SpareBits spare) {
+  Asker(
+      Session session,
+      FlushPolicy policy,
+      GapTable gaps,
+      int fingerprintBits,
+      SpareBits spare,
+      Credit credit) {
     super(session::lateMatch);
+    this.credit = credit;
     this.spare = spare;
     this.gaps = gaps;
     this.session = session;
@@ -108,6 +116,9 @@ public final class Asker extends ObligationSource {
     unsent.add(obligation);
     needVersion(obligation.template().version());
     schedule();
+    if (lacksCredit()) {
+      session.lacksCredit();
+    }
   }
 
   @Override
@@ -183,6 +194,14 @@ public final class Asker extends ObligationSource {
     served = told;
   }
 
+  Credit credit() {
+    return credit;
+  }
+
+  boolean lacksCredit() {
+    return credit.isUsedUpWith(unsent.size());
+  }
+
   long originMs() {
     return originMs;
   }
@@ -205,6 +224,7 @@ public final class Asker extends ObligationSource {
     atoms.forEach(this::number);
     structured.forEach(this::number);
     formulas.forEach(this::number);
+    credit.sent(nextMessage(), atoms.size() + structured.size() + formulas.size());
     unsent.clear();
     cancelledUnsent = 0;
     writeCancellations(out.model);
@@ -218,6 +238,7 @@ public final class Asker extends ObligationSource {
 
   /** Notes how many of its messages the peer had read when it wrote the one that follows. */
   void consumed(long messages) {
+    credit.consumed(messages);
     while (!cancellations.isEmpty() && cancellations.element().message <= messages) {
       for (long id : cancellations.remove().what) {
         open.put(id, null);
@@ -261,6 +282,7 @@ public final class Asker extends ObligationSource {
     open = new ObligationTable<>();
     List.of(unsent, unsentCancellations, cancellations).forEach(Collection::clear);
     subscriber.restart();
+    credit.restart();
     served = ServedIndexes.NONE;
     density = KeyDensity.UNKNOWN;
     nextId = 0;

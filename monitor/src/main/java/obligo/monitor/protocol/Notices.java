@@ -15,6 +15,8 @@ import obligo.monitor.protocol.MessageModel.Flag;
  * @param anyClosed whether any of them has closed
  * @param ownerLag about how many epochs the sender's owner is behind its own settler
  * @param crowding how much room the sender has for the receiver's obligations
+ * @param credit the receiver's {@link Credit}, which is a power of two; or 0 if it has been told
+ *     none
  */
 public record Notices(
     List<Lease> leases,
@@ -22,10 +24,12 @@ public record Notices(
     long ended,
     boolean anyClosed,
     int ownerLag,
-    Crowding crowding) {
+    Crowding crowding,
+    int credit) {
   public static final long NO_LOW_WATERMARK = -1;
 
-  static final Notices NONE = new Notices(List.of(), NO_LOW_WATERMARK, -1, false, 0, Crowding.NONE);
+  static final Notices NONE =
+      new Notices(List.of(), NO_LOW_WATERMARK, -1, false, 0, Crowding.NONE, 0);
 
   /** Which monitor serves a participant now. */
   public record Lease(int participant, long fencingToken, int replica) {}
@@ -40,9 +44,16 @@ public record Notices(
             || lowWatermark != NO_LOW_WATERMARK
             || anyClosed != last.anyClosed
             || ownerLag != last.ownerLag
-            || crowding != last.crowding)) {
+            || crowding != last.crowding
+            || credit != last.credit)) {
       return new Notices(
-          List.of(), NO_LOW_WATERMARK, nowEnded, last.anyClosed, last.ownerLag, last.crowding);
+          List.of(),
+          NO_LOW_WATERMARK,
+          nowEnded,
+          last.anyClosed,
+          last.ownerLag,
+          last.crowding,
+          last.credit);
     }
     List<Lease> coded = new ArrayList<>();
     int count = model.atMost(Field.RARE, 0, Integer.MAX_VALUE, leases.size());
@@ -61,6 +72,7 @@ public record Notices(
         model.flag(Flag.HAS_NOTICES, 1, anyClosed),
         model.atMost(Field.RARE, 1, Integer.MAX_VALUE, ownerLag),
         Crowding.values()[
-            model.atMost(Field.LEASE, 3, Crowding.FULL.ordinal(), crowding.ordinal())]);
+            model.atMost(Field.LEASE, 3, Crowding.FULL.ordinal(), crowding.ordinal())],
+        1 << model.atMost(Field.LEASE, 4, Integer.SIZE - 2, Integer.numberOfTrailingZeros(credit)));
   }
 }

@@ -14,12 +14,15 @@ import obligo.monitor.obligation.IncomingObligation;
 /**
  * Bounds what other monitors' obligations take of this one's heap. An obligation is never turned
  * away, since its event is saved. Instead the owners that have asked the most are told to stop, and
- * a hub passes that on from a settler to the owners whose obligations it has forwarded there.
+ * a hub passes that on from a settler to the owners whose obligations it has forwarded there. Until
+ * that word arrives, each asker's {@link Credit} bounds what can come.
  */
 public final class ObligationRoom {
-  // About what each takes of the heap, with its share of the tables.
-  private static final int BYTES_AN_INCOMING = 200;
-  private static final int BYTES_A_FORWARDED = 150;
+  /** About what one takes, until that can be measured. */
+  private static final int USUAL_BYTES = 300;
+
+  /** Mostly the odds of its two coders. */
+  private static final int BYTES_A_SESSION = 32 << 10;
 
   private static final long LEAST_BYTES = 64 << 10;
 
@@ -27,45 +30,96 @@ public final class ObligationRoom {
   private static final int FEW = 32;
 
   private static final int REVIEW_EVERY_MS = 500;
+  private static final int LEAST_BETWEEN_REVIEWS_MS = 100;
+
+  /** An asker's credit may grow to so many times what it has here. */
+  private static final int CREDIT_GROWTH = 8;
+
+  /** What is held is counted again once this part of what was free may have been taken. */
+  private static final int RECOUNT_PART = 16;
 
   /** A monitor that has no room for this one's obligations, or that speaks for one. */
   public record Crowded(int participant, Crowding crowding) {}
 
-  private final Sessions main;
-  private final Budget budget;
-  private final HeapShare share;
-  private long reviewAtMs = Long.MIN_VALUE;
+  /** What a settler or a hub keeps for obligations. */
+  public interface Holdings {
+    /** Charges its budget for so many that its sessions hold, and returns the bytes. */
+    long charge(long incoming, long outgoing);
 
-  public ObligationRoom(Sessions main, Budget budget, HeapShare share) {
-    this.main = main;
-    this.budget = budget;
-    this.share = share;
+    long roomBytes();
+
+    /** The part of the charge that is for judging those that are formulas. */
+    long subformulaBytes();
+
+    /** Lets go of those that are over. */
+    void sweep();
   }
 
-  /**
-   * Tells the owners that must stop. They go on when they are told so no longer.
-   *
-   * @param subformulaBytes what judging those that are formulas takes of this room
-   */
-  public void review(long subformulaBytes) {
-    if (main.policy().nowMs() < reviewAtMs) {
+  private final Sessions main;
+  private final Budget budget;
+  private final Holdings holdings;
+  private long reviewedMs = Long.MIN_VALUE;
+
+  // As they were last counted, in obligations.
+  private long free;
+  private long held;
+  private int askers;
+  private long readWhenCounted;
+
+  /** At a hub, whether a node has yet to take what has been passed on to it. */
+  private boolean awaitsANode;
+
+  public ObligationRoom(Sessions main, Budget budget, Holdings holdings) {
+    this.main = main;
+    this.budget = budget;
+    this.holdings = holdings;
+    free = roomBytes() / USUAL_BYTES;
+    main.limitCredit(this::roomFor, Math.max(Credit.LEAST, equalCredit()));
+  }
+
+  /** Keeps credit in step with what has been asked. Call it between reading and writing. */
+  public void follow() {
+    long read = 0;
+    awaitsANode = false;
+    for (Sessions each : main.withShards()) {
+      read += each.obligationsRead();
+      awaitsANode |= !main.isNode(main.self()) && each.awaitCredit();
+    }
+    if (free > 0 && read - readWhenCounted > free / RECOUNT_PART) {
+      readWhenCounted = read;
+      if (count(main.withThoseOfShards()) == Crowding.FULL) {
+        reviewUnlessWithin(LEAST_BETWEEN_REVIEWS_MS);
+      }
+    }
+  }
+
+  /** Tells the owners that must stop. They go on when they are told so no longer. */
+  public void review() {
+    reviewUnlessWithin(REVIEW_EVERY_MS);
+  }
+
+  private void reviewUnlessWithin(int ms) {
+    if (main.policy().nowMs() < reviewedMs + ms) {
       return;
     }
-    reviewAtMs = main.policy().nowMs() + REVIEW_EVERY_MS;
+    reviewedMs = main.policy().nowMs();
     List<Session> sessions = main.withThoseOfShards();
-    Crowding own = crowdingOf(sessions, subformulaBytes);
+    budget.charge(HeapShare.SESSIONS, (long) BYTES_A_SESSION * sessions.size());
+    long subformulaBytes = holdings.subformulaBytes();
+    Crowding own = count(sessions);
     if (own != Crowding.NONE) {
       // The tables also count obligations that are over.
       for (Session session : sessions) {
         session.answerer().sweep();
         session.asker().sweep();
       }
-      own = crowdingOf(sessions, subformulaBytes);
+      holdings.sweep();
+      own = count(sessions);
     }
     Map<Integer, Crowding> byOwner = new HashMap<>();
     if (own != Crowding.NONE) {
       long formulas = sessions.stream().mapToLong(ObligationRoom::formulasOf).sum();
-      long weight = subformulaBytes / Math.max(1, formulas) / BYTES_AN_INCOMING;
+      long weight = subformulaBytes / Math.max(1, formulas) / USUAL_BYTES;
       blame(sessions, each -> each.answerer().size() + weight * formulasOf(each), own, byOwner);
     }
     if (subformulaBytes > 0) {
@@ -90,19 +144,51 @@ public final class ObligationRoom {
     return worst;
   }
 
+  /**
+   * Half of what is free is divided equally, and half by what the askers have here already. When
+   * nothing is, those that have little still go on.
+   */
+  private long roomFor(Session session) {
+    long has = Math.max(session.answerer().size(), session.unacknowledged());
+    if (awaitsANode && session.peerHasBacklog()) {
+      return 0;
+    }
+    if (free <= 0) {
+      return isMuch(has, askers, held) ? 0 : Credit.LEAST;
+    }
+    long byUse = (long) (free / 2.0 * has / Math.max(1, Math.max(has, held)));
+    return 1 + equalCredit() + Math.min(CREDIT_GROWTH * has, byUse);
+  }
+
+  private long equalCredit() {
+    return free / 2 / main.participants();
+  }
+
+  private long roomBytes() {
+    return Math.max(LEAST_BYTES, holdings.roomBytes());
+  }
+
+  /** Whether a count is at least half the average of so many. */
+  private static boolean isMuch(long count, int counts, long total) {
+    return 2 * count * counts >= total;
+  }
+
   private static long formulasOf(Session session) {
     return session.answerer().count(IncomingObligation::isFormula);
   }
 
-  private Crowding crowdingOf(List<Session> sessions, long subformulaBytes) {
-    long bytesAnOutgoing = main.isNode(main.self()) ? 0 : BYTES_A_FORWARDED;
-    long bytes = subformulaBytes;
+  private Crowding count(List<Session> sessions) {
+    long outgoing = 0;
+    held = 0;
+    askers = 0;
     for (Session session : sessions) {
-      bytes += (long) BYTES_AN_INCOMING * session.answerer().size();
-      bytes += bytesAnOutgoing * session.asker().size();
+      held += session.answerer().size();
+      askers += session.answerer().size() >= FEW ? 1 : 0;
+      outgoing += session.asker().size();
     }
-    budget.charge(share, bytes);
-    long roomBytes = Math.max(LEAST_BYTES, budget.bytesFor(share));
+    long bytes = holdings.charge(held, outgoing);
+    long roomBytes = roomBytes();
+    free = (roomBytes - bytes) / Math.max(USUAL_BYTES, held < FEW ? 0 : bytes / held);
     return bytes > roomBytes
         ? Crowding.FULL
         : bytes > roomBytes / 4 * 3 ? Crowding.TIGHT : Crowding.NONE;
@@ -142,7 +228,7 @@ public final class ObligationRoom {
     }
     long total = counts.values().longStream().sum();
     for (Int2LongMap.Entry each : counts.int2LongEntrySet()) {
-      if (2 * each.getLongValue() * counts.size() >= total) {
+      if (isMuch(each.getLongValue(), counts.size(), total)) {
         byOwner.merge(each.getIntKey(), crowding, (a, b) -> a.compareTo(b) > 0 ? a : b);
       }
     }

@@ -19,6 +19,9 @@ public final class Session {
   /** A peer that is crowded keeps saying so. One that has not for so long may be gone. */
   private static final int CROWDING_LASTS_MS = 5_000;
 
+  /** Credit is raised only by this factor or more, so that it seldom has to be told. */
+  private static final int LEAST_RAISE = 4;
+
   private final Sessions all;
   private final int peer;
   private final int peerShard;
@@ -30,6 +33,7 @@ public final class Session {
   private long written;
   private long toldConsumed;
   private long heardConsumed;
+  private long toldAsked;
   private int toldVersion = 1;
   private long dueMs = Long.MAX_VALUE;
 
@@ -54,7 +58,14 @@ public final class Session {
     this.all = all;
     this.peer = peer;
     policy = all.policy();
-    asker = new Asker(this, policy, all.gaps(), all.fingerprintBits(), all.spareBitsFor(peer));
+    asker =
+        new Asker(
+            this,
+            policy,
+            all.gaps(),
+            all.fingerprintBits(),
+            all.spareBitsFor(peer),
+            new Credit(all.assumedCredit()));
     answerer = all.newAnswerer(this);
     out = all.newCodec(peer);
     in = all.newCodec(all.self());
@@ -107,6 +118,22 @@ public final class Session {
 
   Crowding heardCrowding() {
     return policy.nowMs() - heardAtMs > CROWDING_LASTS_MS ? Crowding.NONE : heardNotices.crowding();
+  }
+
+  /** Whether the peer's owner has said that it is behind. */
+  boolean peerHasBacklog() {
+    return heardNotices.ownerLag() > 0;
+  }
+
+  /** How many obligations it has read and has yet to acknowledge. */
+  long unacknowledged() {
+    return answerer.asked() - toldAsked;
+  }
+
+  /** Its asker has used up its credit. More comes only once the peer has read what was asked. */
+  void lacksCredit() {
+    all.lacksCredit(this);
+    sendBy(policy.nowMs());
   }
 
   void sendBy(long timeMs) {
@@ -177,7 +204,15 @@ public final class Session {
     out.model.number(Field.CONSUMED, answerer.consumed() - toldConsumed);
     toldConsumed = answerer.consumed();
     var notices =
-        new Notices(List.copyOf(leases), lowWatermark, ended, anyClosed, all.ownerLag(), crowding);
+        new Notices(
+            List.copyOf(leases),
+            lowWatermark,
+            ended,
+            anyClosed,
+            all.ownerLag(),
+            crowding,
+            nextCredit());
+    toldAsked = answerer.asked();
     Notices before = toldNotices;
     toldNotices = notices.code(out.model, before, all.participants());
     if (toldNotices.ended() != before.ended()) {
@@ -222,6 +257,7 @@ public final class Session {
     Notices before = heardNotices;
     heardNotices = Notices.NONE.code(in.model, before, all.participants());
     heardAtMs = policy.nowMs();
+    asker.credit().grant(Math.max(Credit.LEAST, heardNotices.credit()));
     if (heardNotices.ended() != before.ended()) {
       policy.setOrigin(in.codeOrigin(Field.ENDED_AGE, 0, policy));
     }
@@ -234,10 +270,32 @@ public final class Session {
       work += asker.read(in, heardConsumed, askOriginMs);
     }
     policy.setOrigin(askOriginMs);
+    long askedBefore = answerer.asked();
     work += answerer.read(in);
+    all.countRead(answerer.asked() - askedBefore);
+    acknowledgeIfAwaited();
     all.admitted(answerer);
     coder.expectEnd();
     all.countWork(work);
+  }
+
+  private int nextCredit() {
+    int credit =
+        Integer.highestOneBit(
+            Math.clamp(all.grants().roomFor(this), Credit.LEAST, Integer.MAX_VALUE));
+    int told = toldNotices.credit();
+    return credit > told && credit / LEAST_RAISE < told ? told : credit;
+  }
+
+  private void acknowledgeIfAwaited() {
+    if (unacknowledged() < Math.max(Credit.LEAST, toldNotices.credit()) / 2) {
+      return;
+    }
+    if (all.grants().roomFor(this) > 0) {
+      sendBy(policy.nowMs());
+    } else {
+      sendLazily();
+    }
   }
 
   void restart() {
@@ -249,6 +307,7 @@ public final class Session {
     written = 0;
     toldConsumed = 0;
     heardConsumed = 0;
+    toldAsked = 0;
     toldVersion = 1;
     toldNotices = Notices.NONE;
     heardNotices = Notices.NONE;

@@ -1,7 +1,9 @@
 package obligo.monitor.protocol;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
@@ -97,6 +99,10 @@ public final class Sessions {
   private final SpareBits spareAtHubs = SpareBits.usual();
 
   private final List<Session> begun = new ArrayList<>();
+  private final Set<Session> outOfCredit = new LinkedHashSet<>();
+  private Credit.Grants grants = Credit.Grants.UNLIMITED;
+  private long assumedCredit = Long.MAX_VALUE;
+  private long obligationsRead;
   private long sweepAtMs = Long.MIN_VALUE;
   private long tidyAtMs = Long.MIN_VALUE;
   private int ownerLag;
@@ -147,6 +153,8 @@ public final class Sessions {
     spareAtNodes = SpareBits.ofRouter();
     transport = main.transport;
     singletons = main.singletons;
+    grants = main.grants;
+    assumedCredit = main.assumedCredit;
   }
 
   public Transport transport() {
@@ -212,6 +220,30 @@ public final class Sessions {
     }
   }
 
+  /**
+   * Whether a peer that is reading has yet to acknowledge as many obligations as its {@link Credit}
+   * allows. An owner then opens no instances.
+   */
+  public boolean awaitCredit() {
+    if (outOfCredit.isEmpty()) {
+      return false;
+    }
+    long nowMs = policy.nowMs();
+    outOfCredit.removeIf(each -> !each.asker().lacksCredit());
+    for (Session each : outOfCredit) {
+      if (transport.silenceMs(each.peer(), nowMs) == 0
+          && each.asker().credit().isWorthAwaiting(nowMs)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The {@link Credit} that an idle peer with a heap like this one's grants. */
+  public long assumedCredit() {
+    return assumedCredit;
+  }
+
   /** A running count of its writing and reading, in the units of {@code Monitor.workDone}. */
   public long work() {
     return work / Work.UNIT;
@@ -223,9 +255,38 @@ public final class Sessions {
   }
 
   List<Session> withThoseOfShards() {
-    List<Session> sessions = new ArrayList<>(begun);
-    host.shards().forEach(shard -> sessions.addAll(shard.sessions().all()));
+    List<Session> sessions = new ArrayList<>();
+    withShards().forEach(each -> sessions.addAll(each.all()));
     return sessions;
+  }
+
+  /** Its own and those of its shards. */
+  List<Sessions> withShards() {
+    List<Sessions> all = new ArrayList<>(List.of(this));
+    host.shards().forEach(shard -> all.add(shard.sessions()));
+    return all;
+  }
+
+  /** Before any session has begun. {@code assumed} is what a peer is expected to grant. */
+  void limitCredit(Credit.Grants by, long assumed) {
+    grants = by;
+    assumedCredit = assumed;
+  }
+
+  Credit.Grants grants() {
+    return grants;
+  }
+
+  void lacksCredit(Session session) {
+    outOfCredit.add(session);
+  }
+
+  void countRead(long obligations) {
+    obligationsRead += obligations;
+  }
+
+  long obligationsRead() {
+    return obligationsRead;
   }
 
   int ownerLag() {

@@ -20,6 +20,9 @@ final class ForwardedObligation extends OutgoingObligation {
   private boolean countedAsDeferred;
   private boolean hasMatched;
 
+  /** Whether some matches of its past have gone on, and no watermark says which. */
+  private boolean hasSlices;
+
   ForwardedObligation(RoutedObligation original, NodeLink link, long from) {
     super(
         original.asked.template(),
@@ -81,6 +84,7 @@ final class ForwardedObligation extends OutgoingObligation {
   @Override
   protected void onMatches(Matches matches) {
     hasMatched = true;
+    hasSlices |= isDeferred();
     // The message's age is that of its most urgent answer, which need not be this one.
     long originMs = link.policy().originMs();
     link.policy().setOrigin(Math.max(originMs, original.originMs));
@@ -93,6 +97,7 @@ final class ForwardedObligation extends OutgoingObligation {
 
   @Override
   protected void onStatus(Status status) {
+    hasSlices &= isDeferred();
     if (status == Status.READY && link.isCatchingUp()) {
       link.awaitRepeated(this); // The published watermark does not yet hold for it.
     } else {
@@ -126,6 +131,10 @@ final class ForwardedObligation extends OutgoingObligation {
 
   @Override
   public void onLost() {
+    if (hasSlices) {
+      original.askAgain();
+      return;
+    }
     // The node will not mention a state that has the default value, so the owner is told that now.
     for (int slot = 0; hasMatched && slot < template().selectors(); slot++) {
       Selector selector = template().selector(slot);

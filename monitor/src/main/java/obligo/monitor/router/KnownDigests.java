@@ -53,6 +53,10 @@ final class KnownDigests {
     }
   }
 
+  long bytes() {
+    return newer.bytes() + older.bytes();
+  }
+
   long prefetch(long high) {
     return newer.prefetch(high) + older.prefetch(high);
   }

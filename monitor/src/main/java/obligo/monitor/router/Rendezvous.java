@@ -196,9 +196,18 @@ final class Rendezvous {
           });
     }
     if (waiting.hasGrown()) {
-      waiting.sweep(slowest(), members.values().stream().mapToLong(Member::next).max().orElse(0));
+      sweep();
     }
     waiting.add(routed, slot);
+  }
+
+  /** Lets go of the obligations that no key can match any more. */
+  void sweep() {
+    waiting.sweep(slowest(), members.values().stream().mapToLong(Member::next).max().orElse(0));
+  }
+
+  WaitingObligations waiting() {
+    return waiting;
   }
 
   /** Reads the start of what admitting an obligation will: see {@link Prefetch}. */

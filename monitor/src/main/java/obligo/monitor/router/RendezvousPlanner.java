@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.IncomingObligation;
@@ -200,6 +201,11 @@ final class RendezvousPlanner {
     if (rendezvous != null) {
       rendezvous.restarted(node);
     }
+  }
+
+  /** The one that is open, if any is. */
+  Stream<Rendezvous> rendezvous() {
+    return Stream.ofNullable(rendezvous);
   }
 
   long bytes() {

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import obligo.model.Layout;
 import obligo.model.Prefetch;
 import obligo.monitor.Budget;
@@ -176,6 +177,21 @@ public final class Router {
     return work / 2;
   }
 
+  /** How many obligations its rendezvous keep. Some may be over. */
+  public long waitingObligations() {
+    return waiting().mapToLong(WaitingObligations::obligations).sum();
+  }
+
+  /** What it takes of the heap to find those, and their keys. */
+  public long tableBytes() {
+    return known.bytes() + waiting().mapToLong(WaitingObligations::bytes).sum();
+  }
+
+  /** Has its rendezvous let go of the obligations that are over. */
+  public void sweep() {
+    rendezvous().forEach(Rendezvous::sweep);
+  }
+
   /** Does what is due, and returns when to call again. */
   public long step() {
     long nowMs = policy.nowMs();
@@ -237,6 +253,14 @@ public final class Router {
     }
     mergeSoon();
     return tick;
+  }
+
+  private Stream<Rendezvous> rendezvous() {
+    return planners.values().stream().flatMap(RendezvousPlanner::rendezvous);
+  }
+
+  private Stream<WaitingObligations> waiting() {
+    return rendezvous().map(Rendezvous::waiting);
   }
 
   /** Ends a window of measurements, and revises the plans. */

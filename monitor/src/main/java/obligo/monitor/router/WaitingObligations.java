@@ -17,12 +17,14 @@ final class WaitingObligations {
 
   private List<RoutedObligation> obligations = new ArrayList<>();
   private int sweepAt = LEAST_GROWTH;
+  private int firstSelectors;
 
   void add(RoutedObligation routed, int slot) {
     IncomingObligation asked = routed.asked;
     long last = asked.last(asked.template().selector(slot));
     byKey.setWord(byKey.add(asked.keyHigh(), asked.keyBits(), slot), 0, last);
     obligations.add(routed);
+    firstSelectors += slot == 0 ? 1 : 0;
   }
 
   /** Replaces the contents of a list with the places of those that may have a key. */
@@ -57,6 +59,16 @@ final class WaitingObligations {
     return obligations.size();
   }
 
+  /** One with several selectors waits in several places, and counts only in its first. */
+  int obligations() {
+    return firstSelectors;
+  }
+
+  /** What it takes of the heap, without the obligations. */
+  long bytes() {
+    return byKey.bytes() + (long) Integer.BYTES * sweepAt;
+  }
+
   boolean hasGrown() {
     return obligations.size() >= sweepAt;
   }
@@ -69,14 +81,16 @@ final class WaitingObligations {
    * @param fastest the first that none has sent
    */
   void sweep(long slowest, long fastest) {
-    var kept = new FingerprintTable(1, sweepAt);
-    List<RoutedObligation> open = new ArrayList<>(sweepAt);
+    var kept = new FingerprintTable(1, obligations.size());
+    List<RoutedObligation> open = new ArrayList<>(obligations.size());
+    firstSelectors = 0;
     for (int place = 0; place < obligations.size(); place++) {
       long last = last(place);
       boolean endsSoon = last >= fastest && last - fastest <= SOON_EPOCHS;
       if (endsSoon || (last >= slowest && !get(place).asked.isOver())) {
         kept.setWord(kept.add(byKey.digest(place), byKey.bits(place), slot(place)), 0, last);
         open.add(get(place));
+        firstSelectors += slot(place) == 0 ? 1 : 0;
       }
     }
     byKey = kept;

@@ -126,7 +126,7 @@ final class Histories {
   }
 
   private void makeRoom() {
-    long excess = bytes() - heap.bytesFor(HeapShare.HISTORIES);
+    long excess = bytes() - heap.historyBytes();
     while (excess > 0) {
       History largest = all().max(Comparator.comparingLong(History::bytes)).orElseThrow();
       long before = largest.bytes();

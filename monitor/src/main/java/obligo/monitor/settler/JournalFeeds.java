@@ -10,8 +10,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
+import obligo.language.State;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.EventType;
+import obligo.model.Field;
 import obligo.model.SavedEpochs;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.Fetch;
@@ -21,6 +25,9 @@ import obligo.monitor.plan.Index;
 /**
  * Feeds routers the keys of past epochs, from the journal. The feed that is furthest back goes
  * first, so it catches up with the others, and then one reading of an epoch serves them all.
+ *
+ * <p>A state's feed begins with the keys that are in memory, and goes on with that of each later
+ * event which turns one on or off. Those are all that can have had a value of their own.
  */
 final class JournalFeeds {
   // A slice is small enough for a hub to take one from each of its nodes in a moment. At a busy
@@ -49,6 +56,7 @@ final class JournalFeeds {
 
     LongArrayList epochs = new LongArrayList();
     long next;
+    long restartsAt = Keys.CONTINUES;
 
     JournalFeed(Terms terms, Runnable onSlice, Slice slice) {
       this.onSlice = onSlice;
@@ -64,10 +72,16 @@ final class JournalFeeds {
 
     @Override
     public Keys take() {
-      LongArrays.quickSort(highs.elements(), epochs.elements(), 0, highs.size());
-      highs.replaceAll(high -> high ^ Long.MIN_VALUE);
-      var keys = new Keys(Keys.CONTINUES, highs, epochs, next - 1);
       slice.keys -= highs.size();
+      if (terms.index().ofState()) {
+        highs = LongArrayList.toList(highs.longStream().sorted().distinct());
+        epochs.clear();
+      } else {
+        LongArrays.quickSort(highs.elements(), epochs.elements(), 0, highs.size());
+      }
+      highs.replaceAll(high -> high ^ Long.MIN_VALUE);
+      var keys = new Keys(restartsAt, highs, epochs, next - 1);
+      restartsAt = Keys.CONTINUES;
       slice.epochs = 0;
       highs = new LongArrayList();
       epochs = new LongArrayList();
@@ -79,6 +93,30 @@ final class JournalFeeds {
       throw new BadInput("A feed of the past has no events to fetch");
     }
 
+    boolean wants(int low) {
+      return Feed.Terms.partitionOf(low, terms.partitions()) == terms.partition();
+    }
+
+    void add(long high, long epoch) {
+      highs.add(high ^ Long.MIN_VALUE);
+      epochs.add(epoch);
+      slice.keys++;
+    }
+
+    /** Takes a state's keys from a snapshot, and goes on after that. */
+    void beginWith(OldStates.Snapshot snapshot) {
+      snapshot.states.forEach(
+          terms.index().state(),
+          key -> {
+            if (wants(key.low) && key.isSetIn(terms.from(), FOREVER)) {
+              add(key.high, next);
+            }
+          });
+      restartsAt = snapshot.states.firstHeld();
+      next = snapshot.next;
+      onSlice.run();
+    }
+
     boolean wantsMore() {
       return next < terms.until() && !slice.isFull();
     }
@@ -86,9 +124,11 @@ final class JournalFeeds {
 
   private final SavedEpochs journal;
   private final Digests digests;
+  private final LongFunction<OldStates.Snapshot> statesFrom;
   private final List<JournalFeed> feeds = new ArrayList<>();
 
-  JournalFeeds(SavedEpochs journal, Digests digests) {
+  JournalFeeds(SavedEpochs journal, Digests digests, LongFunction<OldStates.Snapshot> statesFrom) {
+    this.statesFrom = statesFrom;
     this.journal = journal;
     this.digests = digests;
   }
@@ -102,6 +142,9 @@ final class JournalFeeds {
             .map(each -> each.slice)
             .orElseGet(Slice::new);
     feeds.add(new JournalFeed(terms, onSlice, slice));
+    if (terms.index().ofState()) {
+      feeds.getLast().beginWith(statesFrom.apply(terms.from()));
+    }
     return feeds.getLast();
   }
 
@@ -115,7 +158,10 @@ final class JournalFeeds {
   boolean skipTo(long epoch) {
     boolean any = false;
     for (JournalFeed feed : feeds) {
-      if (feed.next < Math.min(epoch, feed.terms.until())) {
+      boolean isBehind = feed.next < Math.min(epoch, feed.terms.until());
+      if (isBehind && feed.terms.index().ofState()) {
+        feed.beginWith(statesFrom.apply(feed.terms.from()));
+      } else if (isBehind) {
         feed.next = epoch;
         feed.onSlice.run();
         any = true;
@@ -174,17 +220,28 @@ final class JournalFeeds {
 
   /** Returns how many events the index has. */
   private int addKeys(EventsByType events, Index index, List<JournalFeed> readers) {
-    int count = events.places(index.type()).size();
-    int width = index.keyWidth();
+    if (!index.ofState()) {
+      return addKeys(events, index.type(), index.key(), index.keyWidth(), readers);
+    }
+    State state = index.state();
+    return addKeys(events, state.from(), state.fromKey(), index.keyWidth(), readers)
+        + addKeys(events, state.to(), state.toKey(), index.keyWidth(), readers);
+  }
+
+  private int addKeys(
+      EventsByType events,
+      EventType type,
+      List<Field> fields,
+      int width,
+      List<JournalFeed> readers) {
+    int count = events.places(type).size();
     long[] key = new long[width];
     for (int i = 0; i < count; i++) {
-      events.putRows(index.type(), index.key(), i, i + 1, key, 0, width);
+      events.putRows(type, fields, i, i + 1, key, 0, width);
       int low = digests.low(key, width);
       for (JournalFeed feed : readers) {
-        if (Feed.Terms.partitionOf(low, feed.terms.partitions()) == feed.terms.partition()) {
-          feed.highs.add(digests.high(key, width) ^ Long.MIN_VALUE);
-          feed.epochs.add(events.batch().epoch());
-          feed.slice.keys++;
+        if (feed.wants(low)) {
+          feed.add(digests.high(key, width), events.batch().epoch());
         }
       }
     }

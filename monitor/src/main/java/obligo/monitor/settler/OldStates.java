@@ -74,6 +74,10 @@ final class OldStates {
     return snapshot == null ? 0 : snapshot.states.bytes();
   }
 
+  @Nullable Snapshot snapshot() {
+    return snapshot;
+  }
+
   void load(@Nullable Snapshot saved) {
     snapshot = saved;
     savedNeedsFrom = needsFrom();

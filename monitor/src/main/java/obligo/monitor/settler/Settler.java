@@ -116,7 +116,7 @@ public final class Settler implements ObligationHandler {
     testingBackfill = newBackfill(plans, tuning, budget);
     testsAnEpoch = budget.workAnEpoch() / 4;
     oldStates = new OldStates(journal, deferred::awaitTurn);
-    journalFeeds = new JournalFeeds(journal, plans.digests());
+    journalFeeds = new JournalFeeds(journal, plans.digests(), this::statesFrom);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
   }
@@ -289,12 +289,7 @@ public final class Settler implements ObligationHandler {
       var _ = histories.of(index, terms.from(), next, next);
       return feed;
     }
-    var feed =
-        new StateFeed(
-            terms,
-            states,
-            this::through,
-            () -> terms.isLive() ? histories.horizon(index, next) : 0);
+    var feed = new StateFeed(terms, states, this::through, () -> histories.horizon(index, next));
     stateFeeds.add(feed);
     return feed;
   }
@@ -381,6 +376,18 @@ public final class Settler implements ObligationHandler {
     return mustWait;
   }
 
+  /** Counts that outgrow their room leave in slices, each once the last has been sent. */
+  private boolean holdForASlice(Watch watch) {
+    if (!watch.holdsTooMuch()) {
+      return false;
+    }
+    if (!unsentMatches.isFull()) {
+      watch.sendSlice();
+    }
+    deferred.awaitRoom(watch);
+    return true;
+  }
+
   /** Leaves a watch with whatever must first read its past. False if all of that is in memory. */
   private boolean holdForThePast(Watch watch) {
     IncomingObligation asked = watch.asked;
@@ -414,6 +421,12 @@ public final class Settler implements ObligationHandler {
     return needsJournal || oldStates.hold(watch, states);
   }
 
+  /** The present states if they reach back to an epoch, and otherwise the oldest that there are. */
+  private OldStates.Snapshot statesFrom(long epoch) {
+    OldStates.Snapshot old = oldStates.snapshot();
+    return old != null && epoch < states.firstHeld() ? old : new OldStates.Snapshot(states, next);
+  }
+
   private void tellFirstReadable() {
     if (told.getOrDefault(node, Gaps.NONE).firstReadable() < firstReadable()) {
       tellGaps();
@@ -428,7 +441,10 @@ public final class Settler implements ObligationHandler {
   /** Activates a deferred watch, unless it must wait for something more. Returns its work. */
   private long resume(Watch watch) {
     long matchesBefore = matches;
-    if (!watch.asked.isOver() && !holdForThePast(watch) && !holdForRoom(watch)) {
+    if (!watch.asked.isOver()
+        && !holdForASlice(watch)
+        && !holdForThePast(watch)
+        && !holdForRoom(watch)) {
       activate(watch);
     }
     return 1 + (matches - matchesBefore) / 4;

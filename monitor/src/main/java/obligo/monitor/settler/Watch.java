@@ -1,5 +1,6 @@
 package obligo.monitor.settler;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -29,8 +30,11 @@ final class Watch implements Runnable {
   /** Old values, up to but not including the epoch {@code next}. */
   private record Replayed(States states, long next) {}
 
-  /** Matches that are not to be sent yet, and where they are counted. */
-  private record Held(Matches matches, MatchRoom room) {}
+  /**
+   * Matches that are not to be sent yet, and where they are counted. The rest is how the watch
+   * stood before it found them.
+   */
+  private record Held(Matches matches, MatchRoom room, long cursor, long counts, int unsatisfied) {}
 
   final IncomingObligation asked;
   final boolean testsEvents;
@@ -78,7 +82,7 @@ final class Watch implements Runnable {
 
   /** Holds its matches back, and counts them here, until it has had all its past. */
   void defer(MatchRoom room) {
-    held = new Held(new Matches(asked.template()), room);
+    holdAnew(room);
     asked.onEnd(this);
     asked.setStatus(Status.DEFERRED);
   }
@@ -92,8 +96,20 @@ final class Watch implements Runnable {
     }
   }
 
+  /** Whether what it holds back fills the room for that by itself. */
+  boolean holdsTooMuch() {
+    return held != null && held.room.isFilledBy(MatchRoom.weigh(held.matches));
+  }
+
+  /** Sends what it has found so far, and stays deferred. */
+  void sendSlice() {
+    MatchRoom room = requireNonNull(held).room;
+    asked.addMatches(requireNonNull(takeHeld()));
+    holdAnew(room);
+  }
+
   /**
-   * Forgets what it has found, if that is much and others alone fill the room for it. So at least
+   * Forgets what it holds back, if that is much and others alone fill the room for it. So at least
    * one of them always goes on. Returns whether it did.
    */
   boolean giveWay() {
@@ -102,10 +118,10 @@ final class Watch implements Runnable {
       return false;
     }
     held.room.add(-bytes);
-    held = new Held(new Matches(asked.template()), held.room);
-    cursor = asked.from();
-    counts = 0;
-    unsatisfied = asked.template().selectors();
+    cursor = held.cursor;
+    counts = held.counts;
+    unsatisfied = held.unsatisfied;
+    holdAnew(held.room);
     return true;
   }
 
@@ -279,6 +295,10 @@ final class Watch implements Runnable {
     if (growth > 0 && asked.template().bringsFields() && held.room.isFull()) {
       asked.setStatus(Status.TOO_LARGE);
     }
+  }
+
+  private void holdAnew(MatchRoom room) {
+    held = new Held(new Matches(asked.template()), room, cursor, counts, unsatisfied);
   }
 
   private @Nullable Matches takeHeld() {

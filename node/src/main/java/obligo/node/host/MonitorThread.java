@@ -29,8 +29,7 @@ import org.slf4j.LoggerFactory;
 final class MonitorThread implements Leadership, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MonitorThread.class);
   private static final long NO_TERM = -1;
-  private static final long INBOX_BYTES =
-      Math.min(HeapShare.INBOX.of(Runtime.getRuntime().maxMemory()), 128L << 20);
+  private static final long MOST_INBOX_BYTES = 128L << 20;
   private static final long INSPECT_MS = 1000;
 
   /**
@@ -257,7 +256,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
 
   /** Returns when the lead has changed or the monitor has thrown. */
   private void runMonitor(Factory factory, long change) throws InterruptedException {
-    Inbox inbox = new Inbox(INBOX_BYTES);
+    Inbox inbox = new Inbox(Math.min(heap.partOf(HeapShare.INBOX), MOST_INBOX_BYTES));
     try (ProcessHeap.Account account = heap.open()) {
       long ownTerm = term;
       if (ownTerm != NO_TERM) {

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Many owners have backlogs, since their ledgers were let in while their one settler was full. */
 class BacklogTest {
@@ -19,10 +20,12 @@ class BacklogTest {
   private static final int OWNERS = 16;
   private static final int RATE = 20;
   private static final int HEAP_BYTES = 8 << 20;
+  private static final List<String> NODES =
+      IntStream.rangeClosed(0, OWNERS).mapToObj(node -> "n" + node).toList();
 
   private final SmallCluster cluster =
       new SmallCluster(
-          IntStream.rangeClosed(0, OWNERS).mapToObj(node -> "n" + node).toList(),
+          NODES,
           """
           rule long on r: req at others
             expect always[0,300] not ack(k == r.k) at n0 and always[0,300] not ack(k == r.k) at here
@@ -47,7 +50,6 @@ class BacklogTest {
   }
 
   @Test
-  @KnownBug("H6")
   void theyDoNotFloodItWithBacklogsThatCameWhileItWasEmpty() {
     for (int owner = 1; owner <= OWNERS; owner++) {
       while (cluster.nextEpoch(owner) < 200) {
@@ -56,6 +58,32 @@ class BacklogTest {
     }
 
     assertThat(heaviestWhileLedgersInsist(50)).isLessThan(HEAP_BYTES / 2);
+  }
+
+  /** A single epoch of each is too much, so no word that the peer is full could come in time. */
+  @ParameterizedTest
+  @CsvSource({"n0, 0", "all, 17"})
+  void theyDoNotFloodItOrTheHubWithOneLargeEpochEach(String place, int peer) {
+    int heap = 32 << 20;
+    int requests = 5_000;
+    var burst =
+        new SmallCluster(
+            NODES,
+            "rule long on r: req at others expect always[0,20] not ack(k == r.k) at " + place,
+            Budget.forHeap(heap));
+    int[] nodes = IntStream.rangeClosed(0, OWNERS).toArray();
+    burst.idle(20, nodes);
+    for (int node : nodes) {
+      burst.seal(node, events(REQ, node == SETTLER ? 0 : requests, i -> i * NODES.size() + node));
+    }
+
+    for (int epoch = 0; epoch < 10; epoch++) {
+      burst.idle(1, nodes);
+      assertThat(Scales.bytesReachedFrom(burst.virtual.leader(peer).orElseThrow().monitor()))
+          .isLessThan(heap / 3);
+    }
+    burst.idle(100, nodes);
+    assertThat(burst.verdictsOf("long")).hasSize(OWNERS * requests).containsOnly(Verdict.MET);
   }
 
   private List<Event> requestsOf(int owner) {

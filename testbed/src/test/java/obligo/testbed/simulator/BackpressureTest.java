@@ -128,6 +128,23 @@ class BackpressureTest {
     assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * saved);
   }
 
+  @Test
+  void norDoTheyIfItIsAPeerThatTheyFill() {
+    SmallCluster cluster =
+        start(
+            """
+            at a expect eventually ack(k == r.k) at b
+            rule prompt on r: req at a expect not ack(k == r.k) at here
+            """);
+    cluster.failOver(A, Budget.DEFAULT);
+
+    insist(cluster, 200, A, B);
+    long saved = cluster.nextEpoch(A);
+    cluster.idle(1_000, A, B);
+
+    assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * saved);
+  }
+
   /** Some are in checkpoints by then, and the journal has forgotten their events. */
   @ParameterizedTest
   @CsvSource({"here, 0, false", "b, 1, false", "all, 1, true"})

@@ -1,15 +1,23 @@
 package obligo.testbed.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import obligo.model.Event;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
 import obligo.testbed.load.Scales;
 import obligo.testbed.oracle.Dice;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -23,9 +31,9 @@ class HeapEstimateTest {
   private static final int EPOCHS = 360;
   private static final int WEIGH_EVERY_EPOCHS = 90;
 
-  /** The shares that each seat has a part of are not charged, and nor are coders and sessions. */
+  /** The shares that each seat has a part of are not charged. */
   private static final long UNCHARGED_BYTES =
-      HeapShare.SPILLED_INSTANCES.of(HEAP) + HeapShare.SETTLED_EPOCHS.of(HEAP) + (1 << 20);
+      HeapShare.SPILLED_INSTANCES.of(HEAP) + HeapShare.SETTLED_EPOCHS.of(HEAP);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
@@ -60,10 +68,77 @@ class HeapEstimateTest {
           long charged = budgets.get(participant).heap().heldBytes();
           assertThat(held[participant] - empty[participant])
               .as("participant %d in epoch %d, under\n%s", participant, epoch, rules)
-              .isLessThan(charged / 4 * 5 + UNCHARGED_BYTES);
+              .isLessThan(charged / 10 * 11 + UNCHARGED_BYTES);
         }
       }
     }
+  }
+
+  /** The obligations outweigh all else here, so little can hide behind the margin. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          20 | always[0,900] not ack(k == r.k) at n0
+          2  | always[0,900] not ack(k == r.k) at n0
+          20 | always[500,900] not held(k == r.k) at n0
+          20 | always[0,30] not ack(k == r.k) at all
+          20 | always[0,900] not (ack(k == r.k) at all or held(k == r.k) at all)
+          """)
+  void obligationsTakeNoMoreThanTheyAreCharged(int rate, String formula) {
+    int[] nodes = IntStream.range(0, 9).toArray();
+    var cluster =
+        new SmallCluster(
+            IntStream.of(nodes).mapToObj(node -> "n" + node).toList(),
+            "state held(k) from ack to req rule r on r: req at others expect " + formula,
+            Budget.DEFAULT);
+    Map<Integer, Budget> peers =
+        Map.of(0, Budget.forHeap(8 * HEAP), nodes.length, Budget.forHeap(8 * HEAP));
+    new TreeMap<>(peers).forEach(cluster::failOver);
+    cluster.idle(20, nodes);
+    long[] empty = weigh(cluster);
+
+    for (int epoch = 1; epoch <= 240; epoch++) {
+      for (int node : nodes) {
+        long first = rate * ((long) epoch * nodes.length + node);
+        cluster.seal(
+            node, SmallCluster.events(SmallCluster.REQ, node == 0 ? 0 : rate, i -> first + i));
+      }
+      cluster.tick();
+      for (int peer : epoch > 150 && epoch % 30 == 0 ? peers.keySet() : Set.<Integer>of()) {
+        long charged = requireNonNull(peers.get(peer)).heap().heldBytes();
+        assertThat(weigh(cluster, peer) - empty[peer])
+            .as("participant %d in epoch %d", peer, epoch)
+            .isLessThan(charged / 10 * 11 + (64 << 10));
+      }
+    }
+  }
+
+  @Test
+  void epochsThatWaitForAnAbsentNodeStayWithinTheirShares() {
+    long heap = HEAP / 4;
+    var cluster =
+        new SmallCluster(
+            NODES,
+            "rule r on r: req at a expect eventually[0,5] ack(k == r.k) at s",
+            Budget.DEFAULT);
+    cluster.failOver(0, Budget.forHeap(heap));
+    cluster.idle(20, 0, 1, 2);
+    long empty = weigh(cluster, 0);
+
+    for (int epoch = 0; epoch < 15_000; epoch++) {
+      long key = epoch;
+      cluster.seal(0, SmallCluster.events(SmallCluster.REQ, 1, _ -> key));
+      cluster.virtual.runFor(epoch < 200 ? Ledger.EPOCH_MS : 1);
+    }
+    cluster.virtual.runFor(5_000);
+
+    long shares =
+        Stream.of(HeapShare.INSTANCES, HeapShare.SPILLED_INSTANCES, HeapShare.SETTLED_EPOCHS)
+            .mapToLong(share -> share.of(heap))
+            .sum();
+    assertThat(weigh(cluster, 0) - empty).isBetween(shares / 2, shares / 10 * 11);
   }
 
   private static String rules(Dice dice) {
@@ -96,10 +171,12 @@ class HeapEstimateTest {
   }
 
   private static long[] weigh(SmallCluster cluster) {
-    long[] bytes = new long[NODES.size() + 1];
-    for (int each = 0; each < bytes.length; each++) {
-      bytes[each] = Scales.bytesReachedFrom(cluster.virtual.leader(each).orElseThrow().monitor());
-    }
-    return bytes;
+    return IntStream.range(0, cluster.virtual.plan().layout().participants())
+        .mapToLong(participant -> weigh(cluster, participant))
+        .toArray();
+  }
+
+  private static long weigh(SmallCluster cluster, int participant) {
+    return Scales.bytesReachedFrom(cluster.virtual.leader(participant).orElseThrow().monitor());
   }
 }

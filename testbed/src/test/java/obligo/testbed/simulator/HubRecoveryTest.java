@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -73,9 +72,8 @@ class HubRecoveryTest {
     assertThat(copies.get()).isLessThan(600L * NODES * SALES);
   }
 
-  /** The members leave the state's past to their journals, and cannot feed its keys from there. */
+  /** The members leave the state's past to their journals, and feed its keys from there. */
   @Test
-  @KnownBug("H1")
   void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
     churn = 200;
     start("always[0,5] not recalled", Tuning.DEFAULT, 40L << 20);
@@ -85,7 +83,7 @@ class HubRecoveryTest {
     copies.set(0);
     run(100);
 
-    assertThat(lateMatches).isEmpty();
+    assertRightThrough(epoch - 10);
     assertThat(copies.get()).isLessThan(600L * NODES * SALES);
   }
 

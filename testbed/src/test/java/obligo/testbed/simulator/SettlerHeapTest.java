@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SettlerHeapTest {
   private static final int BUDGET_BYTES = 4 << 20;
   private static final long HEAP_BYTES = 3L * BUDGET_BYTES;
+  private static final long TINY_HEAP_BYTES = 1 << 20;
   private static final List<String> FIELDS = List.of("a", "b", "c", "d", "e", "f");
   private static final String FIELD_LIST =
       FIELDS.stream().map(field -> field + ": int").collect(joining(", "));
@@ -257,6 +258,7 @@ class SettlerHeapTest {
     assertThat(cluster.monitor(0).status().openInstances()).isZero();
   }
 
+  /** The rule travels whole, and the node that judges it keeps all the counts. */
   @Test
   @KnownBug("H4")
   void theCountsOfOneObligationStayWithinTheHeap() {
@@ -279,6 +281,51 @@ class SettlerHeapTest {
       cluster.virtual.runFor(1);
       assertThat(Scales.bytesReachedFrom(cluster.monitor(1)) - before).isLessThan(heap);
     }
+  }
+
+  @Test
+  void aSettlerAndAHubPassTheCountsOfOneObligationOnInSlices() {
+    SmallCluster cluster = askAboutALongDensePast();
+    long most = 2 << 20; // The counts take more than that, and any settler has 1 MiB to search in.
+    long[] before = {weigh(cluster.virtual, BUSY), weigh(cluster.virtual, HUB)};
+
+    for (int ms = 0; ms < 20_000 && cluster.verdictsOf("long").isEmpty(); ms += 5) {
+      cluster.virtual.runFor(5);
+      assertThat(weigh(cluster.virtual, BUSY) - before[0]).isLessThan(most);
+      assertThat(weigh(cluster.virtual, HUB) - before[1]).isLessThan(most);
+    }
+    assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  void slicesAreCountedOnceThoughTheSettlersSuccessorSendsThemAgain() {
+    SmallCluster cluster = askAboutALongDensePast();
+    long withASlice = weigh(cluster.virtual, ASKER) + 100_000;
+    for (int ms = 0; ms < 20_000 && weigh(cluster.virtual, ASKER) < withASlice; ms += 5) {
+      cluster.virtual.runFor(5);
+    }
+    assertThat(cluster.verdictsOf("long")).isEmpty();
+
+    cluster.failOver(BUSY, Budget.forHeap(TINY_HEAP_BYTES));
+    cluster.virtual.runFor(20_000);
+
+    assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
+  }
+
+  private static SmallCluster askAboutALongDensePast() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "s"),
+            "rule long on r: req at a expect count[-150000,0](ack(k == r.k) at all) == 140000",
+            Budget.forHeap(TINY_HEAP_BYTES));
+    for (int epoch = 0; epoch < 140_000; epoch++) {
+      cluster.seal(ASKER, List.of());
+      cluster.seal(BUSY, SmallCluster.events(ACK, 1, _ -> 1));
+    }
+    cluster.virtual.runFor(10_000);
+    cluster.seal(ASKER, SmallCluster.events(REQ, 1, _ -> 1));
+    cluster.seal(BUSY, List.of());
+    return cluster;
   }
 
   /** After a past of acks, the asker sends all its requests at once, too far apart to share. */

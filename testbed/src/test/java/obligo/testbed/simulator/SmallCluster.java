@@ -61,7 +61,7 @@ final class SmallCluster {
 
           @Override
           public Budget budgetOf(Address seat) {
-            return budgets.getOrDefault(seat.participant(), budget);
+            return budgets.getOrDefault(seat.participant(), budget.alone());
           }
         };
     virtual =
