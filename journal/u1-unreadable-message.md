@@ -19,6 +19,10 @@ wrong verdicts in 10 of 100 runs of the mode `groups`. There were two causes, bo
 With both mended, 1,000 such runs held, so nothing is counted twice either. Two limits remain. A message that is unreadable each time that it is written keeps its verdicts waiting.
 And a defect that makes a message decode to something else is noticed only where that is impossible, and what was decoded before has been believed.
 
+**Can a message be unreadable each time?** Only through a defect, and none was found. One piece of code describes each field for both ends, so a value that is out of range stops its writer, and is never sent.
+The few checks that only a reader makes are of the kind of a template or an answer, and of numbers that start afresh with the session. Since a stream now heals, the simulator would not notice a message that failed them,
+so we had every one printed. With no fault that spoils messages there was none in 1,600 runs of `faulty`, `rendezvous` and `changing`, of which 1,100 had extreme inputs.
+
 **Tests.** `TransportTest.aSpoiledStreamBeginsAgainByItselfAndLessOftenWhileThatRecurs`. The simulator's modes `groups` and `skewed` make messages
 unreadable in a fifth of their runs. `MultiplexerTest` has the two cases of a message that is read in part.
 
