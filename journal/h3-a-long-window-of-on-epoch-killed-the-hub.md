@@ -23,8 +23,13 @@ also the events that failed the test. The hub compared none of this with its hea
 - One rule that does not fit by itself took every turn. It now goes to the back, and `status` names the rules that are aside as costly.
 - A rule that was aside could not be abandoned while older ones kept the room, which can be for their whole window. It now ends without waiting for its turn.
 
-**Still open.** A rule whose matches for one block do not fit in the hub's share by themselves gets no verdicts, and in the end its instances fill the log's room and stop the hub's other rules.
-Abandoning it or a larger heap ends that. To let it stay would kill the hub again, and to judge a window in pieces was not tried. `aRuleThatDoesNotFitByItselfIsJudged` is expected to fail.
+**A rule that does not fit by itself** got no verdicts at first, and in the end its instances filled the log's room and stopped the hub's other rules. Such a block is now
+[judged in slices](../docs/internals.md#a-window-that-does-not-fit). `HeavyGroupsTest.aRuleThatDoesNotFitByItselfIsJudged` shows it, and `SlicedWindowTest` compares its verdicts with those of a large heap.
+Slicing began at first when the block filled the room. A real hub with 200 MiB died before that, since the arrays of matches doubled together and judging copies them. It now begins at a quarter.
+
+**Still open.** The history of a sliced block takes 16 bytes each time that a literal comes to hold. If that alone is over the share, the rule is stuck as before.
+`aRuleWhoseAtomsChangeTooOftenEvenForSlicesIsJudged` is expected to fail. Bitmaps would only move that limit, and were not tried. Rules of `on start` are not sliced.
 
 **Cost.** Each match of such a rule is tested when it comes. Rules that take turns are late, and their settlers read the journal again for them. Blocks stop growing at
 2^20 epochs, so windows of many days overlap more. The timing of packets changed, and no format.
+A sliced block waits for its slowest node even where the others prove a verdict, shares no obligations with other rules, and gives a fixed sentence as its evidence.

@@ -300,7 +300,7 @@ public final class HubMonitor implements Monitor {
     Budget budget = context.budget();
     long share = Math.max(LEAST_INSTANCE_BYTES, budget.instanceBytes(0));
     long held = evaluator.bytes() + producer.pending().bytes();
-    budget.charge(HeapShare.INSTANCES, held);
+    budget.charge(HeapShare.INSTANCES, held + owner.historyBytes());
     owner.fitIn(Math.max(share / 4, share - (held - evaluator.matchBytes())), policy.nowMs());
   }
 

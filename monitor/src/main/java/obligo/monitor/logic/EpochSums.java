@@ -2,6 +2,7 @@ package obligo.monitor.logic;
 
 import static obligo.model.Epochs.FOREVER;
 
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.Arrays;
 
 /** Sums of amounts, by epoch. */
@@ -48,6 +49,15 @@ final class EpochSums {
     epochs = allEpochs;
     amounts = allAmounts;
     size = all;
+  }
+
+  /** Visits those of these epochs that have an amount, in ascending order. */
+  void forEachIn(EpochSet wanted, LongLongBiConsumer visitor) {
+    for (int i = 0; i < size; i++) {
+      if (wanted.contains(epochs[i])) {
+        visitor.accept(epochs[i], amounts[i]);
+      }
+    }
   }
 
   private long epochAt(int i) {

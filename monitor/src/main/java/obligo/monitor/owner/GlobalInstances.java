@@ -129,6 +129,7 @@ abstract sealed class GlobalInstances extends InstanceGroup {
   static final class OnEpoch extends GlobalInstances {
     private final int span;
     private EpochSet undecided = EpochSet.NONE;
+    private @Nullable SlicedWindow slices;
 
     OnEpoch(Plan plan, int number, long first, long last, PendingInstances pending) {
       super(plan, number, first, pending);
@@ -151,15 +152,35 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
 
     @Override
+    @Nullable SlicedWindow slices() {
+      return slices;
+    }
+
+    /** Has it read its window in slices, from the start. It must be closed. */
+    void readInSlices(long bytesASlice) {
+      slices = new SlicedWindow(this, bytesASlice);
+    }
+
+    @Override
     long firstRead() {
-      long first = undecided.isEmpty() ? Math.max(anchor, pending.next()) : undecided.start(0);
-      return open == 0 ? FOREVER : Math.clamp(first + rule.reach().first(), 0, Epochs.MAX);
+      return open == 0 ? FOREVER : Math.clamp(firstOpen() + rule.reach().first(), 0, Epochs.MAX);
+    }
+
+    private long firstOpen() {
+      return undecided.isEmpty() ? Math.max(anchor, pending.next()) : undecided.start(0);
     }
 
     @Override
     void progress(int slot, GroupProgression progression) {
+      if (slices != null) {
+        slices.read(progression);
+        slices.history().forgetBefore(Math.min(firstOpen(), firstRead()));
+      }
       if (!undecided.isEmpty()) {
-        Timeline timeline = Timeline.forgetful(progression.knowledge());
+        Timeline timeline =
+            slices == null
+                ? Timeline.forgetful(progression.knowledge())
+                : Timeline.of(slices.history());
         decide(
             timeline.where(rule.formula(), Timeline.Mode.SURELY),
             CoreFormula.Truth.TRUE,
@@ -169,7 +190,8 @@ abstract sealed class GlobalInstances extends InstanceGroup {
               timeline.where(rule.formula(), Timeline.Mode.POSSIBLY).complement(),
               CoreFormula.Truth.FALSE,
               progression);
-          long through = progression.answeredThrough(rule.queries());
+          long through =
+              slices == null ? progression.answeredThrough(rule.queries()) : slices.through();
           long answered = through == FOREVER ? FOREVER : plus(through + 1, -rule.reach().last());
           decide(EpochSet.of(0, answered), CoreFormula.Truth.UNKNOWN, progression);
           long lastChance = lastChance(slot, progression.plans());
@@ -223,10 +245,12 @@ abstract sealed class GlobalInstances extends InstanceGroup {
               record(
                   requireNonNull(pending.epochInstances(epoch)),
                   truth,
-                  truth == CoreFormula.Truth.TRUE
-                      ? null
-                      : progression.reasonFor(this, 0, epoch, truth)));
+                  truth == CoreFormula.Truth.TRUE ? null : reasonFor(epoch, truth, progression)));
       undecided = decided.isEmpty() ? undecided : undecided.without(decided);
+    }
+
+    private String reasonFor(long epoch, CoreFormula.Truth truth, GroupProgression progression) {
+      return slices == null ? progression.reasonFor(this, 0, epoch, truth) : Reasons.SLICED;
     }
 
     private static void forEach(EpochSet epochs, LongConsumer visitor) {

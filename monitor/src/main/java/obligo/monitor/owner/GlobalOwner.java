@@ -126,6 +126,11 @@ public final class GlobalOwner {
     heavy.fitIn(roomBytes, nowMs);
   }
 
+  /** See {@link HeavyGroups#historyBytes}. */
+  public long historyBytes() {
+    return heavy.historyBytes();
+  }
+
   /** The rules that are late because of what they cost, each with the instances that wait. */
   public Map<String, Long> costlyRules() {
     Map<String, Long> counts = evaluator.costlyRules();

@@ -185,6 +185,17 @@ final class GroupProgression {
     return through;
   }
 
+  /** Whether every node that a group has asked has nothing but gaps from an epoch on. */
+  boolean areAllClosedFrom(InstanceGroup group, long epoch) {
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      if (each.obligation.nodes().stream()
+          .anyMatch(node -> gaps.of(node).unknownEvents().firstMissing(epoch) < FOREVER)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Has the group woken when these queries' nodes reach an epoch. */
   void await(InstanceGroup group, int[] queries, long epoch) {
     for (int query : queries) {

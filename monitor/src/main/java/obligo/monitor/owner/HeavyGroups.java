@@ -1,5 +1,6 @@
 package obligo.monitor.owner;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.plan.Plans;
 
@@ -16,11 +18,21 @@ import obligo.monitor.plan.Plans;
  * Keeps the matches of a hub's own instances within their room. A group that does not fit drops its
  * obligations, and asks again later: the journals keep what it reads for as long as it is open. The
  * group with the oldest open instance goes first. Once it has decided what it can, it is no longer
- * that group, so all get their turn.
+ * that group, so all get their turn. A block that is too large by itself goes on with a {@link
+ * SlicedWindow}.
  */
 final class HeavyGroups {
   /** A group's past takes a while to arrive, and only then is it known whether another fits. */
   private static final int REOPEN_EVERY_MS = 500;
+
+  /**
+   * One block's matches may take this part of the room. Their arrays can all double at once, and
+   * judging the block copies them.
+   */
+  private static final int BLOCKS_IN_THE_ROOM = 4;
+
+  /** A slice takes this part, since a rule has up to three blocks open. */
+  private static final int SLICES_IN_THE_ROOM = 8;
 
   private static final Comparator<GlobalInstances> OLDEST_FIRST =
       Comparator.comparingLong(HeavyGroups::waitsSince).thenComparingInt(group -> group.number);
@@ -29,6 +41,7 @@ final class HeavyGroups {
   private final InstanceEvaluator evaluator;
   private final Collection<GlobalInstances> all;
   private final Set<GlobalInstances> putAside = new LinkedHashSet<>();
+  private final Set<GlobalInstances.OnEpoch> sliced = new LinkedHashSet<>();
   private long reopenAtMs;
 
   /** {@code all} is a view of the hub's groups. */
@@ -40,9 +53,14 @@ final class HeavyGroups {
 
   /** Puts groups aside while their matches take more than this, and lets the oldest come back. */
   void fitIn(long roomBytes, long nowMs) {
-    if (evaluator.matchBytes() > roomBytes) {
+    sliced.removeIf(group -> group.open == 0);
+    if (evaluator.matchBytes() > roomBytes / BLOCKS_IN_THE_ROOM) {
+      sliceLargeBlocks(roomBytes);
+    }
+    if (heldBytes() > roomBytes) {
       shed(roomBytes / 8 * 7);
     }
+    sliced.forEach(this::askForNextSlice);
     for (GlobalInstances group : putAside) {
       // One that is abandoned asks for nothing, so it need not wait for room in order to end.
       if (!group.isLive && group.isAbandoned(0, plans)) {
@@ -61,9 +79,51 @@ final class HeavyGroups {
     }
   }
 
-  /** Adds the open instances of the groups that are aside to their rules' counts. */
+  /** What the groups that read in slices keep of the earlier ones. */
+  long historyBytes() {
+    return sliced.stream().mapToLong(HeavyGroups::historyBytes).sum();
+  }
+
+  /** Adds the open instances of the groups that are aside or sliced to their rules' counts. */
   void countWaits(Map<String, Long> byRule) {
-    putAside.forEach(group -> group.countWaits(-1, FOREVER, byRule));
+    Stream.concat(putAside.stream(), sliced.stream())
+        .distinct()
+        .forEach(group -> group.countWaits(-1, FOREVER, byRule));
+  }
+
+  private void sliceLargeBlocks(long roomBytes) {
+    for (GlobalInstances group : all) {
+      if (group instanceof GlobalInstances.OnEpoch block
+          && block.slices() == null
+          && block.matchBytes() > roomBytes / BLOCKS_IN_THE_ROOM) {
+        evaluator.close(block);
+        block.readInSlices(roomBytes / SLICES_IN_THE_ROOM);
+        sliced.add(block);
+        evaluator.open(block);
+      }
+    }
+  }
+
+  private void askForNextSlice(GlobalInstances group) {
+    SlicedWindow slices = requireNonNull(group.slices());
+    if (slices.isRead()) {
+      evaluator.close(group);
+      slices.advance();
+      evaluator.open(group);
+    }
+  }
+
+  private long heldBytes() {
+    return evaluator.matchBytes() + historyBytes();
+  }
+
+  private static long bytesOf(GlobalInstances group) {
+    return group.matchBytes() + historyBytes(group);
+  }
+
+  private static long historyBytes(GlobalInstances group) {
+    SlicedWindow slices = group.slices();
+    return slices == null ? 0 : slices.history().bytes();
   }
 
   /**
@@ -80,22 +140,27 @@ final class HeavyGroups {
   /** Light groups all stay, so that cheap rules are on time. */
   private void shed(long mostBytes) {
     List<GlobalInstances> live = all.stream().filter(group -> group.isLive).toList();
-    long average = live.stream().mapToLong(InstanceGroup::matchBytes).sum() / (live.size() + 1);
+    long average = live.stream().mapToLong(HeavyGroups::bytesOf).sum() / (live.size() + 1);
     List<GlobalInstances> heavy =
         live.stream()
-            .filter(group -> group.matchBytes() > average / 4)
+            .filter(group -> bytesOf(group) > average / 4)
             .sorted(OLDEST_FIRST.reversed())
             .toList();
     for (GlobalInstances group : heavy) {
-      if (evaluator.matchBytes() <= mostBytes) {
+      if (heldBytes() <= mostBytes) {
         return;
       }
-      if (group.matchBytes() > mostBytes || group.equals(heavy.getLast())) {
-        // It does not fit by itself. If it kept its place, no younger one would have a turn again.
+      if (bytesOf(group) > mostBytes || group.equals(heavy.getLast())) {
+        // Not even slices make it fit. If it kept its place, no younger one would have a turn
+        // again.
         group.lostItsTurnAt = group.pending.next();
       }
       evaluator.close(group);
       putAside.add(group);
+      SlicedWindow slices = group.slices();
+      if (slices != null) {
+        slices.startAgain();
+      }
     }
   }
 
@@ -103,9 +168,9 @@ final class HeavyGroups {
     long older =
         all.stream()
             .filter(each -> OLDEST_FIRST.compare(each, group) < 0)
-            .mapToLong(InstanceGroup::matchBytes)
+            .mapToLong(HeavyGroups::bytesOf)
             .sum();
     // Groups that share an obligation have each counted it.
-    return Math.min(older, evaluator.matchBytes());
+    return Math.min(older, heldBytes());
   }
 }

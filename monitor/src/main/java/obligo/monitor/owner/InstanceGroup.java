@@ -120,6 +120,23 @@ abstract class InstanceGroup {
     return 0;
   }
 
+  /** Null unless it asks for a slice of its window at a time. */
+  @Nullable SlicedWindow slices() {
+    return null;
+  }
+
+  /** The anchor of its obligations. */
+  final long askedAnchor() {
+    SlicedWindow slices = slices();
+    return slices == null ? anchor : slices.first();
+  }
+
+  /** The span of its obligations. */
+  final int askedSpan() {
+    SlicedWindow slices = slices();
+    return slices == null ? span() : slices.span();
+  }
+
   /** Whether no event triggered it, so that its keys are constants. */
   boolean isGlobal() {
     return false;

@@ -157,7 +157,8 @@ final class Obligations {
         from,
         digests.high(key, join.keyWidth()),
         digests.low(key, join.keyWidth()),
-        isSharable(template) && (group.isGlobal() || sharing.isWorthTrying(join)));
+        isSharable(template)
+            && (group.isGlobal() ? group.slices() == null : sharing.isWorthTrying(join)));
   }
 
   /** Whether its answer is the same for all instances with one key. */
@@ -188,7 +189,8 @@ final class Obligations {
   /** Makes a group depend on an obligation that is not sent for now. */
   Dependency park(InstanceGroup group, Join join, Template template, NodeSet nodes, long from) {
     var parked =
-        new OwnedObligation(this, join, template, group.anchor, group.span(), from, nodes, false);
+        new OwnedObligation(
+            this, join, template, group.askedAnchor(), group.askedSpan(), from, nodes, false);
     parked.isParked = true;
     return depend(group, join, parked);
   }
@@ -378,7 +380,7 @@ final class Obligations {
     Template template = request.template;
     long from = request.from;
     OwnedObligation last = request.mayShare ? findShared(request) : null;
-    int span = group.span();
+    int span = group.askedSpan();
     int repeats = 0;
     if (last != null) {
       sharing.found(join);
@@ -403,7 +405,14 @@ final class Obligations {
     }
     var asked =
         new OwnedObligation(
-            this, join, template, group.anchor, span, from, request.nodes, !group.isGlobal());
+            this,
+            join,
+            template,
+            group.askedAnchor(),
+            span,
+            from,
+            request.nodes,
+            !group.isGlobal());
     asked.setKey(request.high, request.low);
     asked.repeats = repeats;
     asked.isForOthers = group instanceof SubformulaInstance;

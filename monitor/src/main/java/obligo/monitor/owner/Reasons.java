@@ -28,6 +28,7 @@ import obligo.monitor.plan.Subformula;
 final class Reasons {
   static final String RETIRED = "the rule was changed or removed";
   static final String ABANDONED = "an operator abandoned the rule's open instances";
+  static final String SLICED = "the matches of its window were too many to keep as evidence";
   static final String LOST = "the triggering event was lost with a disk";
 
   private static final int MOST_ITEMS = 4;

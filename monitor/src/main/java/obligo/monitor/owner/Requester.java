@@ -161,6 +161,9 @@ final class Requester {
   }
 
   private static long firstAsked(InstanceGroup group) {
+    if (group.slices() != null) {
+      return group.askedAnchor();
+    }
     return group.isRewritten() || group.isGlobal() ? group.firstRead() : 0;
   }
 
@@ -226,11 +229,12 @@ final class Requester {
     return named != null ? named : singletons[group.nodeOf(join.place())];
   }
 
-  private void request(
-      InstanceGroup group, Join join, Template template, NodeSet nodes, long from) {
+  private void request(InstanceGroup group, Join join, Template whole, NodeSet nodes, long from) {
+    SlicedWindow slices = group.slices();
+    Template template = slices == null ? whole : slices.narrow(whole);
     NodeSet near = nodes;
     if (!laggingNodes.isEmpty() && group.mayBeSpilled() && template.formula() == null) {
-      long first = Math.max(from, Obligation.usualFrom(template, group.anchor));
+      long first = Math.max(from, Obligation.usualFrom(template, group.askedAnchor()));
       LaggingNodes.Split split = laggingNodes.split(nodes, first);
       if (split != null) {
         spillStore.park(obligations.park(group, join, template, split.far(), from));

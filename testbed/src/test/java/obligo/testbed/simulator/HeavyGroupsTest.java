@@ -1,5 +1,6 @@
 package obligo.testbed.simulator;
 
+import static java.util.stream.Collectors.joining;
 import static obligo.testbed.simulator.LogHeapTest.copies;
 import static obligo.testbed.simulator.SmallCluster.ACK;
 import static obligo.testbed.simulator.SmallCluster.events;
@@ -106,9 +107,29 @@ class HeavyGroupsTest {
   }
 
   @Test
-  @KnownBug("H3")
   void aRuleThatDoesNotFitByItselfIsJudged() {
     assertThat(withARuleThatDoesNotFit().verdictsOf("large")).hasSize(200);
+  }
+
+  @Test
+  @KnownBug("H3")
+  void aRuleWhoseAtomsChangeTooOftenEvenForSlicesIsJudged() {
+    int keys = 60;
+    String any =
+        IntStream.range(0, keys).mapToObj("ack(k == %d) at a or "::formatted).collect(joining());
+    var cluster =
+        new SmallCluster(
+            List.of("a"),
+            "rule changing on epoch expect always[0,3000] (" + any + "not ack at a)",
+            BUDGET);
+    for (int epoch = 1; epoch <= 3_200; epoch++) {
+      cluster.seal(0, events(ACK, epoch % 2 * keys, i -> i));
+      if (epoch % EPOCHS_A_TICK == 0) {
+        cluster.tick();
+      }
+    }
+    cluster.idle(200);
+    assertThat(cluster.verdictsOf("changing")).hasSize(200);
   }
 
   private static SmallCluster withARuleThatDoesNotFit() {
