@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -44,16 +45,15 @@ class SlicedEpochTest {
   void successorsGoOnFromTheSliceThatIsLogged() {
     SmallCluster cluster = withALargeEpoch(QUIET);
     answer(cluster);
-    int restarts = 0;
-    for (int epoch = 0; epoch < 100 && restarts < 5; epoch++) {
+    IntStream.range(0, 5).forEach(_ -> cluster.seal(1, List.of()));
+    for (int restarts = 0; restarts < 5; restarts++) {
       int before = cluster.verdictsOf("quiet1").size();
-      cluster.idle(1, 0, 1);
-      if (cluster.verdictsOf("quiet1").size() > before) {
-        restarts++;
-        cluster.restartAll();
+      for (int ms = 0; ms < 10_000 && cluster.verdictsOf("quiet1").size() == before; ms += 5) {
+        cluster.virtual.runFor(5);
       }
+      assertThat(cluster.verdictsOf("quiet1")).hasSizeBetween(before + 1, EVENTS - 1);
+      cluster.restartAll();
     }
-    assertThat(restarts).isEqualTo(5);
     cluster.idle(300, 0, 1);
     assertAllAreJudged(cluster);
   }
