@@ -21,3 +21,7 @@ bytes that saving and loading allocate. On real processes with 3 GiB each, two l
 **Cost.** An acknowledgement has up to four more bytes, so `verdict-records` and `monitor-packets` have new versions. While a ledger is silent, an owner stops
 sooner: with 3 GiB and two partitions in a process, a partition has room for about 100 million instances of one trigger's many rules, or 25 million triggers of one rule each.
 An owner that has stopped writes two empty records a second.
+
+**With heaps of 3 GiB,** checked from outside at `5383b3e`. Two ledgers sent 5.8 million events that start 1,440 million instances, while the third was silent. The log's room filled, every batch was still acknowledged, and no process died,
+then or in 30 s after a kill of everything. The log's live heaps were about 300 MiB, and the nodes' up to 620. The silent ledger never came back, so no verdict was checked.
+While the log was full, `status` said so, but gave no position for the two owners, and said that nothing waited on the silent node.

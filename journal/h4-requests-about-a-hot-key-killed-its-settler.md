@@ -27,3 +27,5 @@ and checkpoints a residual at any, so a sum over epochs on both sides of one wou
 **Slices.** A settler and a hub used to hold all the counts too. Now a watch that reads the journal sends what it has found whenever that fills its room, and goes on once it has left. It stays deferred,
 so no watermark says which slices have come. If the node restarts, a router therefore gives the obligation back, and its owner drops them. `aSettlerAndAHubPassTheCountsOfOneObligationOnInSlices` and
 `slicesAreCountedOnceThoughTheSettlersSuccessorSendsThemAgain` show both. Each slice costs a message. Counts that come from a history in memory still leave whole.
+
+**With heaps of 3 GiB,** checked again from outside at `4bc91d4`: the 60 requests about 3.9 million acks were all met in about 10 s, and no process died.

@@ -17,3 +17,6 @@ and a ledger that stayed silent for some hours would have filled the heap. Those
 
 **Cost.** An ordinary instance with a long deadline counts about a tenth more, so a node refuses that much sooner. Opening a group reads the lengths of its texts, which was not timed.
 Beyond about a million old instances at 3 GiB, journals keep more.
+
+**With heaps of 3 GiB,** checked from outside at `5383b3e`, with replicated journals. Ingest answered 429 after 176,106 triggers with texts of 4,000 characters, at a live heap of 807 MiB. With 400 rules to a trigger it did so
+after 100,632, at a live heap of only 126 MiB, where 830 were charged. No process died, then or in 30 s after a kill of everything. The instances were left open, so no verdict was checked.
