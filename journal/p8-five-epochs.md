@@ -1,12 +1,43 @@
 # P8: verdicts miss five epochs on real processes
 
-**Open.**
+**Partly fixed.** A process no longer says that it serves before its monitors are ready. What is left is want of processor time, and perhaps a lead that is handed back too early.
 
-**How it showed.** At `79f4c43`: up to 2.3 s just after a start, 608 ms later on, and 1.2 to 145 s at full size.
+**How it showed.** At `79f4c43`: up to 2.3 s just after a start, 608 ms later on, and 1.2 to 145 s at full size. H8, H19 and W3 were part of it, and are fixed.
 
-**Causes.** H8, H19 and W3 were part of it, and are fixed. Another part is want of processor time: a node's monitor has one thread, and a new process is slow until its code is compiled. Each late verdict has yet to be traced to its cause, so other defects may remain.
+## Serving too early: fixed
 
-The fault check found two more cases. After a cold start, 16 verdicts took up to 0.87 s (`calm`, seed 688040, at `7318a02`). After a storm, on cores that were 98% busy, verdicts waited 5.5 s
-(`storm-routers`, seed 172997, at `97b008b`). The node whose lead was handed back to seat 0 during the catching up finished last, so it may help not to hand a lead back while its monitor is behind.
+**Cause.** `/healthz` gave 200, and so `up` announced the cluster, as soon as Raft led. A monitor is made only then. It had yet to compile its rules and take its lease, which waits for the
+partitions to compare their versions. Links to the hubs were dialled by a chore up to a second later. The first epochs waited for all that.
+
+**Fix.** After a start, `Host.serving` waits until the rules are compiled. It then waits for up to 5 s until its monitors have their leases and its links to the hubs are up. That wait
+is bounded because a node can save batches while the log is away. Ingest is not refused meanwhile, so a ledger that does not wait for `/healthz` can still have late verdicts.
+
+Four nodes and the log on four cores, with 800 events a second from the moment that `up` announced them. These are the longest delays of two runs each.
+
+| rules | before | after |
+| --- | --- | --- |
+| 3 | 708 and 567 ms | 389 and 275 ms |
+| 5,003 | 1,980 and 2,334 ms | 397 and 405 ms |
+
+**Test.** `ServerTest.aNewProcessServesOnlyOnceItsMonitorHasItsLease`.
+
+**Cost.** A start is announced later, by as much as the first verdicts were late. A process that starts while the log, or a hub's first seat, is away gives 503 on `/healthz` for 5 s longer.
+
+## Still open
+
+All these runs had four cores, which the drivers shared.
+
+| case | delay | cause |
+| --- | --- | --- |
+| the fault check's `calm --timed --nodes 5 --rate 400 --crowded`, seed 688040 | 33 verdicts late, by up to 0.21 s. Without the fix, 242 by up to 0.52 s | Eight new JVMs load and compile their code, with the cores 88% busy. Saving the first batches alone takes up to 350 ms. Only a deployment with a busy node rehearses |
+| Meridian on 5 nodes at 2,000 events a second | up to 690 ms in the first 2 s, and under 450 from then on | The same. It takes 3.2 to 3.5 cores in those seconds, and 1.8 later |
+| `orders` and `grid` on 12 nodes at 1,200 events a second | up to 2.4 s at first, and about 600 ms after 10 s | Fifteen JVMs take 3.6 cores, however few the events. These workloads have no smaller size, so none was measured with cores to spare |
+| a look-back of a day, over 8.6 million events | 3 to 6 s, for that rule alone | That is more than `history_events`, and the journal has no index. The settler uses a whole core, and we infer that it passes over the whole day again and again for new keys. That would begin where a window holds over 4 million events of one type: 46 a second, for a day |
+| a node's one monitor thread is full | without bound | It begins at about 100,000 events a second on irregular workloads |
+| the fault check's `storm-routers`, seed 172997 | up to 6.8 s after two of three storms, where 5 are allowed. It was 5.5 s at `97b008b` | The cores are 88 to 95% busy with a backlog of half a minute. After one storm, only the node whose lead had just been handed back to seat 0 was late. After the other, both hubs had just been handed back, and every node was |
+
+So a cold start seems to need about half a core for each process, or a rehearsal. Rehearsing everywhere would cost each process 15 s of a core at its first start.
+
+A hand-back starts a new monitor in the midst of catching up, so some work is done twice. Keeping a lead until its monitor has caught up has not been tried. It needs a bound, since a stand-in may be behind just because its process leads two nodes.
 
 **Test.** `DelayAndTrafficTest.verdictsAreOnTimeThroughABurstThatFillsANodesThread` is expected to fail. It shows only the want of processor time.
