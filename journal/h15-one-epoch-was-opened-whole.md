@@ -17,3 +17,8 @@ every change, and to refuse batches until the log has answered would make ingest
 
 **Cost.** The rest of a large epoch is judged only once the first slices are decided, and the node's later epochs wait for it. The epoch is read from the journal again for each slice.
 A node's records and its pending set have one more number, which changed `verdict-records`.
+On real processes with 2,300 MiB, 40,000 events under 2,000 later rules got their 80 million verdicts in about three minutes, on three busy cores. A step over so many rules takes seconds, so `status`
+may show `?` for the node meanwhile.
+
+**What is left.** An event keeps the places of all its rules while one of its instances is open. If instances with no deadline keep more than one place for each 64 bytes of the heap, the next
+slice waits until they are decided or abandoned. That is the last case of U11, in one epoch.
