@@ -6,7 +6,8 @@
 
 **Fix.** Once the room has been full for 2 s, the groups whose open instances all have no deadline leave memory, oldest first. `EndlessGroups` brings them back in turns, in up to half of the room, and each turn asks
 again about all that has happened. A turn lasts 10 s, since no watermark is due that would say when a group has been answered.
-It is prolonged if the group had to ask again, or a settler is still reading its journal for it. With turns of 2 s, seed 512 of `starved` never got one verdict. Ingest counts the node as full until none waits.
+It is prolonged if the group had to ask again, or a settler is still reading its journal for it. With turns of 2 s, seed 512 of `starved` never got one verdict.
+News that keeps coming prolongs it too, for up to two minutes, and none begins that would not fit beside the other groups. Without those two, seed 946 had the same groups evict each other for ever. Ingest counts the node as full until none waits.
 
 The same happened if their obligations filled a peer first, whose word then stopped the owner for good. `RoomAtPeers` now lowers the room in which they take turns for as long as a peer stays full.
 `BackpressureTest.norDoTheyIfItIsAPeerThatTheyFill` shows that.

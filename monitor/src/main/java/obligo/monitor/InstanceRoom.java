@@ -73,7 +73,7 @@ final class InstanceRoom {
   boolean hasRoomForATurn(EndlessGroups endless) {
     long limit = Math.min(limitBytes(), atPeers.bytes());
     long most = heldBytes() < limit / 4 * 3 ? limit / 2 : limit / TURNS_PART;
-    return hasRoomToOpen() && endless.turnBytes() < most;
+    return hasRoomToOpen() && endless.turnBytes() < most && endless.nextFitsIn(limitBytes());
   }
 
   /** Makes room if there is too little, and tells the process's other monitors what is held. */

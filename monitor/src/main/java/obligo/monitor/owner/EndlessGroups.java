@@ -15,13 +15,19 @@ import obligo.monitor.plan.RulePlan;
  */
 public final class EndlessGroups {
   /** {@code messages} changes whenever the group has to ask again. */
-  private record Turn(TriggerInstances group, long sinceMs, long bytes, long messages) {}
+  private record Turn(
+      TriggerInstances group, long sinceMs, long bytes, long messages, int prolonged) {}
 
   /**
    * Many round trips. Silence decides nothing for such a group, so no watermark is due that would
    * say when it has been answered.
    */
   private static final int TURN_MS = 10_000;
+
+  /** News that comes later than this in a turn prolongs it, but only so many times. */
+  private static final int FIRST_ANSWERS_MS = 2_000;
+
+  private static final int MOST_PROLONGED = 12;
 
   private final EventOwner owner;
   private final InstanceEvaluator evaluator;
@@ -31,6 +37,7 @@ public final class EndlessGroups {
 
   private final Queue<Turn> turns = new ArrayDeque<>();
   private long turnBytes;
+  private long lastGroupBytes;
 
   // The turns go round the waiting entries, and have come this far.
   private long nextEpoch;
@@ -54,6 +61,14 @@ public final class EndlessGroups {
     return turnBytes;
   }
 
+  /**
+   * Whether another is likely to fit beside the groups in memory. If it did not, it would have
+   * those evicted, since it is older, and they might never be judged.
+   */
+  public boolean nextFitsIn(long bytes) {
+    return !owner.hasGroupsInMemory() || evaluator.bytes() + lastGroupBytes <= bytes;
+  }
+
   /** Takes out the oldest that are not having a turn, until all groups take only so much. */
   public void makeRoom(long bytes) {
     for (EventOwner.LoadedEpoch loadedEpoch : owner.loadedEpochsWithNoDeadline()) {
@@ -73,15 +88,14 @@ public final class EndlessGroups {
     while (!turns.isEmpty() && isOver(turns.element(), nowMs)) {
       Turn turn = turns.remove();
       TriggerInstances group = turn.group;
-      boolean mustLeave = group.isLive && areWaiting() && isEndless(group);
-      if (mustLeave
-          && (isBeingJudged(group) || isDeferred(group) || messagesOf(group) != turn.messages)) {
-        turns.add(new Turn(group, nowMs, turn.bytes, messagesOf(group)));
+      boolean isEndless = group.isLive && isEndless(group);
+      if (isEndless && needsMoreTime(turn)) {
+        turns.add(new Turn(group, nowMs, turn.bytes, messagesOf(group), turn.prolonged + 1));
         continue;
       }
       group.hasTurn = false;
       turnBytes -= turn.bytes;
-      if (mustLeave) {
+      if (isEndless && areWaiting()) {
         takeOut(group);
       }
     }
@@ -118,7 +132,7 @@ public final class EndlessGroups {
           long bytes = evaluator.bytes() - before;
           group.hasTurn = true;
           turnBytes += bytes;
-          turns.add(new Turn(group, nowMs, bytes, messagesOf(group)));
+          turns.add(new Turn(group, nowMs, bytes, messagesOf(group), 0));
         });
   }
 
@@ -132,7 +146,17 @@ public final class EndlessGroups {
 
   private void takeOut(TriggerInstances group) {
     waiting.computeIfAbsent(group.anchor, _ -> new BitSet()).set(group.entry);
+    long before = evaluator.bytes();
     evaluator.close(group);
+    lastGroupBytes = before - evaluator.bytes();
+  }
+
+  private static boolean needsMoreTime(Turn turn) {
+    TriggerInstances group = turn.group;
+    return isBeingJudged(group)
+        || isDeferred(group)
+        || messagesOf(group) != turn.messages
+        || (group.originMs > turn.sinceMs + FIRST_ANSWERS_MS && turn.prolonged < MOST_PROLONGED);
   }
 
   private static boolean isEndless(TriggerInstances group) {

@@ -78,6 +78,12 @@ class HostileInputTest {
     assertThat(Simulation.run(448_481_113_606L, Mode.STARVED).violations()).isEmpty();
   }
 
+  /** In this run each turn of a group with no deadline evicted the others, and was too short. */
+  @Test
+  void groupsThatTakeTurnsInATinyHeapAreAllJudged() {
+    assertThat(Simulation.run(946, Mode.STARVED).violations()).isEmpty();
+  }
+
   @Test
   void withTooLargeABudgetTheAttacksSucceed() {
     var lavish = new Budget(1L << 50, 10_000_000, 10_000_000, Long.MAX_VALUE);
