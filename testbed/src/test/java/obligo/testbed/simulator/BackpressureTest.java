@@ -138,11 +138,13 @@ class BackpressureTest {
             """);
     cluster.failOver(A, Budget.DEFAULT);
 
-    insist(cluster, 200, A, B);
-    long saved = cluster.nextEpoch(A);
+    for (int epoch = 0; epoch < 120; epoch++) {
+      cluster.seal(A, requests(cluster, A));
+      cluster.idle(1, B);
+    }
     cluster.idle(1_000, A, B);
 
-    assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * saved);
+    assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * 120);
   }
 
   /** Some are in checkpoints by then, and the journal has forgotten their events. */
