@@ -25,7 +25,10 @@ and an owner that has used it up opens no more instances until the peer has ackn
 once it is more than the credit, since a hub would pass it all on. `BacklogTest.theyDoNotFloodItWithBacklogsThatCameWhileItWasEmpty` and `theyDoNotFloodItOrTheHubWithOneLargeEpochEach` fail without this.
 
 Credit is a new notice in `monitor-packets`, of a few bytes in a session's first message and whenever it changes. An owner that uses it up waits for a round trip, and sends an extra packet. If that peer has just died,
-it waits for the first probe, so all its verdicts can be a second late. A peer that has been silent is not waited for, and is sent all that was asked meanwhile.
+it waits for the first probe, so all its verdicts can be a second late.
+
+A peer that has been silent is not waited for, since it may be dead, and is sent all that was asked meanwhile when it returns. `theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused` shows that, and is expected to fail.
+The owner would have to keep those obligations out of the session until there is credit, which has not been tried.
 
 **U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
 its ledgers ignore refusals, and its rules may have no deadline. Those now [take turns](u11-instances-with-no-deadline-held-up-other-rules.md).

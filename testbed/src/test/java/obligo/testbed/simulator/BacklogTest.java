@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -84,6 +85,16 @@ class BacklogTest {
     }
     burst.idle(100, nodes);
     assertThat(burst.verdictsOf("long")).hasSize(OWNERS * requests).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  @KnownBug("H6")
+  void theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused() {
+    int[] nodes = IntStream.rangeClosed(0, OWNERS).toArray();
+    cluster.idle(20, nodes);
+    cluster.virtual.leader(SETTLER).orElseThrow().pause(6_000);
+
+    assertThat(heaviestWhileLedgersInsist(100)).isLessThan(HEAP_BYTES / 2);
   }
 
   private List<Event> requestsOf(int owner) {
