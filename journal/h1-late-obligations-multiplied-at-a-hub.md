@@ -41,6 +41,8 @@ as many copies as instances without this, and `OldStateFeedTest` checks the keys
 On `random` with seed 9125, 20 nodes and 20,000 events a second, an absence of all hubs for 55 s still makes owners ask about twice as much as usual, since they take
 every node for lagging and split their groups. With 23 real processes on four cores, which were behind even before the pause, no process ended and the hubs' live heaps
 were under 100 MiB, but the cluster had not caught up after 110 s. In the simulator, at 3,000 events a second and a load of about 15%, it was on time again after 11 s.
+At the full 20,000, with 500 rules and a core for each monitor, the simulator is on time again 14.5 s after the hubs return, with every verdict right. That has not been repeated on real processes.
+To take nodes for lagging meanwhile was kept: otherwise all that the owners asked during the absence would wait in their sessions, and reach the hubs at once.
 
 **With heaps of 3 GiB,** checked from outside at `14f708a`: 24 nodes with local journals, 18,500 events a second that each ask the whole group, and 1.7 million open instances, as 27 processes on four cores.
 The hubs' live heaps were 263 MiB. Everything was then killed and started again. No process ended or logged an error, but the broken verdicts that were watched stood still for over 90 s,
