@@ -37,9 +37,6 @@ final class UdpPath implements DatagramSession.Carrier {
   }
 
   void open(InetSocketAddress own, InetSocketAddress peer) {
-    if (connection.dialled()) {
-      session.begin();
-    }
     ChannelFuture opening =
         Sockets.datagrams(stream.eventLoop()).handler(new Reader()).connect(peer, own);
     socket = opening.channel();
@@ -49,6 +46,10 @@ final class UdpPath implements DatagramSession.Carrier {
             opened -> {
               if (!opened.isSuccess()) {
                 links.warn("No datagrams to " + peer + ", so TCP carries all", opened.cause());
+              }
+              // No sooner, or the first probe would find no socket, and be taken for lost.
+              if (connection.dialled()) {
+                session.begin();
               }
             });
   }

@@ -89,6 +89,19 @@ class DatagramsTest {
   }
 
   @Test
+  void theFirstProbeWaitsForItsSocket() throws IOException {
+    try (var _ = new DatagramSocket(network.address("b"))) {
+      var _ = new PacketProtocol(network.links("b"), network.seats, (_, _, _) -> {});
+      Await.until("a has dialled b", () -> wire.prepare(B));
+
+      a.run(this::sendAtEveryTurn);
+
+      Await.until("a has given up", () -> a.traffic().fallbacks() > 0);
+      assertThat(a.traffic().datagrams()).isPositive();
+    }
+  }
+
+  @Test
   void aPeerThatRestartsGetsNewKeys() {
     Links b = network.links("b");
     listen(b);
@@ -130,6 +143,13 @@ class DatagramsTest {
     assertAllArrivesOnceAndInOrder();
     assertThat(a.traffic().datagrams()).isZero();
     assertThat(a.traffic().connections()).isOne();
+  }
+
+  private void sendAtEveryTurn() {
+    if (a.meter().read().fallbacks() == 0) {
+      send(4);
+      a.run(this::sendAtEveryTurn);
+    }
   }
 
   private long costOfTen() {
