@@ -19,4 +19,6 @@ One subscriber followed throughout, and its verdicts were compared with those of
 In each, every `met` and `broken` that the saved events prove came before any node was closed. After the close no verdict was wrong, missing, repeated or without an instance. No process ended by itself or logged an error.
 Of the verdicts that came at the close, at most ten in a run were over 130 epochs old, and their rules have no deadline. The 7,650 `undecided` that came earlier in `grid` are those of its gaps.
 
+At `14f708a`, `ads` with seed 22098 and local journals held in the same way: 1,528,654 instances, and the last `met` or `broken` 53 s after the restart.
+
 The first comparison of `orders` failed, through a mistake of the driver: its closing batches sealed one more epoch, which the evaluator had not been given. With those batches, the same record agrees.
