@@ -202,9 +202,16 @@ public final class Processes implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     children.forEach(child -> child.process().destroyForcibly());
-    children.forEach(child -> child.process().onExit().join());
+    children.forEach(child -> awaitEnd(child.process()));
     if (!failed) {
       cleanUp.run();
+    }
+  }
+
+  /** For one that has ended already, {@code onExit} would wait for whoever has its id by now. */
+  static void awaitEnd(Process process) {
+    if (process.isAlive()) {
+      process.onExit().join();
     }
   }
 
