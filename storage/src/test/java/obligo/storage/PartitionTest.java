@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -113,6 +114,39 @@ class PartitionTest {
       assertHolds(cluster.at(0), 0, 6 * CHUNK + 5);
       assertHolds(cluster.at(0), 3 * CHUNK + 17, 6 * CHUNK + 5);
     }
+  }
+
+  @Test
+  void aReplicaCatchesUpThoughSeveralSnapshotsAreTakenWheneverItInstallsOne() {
+    var atStart = new AtomicReference<Runnable>(() -> {});
+    try (var cluster =
+        Partitions.startingWith(root, () -> Objects.requireNonNull(atStart.get()).run())
+            .startAll()) {
+      logUpTo(cluster, 1);
+      cluster.seats().forEach(seat -> assertHolds(cluster.at(seat), 0, 1));
+      cluster.cutOff(2);
+      AtomicLong end = new AtomicLong(1);
+      Runnable load =
+          () -> {
+            // Each of these commands is large enough to be followed by a snapshot.
+            long from = end.getAndAdd(20);
+            LongStream.rangeClosed(from + 1, from + 20).forEach(to -> logUpTo(cluster, to, 8192));
+          };
+      load.run();
+      await("the log is purged", () -> isPurged(cluster, 0) && isPurged(cluster, 1));
+      atStart.set(load);
+
+      cluster.revive(2);
+
+      await("it has caught up", () -> cluster.at(2).end() == end.get());
+      atStart.set(() -> {});
+      assertThat(end.get()).as("it needed a snapshot").isGreaterThan(21);
+    }
+  }
+
+  /** Each of twenty large commands took a file of its own. */
+  private static boolean isPurged(Cluster<LogPartition> cluster, int seat) {
+    return cluster.files(seat, "log_.*").size() < 15;
   }
 
   @Test

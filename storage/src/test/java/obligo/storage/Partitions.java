@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -68,6 +69,16 @@ final class Partitions {
     return cluster(root, () -> new Counter(beforeVerdict, () -> -1));
   }
 
+  /** Runs {@code atStart} whenever a replica starts, before it answers anybody. */
+  static Cluster<LogPartition> startingWith(Path root, Runnable atStart) {
+    return cluster(
+        root,
+        () -> {
+          atStart.run();
+          return new Counter(_ -> {}, () -> -1);
+        });
+  }
+
   /** Its replicas reject the one command that the supplier names. */
   static Cluster<LogPartition> rejecting(Path root, LongSupplier unreadable) {
     return cluster(root, () -> new Counter(_ -> {}, unreadable));
@@ -91,11 +102,16 @@ final class Partitions {
 
   /** Proposes, at whoever leads, until verdicts up to that number are logged. */
   static void logUpTo(Cluster<LogPartition> cluster, long end) {
+    logUpTo(cluster, end, Long.BYTES);
+  }
+
+  static void logUpTo(Cluster<LogPartition> cluster, long end, int commandBytes) {
+    byte[] command = Arrays.copyOf(bytes(end), commandBytes);
     AtomicLong logged = new AtomicLong(-1);
     while (logged.get() < end) {
       int leader = cluster.leader();
       long term = cluster.termLed(leader);
-      cluster.at(leader).proposer(term).propose(bytes(end), reply -> logged.set(number(reply)));
+      cluster.at(leader).proposer(term).propose(command, reply -> logged.set(number(reply)));
       Cluster.await(
           "the reply comes",
           () -> logged.get() >= end || term == 0 || cluster.termLed(leader) != term);

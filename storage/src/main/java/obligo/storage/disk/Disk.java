@@ -84,6 +84,19 @@ public final class Disk {
     return root.toFile().getUsableSpace();
   }
 
+  /** The size of those files of the log that end between these entries. */
+  public long logBytes(long from, long through) throws IOException {
+    long bytes = 0;
+    for (Path directory : List.of(sealedLog, log)) {
+      for (Path segment : Salvage.segments(directory)) {
+        long last = Salvage.lastIn(segment);
+        // Unlike Files.size, this gives 0 for a file that Ratis has just purged.
+        bytes += last >= from && last <= through ? segment.toFile().length() : 0;
+      }
+    }
+    return bytes;
+  }
+
   /** Leaves only what is intact, and gives the snapshot. To the gate this is just an old disk. */
   public Snapshot recover() throws IOException {
     for (Path directory : List.of(archive, incoming, sealedLog, log)) {

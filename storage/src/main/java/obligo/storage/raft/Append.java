@@ -26,7 +26,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  * </pre>
  *
  * @param previous the entry before these; its index is -1 at the start of the log
- * @param purged {@code previous} is the leader's snapshot, and earlier entries are gone
+ * @param purged {@code previous} is the last entry of a snapshot, and the follower may lack entries
+ *     that are gone
  */
 record Append(
     long term, TermIndex previous, long commit, boolean purged, List<LogEntryProto> entries) {

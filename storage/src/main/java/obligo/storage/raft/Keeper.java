@@ -139,13 +139,14 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
 
   /** Returns when the store closes, or with a snapshot that must replace the log. */
   private Optional<Snapshot> tend(Member running) throws IOException {
+    Purger purger = new Purger(running, peers, disk);
     while (!isClosing()) {
       running.checkHealth();
       measureRoom();
       absences.review(running.status());
       askAround(running);
       succession.review(running, isRoomy());
-      cut(running);
+      cut(running, purger);
       Optional<Snapshot> fetched = fetchIfBehind(running);
       if (fetched.isPresent()) {
         return fetched;
@@ -188,12 +189,13 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     }
   }
 
-  private void cut(Member running) throws IOException {
+  private void cut(Member running, Purger purger) throws IOException {
     Optional<Machine.Cut> cut = running.machine().dueCut();
     if (cut.isPresent()) {
       disk.save(cut.get().snapshot());
-      running.wholeLog().purgeThrough(cut.get().purgeThrough());
+      purger.allowThrough(cut.get().purgeThrough());
     }
+    purger.purge(isRoomy());
     running.wholeLog().sealIfLong(running.applied().getIndex());
   }
 

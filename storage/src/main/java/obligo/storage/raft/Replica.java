@@ -138,7 +138,12 @@ public final class Replica implements AutoCloseable {
       case VOTE -> receiver.vote(in, out);
       case TAKE_OVER -> receiver.takeOver(in, out);
       case STANDING -> member.standing(keeper.isRoomy()).write(out);
-      case SNAPSHOT -> Fetcher.serve(disk.snapshotFile(), in, out);
+      case SNAPSHOT -> {
+        // Before the file is read, so that no cut can come between the two unnoticed.
+        long last = disk.snapshot().last().getIndex();
+        member.senderTo(sender).ifPresent(its -> its.holdFrom(last));
+        Fetcher.serve(disk.snapshotFile(), in, out);
+      }
       case CHUNK -> Fetcher.serve(disk.chunkFile(in.readVarint()), in, out);
       case BARRIER, FRONTIER ->
           throw new IllegalArgumentException(call + " is not answered on this thread");

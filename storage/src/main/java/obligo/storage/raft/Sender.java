@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import obligo.storage.ReplicaStatus.Phase;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * that a follower never loses what it has acknowledged, and pushes a snapshot whole.
  */
 final class Sender extends LogAppenderBase {
+  /** What {@link #heldFrom} gives unless the follower is catching up from a snapshot. */
+  static final long NOTHING_HELD = Long.MAX_VALUE;
+
   private static final int REQUEST_BYTES = 1 << 20;
   private static final int PAUSES_IN_ELECTION_TIMEOUT = 6;
 
@@ -33,6 +37,7 @@ final class Sender extends LogAppenderBase {
   private final long term;
   // Unlike Ratis's own signal, this remembers a wake-up that comes just before the wait.
   private final Semaphore wakeUps = new Semaphore(0);
+  private final AtomicLong heldFrom = new AtomicLong(NOTHING_HELD);
   private volatile boolean answering = true;
   private volatile @Nullable Room room;
 
@@ -59,6 +64,17 @@ final class Sender extends LogAppenderBase {
   /** The follower's room, unless it is away or has yet to say. */
   Optional<Room> room() {
     return answering ? Optional.ofNullable(room) : Optional.empty();
+  }
+
+  /**
+   * The oldest entry that is kept for the follower, from its fetching a snapshot until it is level.
+   */
+  long heldFrom() {
+    return isRunning() ? heldFrom.get() : NOTHING_HELD;
+  }
+
+  void holdFrom(long index) {
+    heldFrom.set(index);
   }
 
   private long confirmationsAsked() {
@@ -103,7 +119,11 @@ final class Sender extends LogAppenderBase {
     long commit = getRaftLog().getLastCommittedIndex();
     TermIndex previous = log.before(next);
     if (previous == null) {
-      return new Append(term, log.snapshotEntry(), commit, true, List.of());
+      // The follower may have installed a snapshot that is no longer the latest.
+      long held = heldFrom();
+      TermIndex fetched = held == NOTHING_HELD ? null : log.before(held + 1);
+      return new Append(
+          term, fetched != null ? fetched : log.snapshotEntry(), commit, true, List.of());
     }
     List<LogEntryProto> entries = new ArrayList<>();
     int most = room == Room.NONE ? 0 : REQUEST_BYTES;
@@ -135,6 +155,9 @@ final class Sender extends LogAppenderBase {
 
   private boolean accepted(Append append, Append.Success success) {
     room = success.room();
+    boolean level = append.lastIndex() >= append.commit();
+    heldFrom.updateAndGet(
+        held -> level || held == NOTHING_HELD ? NOTHING_HELD : append.lastIndex());
     member.tenure(term).ifPresent(tenure -> tenure.confirmFirst(confirmationsSent));
     getFollower().updateMatchIndex(append.lastIndex());
     getFollower().setNextIndex(append.lastIndex() + 1);

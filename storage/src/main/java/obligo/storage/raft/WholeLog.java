@@ -87,6 +87,8 @@ final class WholeLog {
   void sealIfLong(long applied) throws IOException {
     long after = beforeRatis().getIndex();
     if (applied - after > mostInRatis) {
+      // What a snapshot has replaced is not sealed, so to keep older files would leave a hole.
+      sealed.dropThrough(snapshotEntry().getIndex());
       // An eighth at a time, so that the directory is not listed in every round.
       sealed.seal(after, applied - mostInRatis / 8 * 7L, ratis.get()::getTermIndex);
       purgeFromRatis(sealed.last().getIndex());

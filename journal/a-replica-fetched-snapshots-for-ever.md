@@ -1,0 +1,14 @@
+# Under load a replica that was behind could fetch snapshots for ever
+
+**How it showed.** `RandomFaultsTest -Drounds=25 -Dseed=13843881741385` gave up waiting for a replica of the verdict log. It installed a snapshot every second, and never came level.
+Until it did, its group had only two replicas that were up to date.
+
+**Cause.** To install a snapshot a replica restarts, which takes a second or more. A leader keeps the log only since the snapshot before its latest. If it took two more in that second,
+the replica's next entry had gone again. Even if it had not, the leader offered only its latest snapshot as a place to go on from, and the replica fetched that.
+
+**Fix.** A leader that serves its snapshot keeps the log from there on, until that follower is level (`Purger`), and offers that place to it (`Sender`). Journals do the same.
+
+**Test.** `PartitionTest.aReplicaCatchesUpThoughSeveralSnapshotsAreTakenWheneverItInstallsOne`. Without the fix the replica installs snapshots until the test gives up.
+
+**Cost.** Meanwhile the leader keeps up to 64 MiB more on disk, and up to 16,384 more entries, or some 3 MB of heap. It keeps them until that bound if the follower dies on the way.
+A load that writes more than that during one restart would still outrun the replica. No format or message changes.

@@ -1,0 +1,57 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.util.List;
+import obligo.storage.disk.Disk;
+
+/**
+ * Drops the entries that a snapshot has replaced, but not yet those for a follower that has fetched
+ * an earlier one. Installing it takes a second or more. Under load the follower would then find its
+ * next entry gone again, and would fetch snapshots for ever.
+ */
+final class Purger {
+  /** A follower that needs more than this, or has died, must fetch a later snapshot. */
+  private static final long MOST_HELD_BYTES = 64 << 20;
+
+  private static final int MOST_HELD_ENTRIES = 16_384;
+
+  private final Member member;
+  private final Peers peers;
+  private final Disk disk;
+  private long allowed = -1;
+  private long purged = -1;
+
+  Purger(Member member, Peers peers, Disk disk) {
+    this.member = member;
+    this.peers = peers;
+    this.disk = disk;
+  }
+
+  /** A saved snapshot has replaced the entries up to this one. */
+  void allowThrough(long index) throws IOException {
+    allowed = index;
+    for (Sender sender : senders()) {
+      long held = sender.heldFrom();
+      if (held <= index
+          && (index - held > MOST_HELD_ENTRIES || disk.logBytes(held, index) > MOST_HELD_BYTES)) {
+        sender.holdFrom(Sender.NOTHING_HELD);
+      }
+    }
+  }
+
+  /** A disk that is short of room holds nothing for anybody. */
+  void purge(boolean roomy) throws IOException {
+    long through = allowed;
+    for (Sender sender : roomy ? senders() : List.<Sender>of()) {
+      through = Math.min(through, sender.heldFrom() - 1);
+    }
+    if (through > purged) {
+      member.wholeLog().purgeThrough(through);
+      purged = through;
+    }
+  }
+
+  private List<Sender> senders() {
+    return peers.others().stream().flatMap(seat -> member.senderTo(seat).stream()).toList();
+  }
+}
