@@ -11,3 +11,6 @@ and could not help a local journal. The same serves a link between two nodes or 
 
 **Cost.** Verdicts still wait some 3 s for the detour, and a few seconds more for each relay that is out of reach too. A monitor whose peer is really gone sends one more small packet with its probes, which the relay passes on to three replicas.
 The monitors' packets have a new kind, and `GET /v1/process` has `logged_through`.
+A relay is believed about who sent a packet, so a replica of the log can now speak to its hub for any node.
+The log's lateness is counted in epochs, not timed. So epochs that come in bunches, or at over ten times their usual pace, can count as behind for the 0.4 s that an acknowledgement takes.
+In a replay that fast, `ObligoNodeStalled` can fire with nothing wrong, unless `--stalled-epochs` is raised.
