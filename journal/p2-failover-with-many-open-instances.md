@@ -1,5 +1,7 @@
 # P2: a failover with many open instances stalls other rules
 
+**Fixed, unless the successor has no room for the old instances.**
+
 **How it showed.** Node `a` had a million open holds at node `s`. When either's process was killed, a quick rule between the same two got no verdicts for 6 to 15 s or more.
 
 **Causes.** There were three.
@@ -11,9 +13,13 @@
 **Fix.** Old obligations are [asked again](../docs/internals.md#restarts-and-absences) in slices, behind new epochs, and each round of slices waits for the peers' receipts. A successor waits up to 2 s for a first watermark before it opens more
 old instances, and resumes what is spilled while it opens the rest. With the million on real processes, the quick rule was then under 2 s late after either kill, election included.
 
-**Tests.** `FailoverTest`. Its worst delays went from about 12, 12 and 9 s to under 1 s.
+At first a third node that was gone for good made every round wait its full 2 s, so what waited for a live node took 217 s to recover where it had taken 35. A peer that has ignored its probes for 2 s is now left out, and it takes 38.
+
+**Tests.** `FailoverTest`. Its worst delays went from about 12, 12 and 9 s to under 1 s. `aNodeThatIsGoneDoesNotSlowTheRecoveryOfWhatWaitsForAnother` shows the third node.
 
 **Cost.** Old instances are asked about at no more than some 80,000 for each round trip, or for 150 ms, so their own verdicts can come later: the million took 5 s after a settler's failover. A settler may read its journal more than once for them.
 If a node really is away, a successor's recovery pauses for 2 s.
 
-**What this does not change.** If the old instances do not fit in the successor's process, beside those of the other nodes that it leads, new epochs wait for room like those of any node that is full.
+**Still open.** If the old instances do not fit in the successor's process, beside those of the other nodes that it leads, they take all its room. Its new epochs then wait in the journal, whatever their rules, until old instances end or the lead
+moves to a process with room. Nothing is lost. To fix it, instances with deadlines would have to take turns, as those with none do. That has not been tried.
+`FailoverTest.norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` is expected to fail.

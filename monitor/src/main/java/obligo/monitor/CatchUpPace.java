@@ -23,7 +23,7 @@ final class CatchUpPace {
   }
 
   boolean allowsMore(long nowMs) {
-    return nowMs >= waitsUntilMs || !transport.awaitsAReceipt();
+    return nowMs >= waitsUntilMs || !transport.awaitsAReceipt(nowMs, LONGEST_WAIT_MS);
   }
 
   /** Notes work that has just put obligations in the sessions. */

@@ -183,9 +183,10 @@ public final class Transport {
     connections.forEach(each -> each.requestReceipt(nowMs));
   }
 
-  /** Whether any of those is still unread. */
-  public boolean awaitsAReceipt() {
-    return connections.stream().anyMatch(Connection::awaitsReceipt);
+  /** Whether any of those is still unread, by a peer that has not ignored probes for so long. */
+  public boolean awaitsAReceipt(long nowMs, long longestSilenceMs) {
+    return connections.stream()
+        .anyMatch(each -> each.awaitsReceipt() && each.silenceMs(nowMs) < longestSilenceMs);
   }
 
   /** For how long the oldest message that a peer has not acknowledged has been on its way. */

@@ -2,12 +2,16 @@ package obligo.testbed.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class FailoverTest {
   private static final int A = 0;
   private static final int S = 1;
+  private static final int T = 2;
   private static final int HOLD = 0;
   private static final int PING = 1;
   private static final int PONG = 2;
@@ -44,6 +49,9 @@ class FailoverTest {
   private final int[] verdicts = new int[2];
 
   private int settlersPauseMs;
+  private long heapBytes = 3L << 30;
+  private long successorsHeapBytes = heapBytes;
+  private boolean isTGone;
 
   @Test
   void anOwnersFailoverHardlyDelaysAnUnrelatedRule() {
@@ -62,8 +70,41 @@ class FailoverTest {
     failOver(A);
   }
 
+  @Test
+  @KnownBug("P2")
+  void norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances() {
+    successorsHeapBytes = 32L << 20;
+    failOver(A);
+  }
+
+  /** With node t alive, they take 35 s. */
+  @Test
+  void aNodeThatIsGoneDoesNotSlowTheRecoveryOfWhatWaitsForAnother() {
+    VirtualCluster cluster =
+        start(
+            RULES + "rule other on p: pong at a expect eventually[0,864000] ping(id == p.id) at t",
+            List.of("a", "s", "t"));
+    for (int epoch = 0; epoch < LOADED_EPOCHS + 600; epoch++) {
+      long first = (long) epoch * HOLDS_AN_EPOCH;
+      var events = new ArrayList<>(SmallCluster.events(PONG, 50, i -> first + i));
+      if (epoch < LOADED_EPOCHS) {
+        events.addAll(SmallCluster.events(HOLD, HOLDS_AN_EPOCH, i -> first + i));
+      }
+      cluster.save(A, Batch.sealed(epoch, events));
+      cluster.save(T, Batch.sealed(epoch, List.of()));
+      if (epoch == LOADED_EPOCHS) {
+        isTGone = true;
+        cluster.lead(new Address(A, 0), 1);
+      }
+      cluster.save(S, epoch == LOADED_EPOCHS ? captures(epoch) : Batch.sealed(epoch, List.of()));
+      cluster.runFor(100);
+    }
+
+    assertThat(verdicts[1]).isEqualTo(LOADED_EPOCHS);
+  }
+
   private void failOver(int victim) {
-    VirtualCluster cluster = start();
+    VirtualCluster cluster = start(RULES, List.of("a", "s"));
     int epoch = 0;
     for (; epoch < LOADED_EPOCHS; epoch++) {
       long first = (long) epoch * HOLDS_AN_EPOCH;
@@ -75,6 +116,7 @@ class FailoverTest {
     int mostBehind = 0;
     for (int pings = 0; pings < 700; pings++, epoch++) {
       if (pings == 200) {
+        heapBytes = successorsHeapBytes;
         cluster.lead(new Address(victim, 0), 1);
         cluster.leader(S).orElseThrow().pause(settlersPauseMs);
       }
@@ -84,22 +126,34 @@ class FailoverTest {
       cluster.runFor(100);
       mostBehind = pings < 200 ? 0 : Math.max(mostBehind, pings - verdicts[0]);
     }
-    cluster.save(
-        S,
-        Batch.sealed(epoch, SmallCluster.events(CAPTURE, LOADED_EPOCHS, i -> i * HOLDS_AN_EPOCH)));
+    cluster.save(S, captures(epoch));
     cluster.runFor(3_000);
 
     assertThat(mostBehind).isLessThan(25);
     assertThat(verdicts).containsExactly(700, LOADED_EPOCHS);
   }
 
-  private VirtualCluster start() {
-    var rules = Rules.compile(RULES, new Topology(List.of("a", "s"), Map.of()));
+  /** One for the first hold of each epoch. */
+  private static Batch captures(int epoch) {
+    return Batch.sealed(
+        epoch, SmallCluster.events(CAPTURE, LOADED_EPOCHS, i -> i * HOLDS_AN_EPOCH));
+  }
+
+  private VirtualCluster start(String text, List<String> nodes) {
+    var rules = Rules.compile(text, new Topology(nodes, Map.of()));
+    var layout = new Layout(Collections.nCopies(nodes.size(), 0), 1);
     var cluster =
         new VirtualCluster(
-            new VirtualCluster.Plan(rules, new Layout(List.of(0, 0), 1), Tuning.DEFAULT, 0, false),
+            new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, false),
             new VirtualTime(),
             new Conditions() {
+              @Override
+              public void carry(Address from, Address to, byte[] packet, LongConsumer arrive) {
+                if (!isTGone || (from.participant() != T && to.participant() != T)) {
+                  arrive.accept(0);
+                }
+              }
+
               @Override
               public Capacity capacityOf(Address seat) {
                 return new Capacity(
@@ -108,7 +162,7 @@ class FailoverTest {
 
               @Override
               public Budget budget() {
-                return new Budget(3L << 30, 1_000_000 / SCALE, 8_000_000 / SCALE, 32_000);
+                return new Budget(heapBytes, 1_000_000 / SCALE, 8_000_000 / SCALE, 32_000);
               }
             },
             (rule, _, _, _, _, _) ->
