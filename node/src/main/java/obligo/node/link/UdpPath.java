@@ -46,9 +46,9 @@ final class UdpPath implements DatagramSession.Carrier {
             opened -> {
               if (!opened.isSuccess()) {
                 links.warn("No datagrams to " + peer + ", so TCP carries all", opened.cause());
-              }
-              // No sooner, or the first probe would find no socket, and be taken for lost.
-              if (connection.dialled()) {
+              } else if (connection.dialled()) {
+                // No sooner, or the first probe would find no socket, and be taken for lost. Not
+                // after a failure either, which Netty may report on another thread.
                 session.begin();
               }
             });
