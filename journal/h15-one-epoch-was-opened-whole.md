@@ -21,4 +21,8 @@ On real processes with 2,300 MiB, 40,000 events under 2,000 later rules got thei
 may show `?` for the node meanwhile.
 
 **What is left.** An event keeps the places of all its rules while one of its instances is open. If instances with no deadline keep more than one place for each 64 bytes of the heap, the next
-slice waits until they are decided or abandoned. That is the last case of U11, in one epoch.
+slice waits until they are decided or abandoned, and so do the node's later epochs. `SlicedEpochTest.norDoesOneForEachEvent` is expected to fail, and the case after it shows the way out.
+To drop the closed places would renumber those that open groups, checkpoints and the log refer to. That was not tried.
+
+**Checked again.** 300 random runs met a sliced epoch with restores of the log, takeovers with other heaps, abandoned rules, a silent ledger, and a lost local journal that was sent again or ended as a gap.
+So did 750 seeds of the simulator, with slices of two or three instances. No verdict was wrong, missing or doubled.

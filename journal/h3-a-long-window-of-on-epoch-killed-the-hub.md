@@ -33,5 +33,8 @@ Slicing began at first when the block filled the room. A real hub with 200 MiB d
 **Cost.** Each match of such a rule is tested when it comes. Rules that take turns are late, and their settlers read the journal again for them. Blocks stop growing at
 2^20 epochs, so windows of many days overlap more. The timing of packets changed, and no format.
 A sliced block waits for its slowest node even where the others prove a verdict, shares no obligations with other rules, and gives a fixed sentence as its evidence.
+So rules that fitted by sharing one obligation may have to take turns once they are sliced. With 30 of them in 4 MiB, even a cheap rule was put aside, for 38 s. Shorter slices only moved that, and were not kept.
+
+**Checked again.** In 750 seeds of the simulator, blocks were made to read in slices of five or seven epochs. No verdict was wrong, missing or doubled.
 
 **With heaps of 3 GiB,** checked from outside at `451508e`. Under the rule above, 25 million holds in 7,000 epochs left the log's live heaps at 16 MiB or less. No process died, and all 7,001 instances were met about 2 s after a large hold.

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -73,6 +74,22 @@ class SlicedEpochTest {
   }
 
   @Test
+  @KnownBug("H15")
+  void norDoesOneForEachEvent() {
+    assertAllAreJudged(withAnEndlessInstanceForEachEvent());
+  }
+
+  @Test
+  void theSlicesGoOnOnceThoseAreAbandoned() {
+    SmallCluster cluster = withAnEndlessInstanceForEachEvent();
+    assertThat(cluster.change(LATER + QUIET, "open")).isPositive();
+    cluster.idle(300, 0, 1);
+
+    assertAllAreJudged(cluster);
+    assertThat(cluster.verdictsOf("open")).hasSize(EVENTS).containsOnly(Verdict.UNDECIDED);
+  }
+
+  @Test
   void aCloseLosesNoSlice() {
     SmallCluster cluster = withALargeEpoch(QUIET);
     cluster.virtual.save(0, new Batch(2, 0, List.of(), Batch.End.MORE, 2, false, true));
@@ -101,6 +118,14 @@ class SlicedEpochTest {
     var cluster = new SmallCluster(List.of("a", "s"), LATER + rules, Budget.forHeap(HEAP));
     cluster.seal(0, events(REQ, EVENTS, i -> i));
     cluster.seal(0, events(ACK, 1, _ -> 0));
+    return cluster;
+  }
+
+  private static SmallCluster withAnEndlessInstanceForEachEvent() {
+    SmallCluster cluster =
+        withALargeEpoch(QUIET + "\nrule open on r: req at a expect eventually req at s");
+    answer(cluster);
+    cluster.idle(700, 0, 1);
     return cluster;
   }
 
