@@ -26,6 +26,10 @@ Faster probes were not kept. Between processes a packet is lost only when a conn
 A starved run with a tiny heap is now held to two limits in place of the one. In its own weather it may go beyond 300 s, but only while a verdict comes at least every 100 s; seed 328 fails that without the fix.
 And it is run a second time in calm weather, where it has 100 s in all. So a run that only the network slows now passes, and monitors that are slow by themselves fail three times sooner. All other runs keep their 300 s.
 
-**Tests.** `LateObligationTest.aSearchEndsThoughTheMembersAreSlowInTurn`, and two seeds in `HostileInputTest`.
+Those two limits alone were weaker than the old one where only bad weather shows a fault. With probes four times slower, seeds 10379 and 10432 took 427 and 546 s, not 217 and 268, and passed.
+So the time beyond 300 s is at most one slow round trip, 2.4 s, for each event, and a tenth of that with a heap of 90,000 bytes. The slowest seeds known use 0.4 s.
+And four fixed seeds that lose a fifth of their packets have 180 s in all, which those slower probes miss.
+
+**Tests.** `LateObligationTest.aSearchEndsThoughTheMembersAreSlowInTurn`, and six seeds in `HostileInputTest`.
 
 **Cost.** If a node that was lately taken for gone goes silent again, the late obligations of its groups wait up to 32 s for it, and not 4, before the other members' answers count. No format changed.

@@ -34,16 +34,23 @@ final class Simulation {
   /** Monitors with a tiny heap must keep going in any weather, and must be quick in a calm. */
   static Run.Result run(Scenario scenario) {
     Trouble trouble = scenario.trouble();
-    if (scenario.mode() != Mode.STARVED
-        || trouble.setup().budget().heapBytes() >= Budget.DEFAULT.heapBytes()) {
+    long heapBytes = trouble.setup().budget().heapBytes();
+    if (scenario.mode() != Mode.STARVED || heapBytes >= Budget.DEFAULT.heapBytes()) {
       return run(scenario, Patience.USUAL);
     }
     Run.Result inCalm =
         run(scenario.with(trouble.with(Weather.CALM)), Patience.ONE_AT_A_TIME_IN_CALM);
-    return inCalm.violations().isEmpty() ? run(scenario, Patience.ONE_AT_A_TIME) : inCalm;
+    long events =
+        scenario.workload().batches().stream()
+            .flatMap(List::stream)
+            .mapToLong(batch -> batch.events().size())
+            .sum();
+    return inCalm.violations().isEmpty()
+        ? run(scenario, Patience.oneAtATime(events, heapBytes))
+        : inCalm;
   }
 
-  private static Run.Result run(Scenario scenario, Patience patience) {
+  static Run.Result run(Scenario scenario, Patience patience) {
     RuleSet rules = scenario.workload().compile();
     var run = new Run(rules, scenario.workload().batches(), scenario.trouble()).with(patience);
     if (scenario.mode().isSkewed()) {

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import obligo.monitor.Budget;
 import obligo.node.deployment.IngestLimits;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Legal rules and ledgers that do harm, and monitors that have little to spend. */
 class HostileInputTest {
@@ -76,6 +78,18 @@ class HostileInputTest {
   @Test
   void anOwnerWithRoomForOneEventKeepsGoingOnASlowNetwork() {
     assertThat(Simulation.run(448_481_113_606L, Mode.STARVED).violations()).isEmpty();
+  }
+
+  /**
+   * Fresh seeds get more time in bad weather, which could hide a slower recovery from lost packets.
+   * These lose a fifth of theirs, and need 58 to 89 s.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {10_006, 10_228, 10_254, 10_300})
+  void lostPacketsCostATinyHeapNoMoreTimeThanTheyMust(long seed) {
+    Run.Result result = Simulation.run(Scenario.of(seed, Mode.STARVED), new Patience(180_000, 0));
+
+    assertThat(result.violations()).isEmpty();
   }
 
   /** In this run each turn of a group with no deadline evicted the others, and was too short. */
