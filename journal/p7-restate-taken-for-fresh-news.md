@@ -27,4 +27,5 @@ One that is idle starts no epoch until the version comes, for up to 500 ms, and 
 
 **Cost.** A change on an idle cluster takes one or two round trips longer, or up to 300 ms if owners are away. No format changed.
 
-**What is left.** With several partitions the owners of partition 0 wait for the others' polls too. By counting the legs, that is about 200 ms at 20 ms between machines, which the five epochs allow, and 340 ms at 40, which they may not.
+**What is left.** With several partitions the owners of partition 0 wait for the others' polls too. At 20 ms between machines the five epochs allow that. At 40 ms, with three partitions, the first verdict takes 516 ms if the change comes 40 or 50 ms
+before the first epoch's end, and under 490 ms otherwise. `ChangeAsLedgersBeginTest.soIsItWithSeveralPartitions` shows it, and is expected to fail.

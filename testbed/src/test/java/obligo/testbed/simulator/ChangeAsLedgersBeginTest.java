@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import obligo.backtest.Capacity;
+import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
 import obligo.language.Rulebook;
+import obligo.model.Layout;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.monitor.Tuning;
@@ -24,11 +27,7 @@ class ChangeAsLedgersBeginTest {
   private static final int LATENCY_MS = 40;
   private static final int PROMISED_EPOCHS = 5;
 
-  private final ScriptedCluster run =
-      new ScriptedCluster(
-          new Topology(List.of("a", "b", "c"), Map.of()),
-          Tuning.DEFAULT,
-          "rule r on p: pay at a expect once[0,10] approve(k == p.k) at all");
+  private ScriptedCluster run = start(new Layout(List.of(0, 0, 0), 1));
 
   @Test
   void theFirstVerdictIsOnTimeAfterAnEarlierChange() {
@@ -60,6 +59,24 @@ class ChangeAsLedgersBeginTest {
     }
 
     assertThat(run.cluster.rulebook(0).version()).isEqualTo(2);
+  }
+
+  /** The owners of partition 0 wait while the other partitions ask theirs, and take 516 ms. */
+  @Test
+  @KnownBug("P7")
+  void soIsItWithSeveralPartitions() {
+    run = start(new Layout(List.of(0, 1, 2), 3));
+
+    everyVerdictIsOnTimeWheneverTheChangeComes(40);
+  }
+
+  private static ScriptedCluster start(Layout layout) {
+    return new ScriptedCluster(
+        new Topology(List.of("a", "b", "c"), Map.of()),
+        layout,
+        Tuning.DEFAULT,
+        Capacity.UNLIMITED,
+        "rule r on p: pay at a expect once[0,10] approve(k == p.k) at all");
   }
 
   private static IntStream leads() {

@@ -19,7 +19,7 @@ import obligo.monitor.Address;
 import obligo.monitor.Tuning;
 import obligo.monitor.metrics.TrafficListener;
 
-/** A cluster with one hub and local journals, for tests that say batch by batch what happens. */
+/** A cluster with local journals, for tests that say batch by batch what happens. */
 final class ScriptedCluster {
   /** Takes a packet as {@link Conditions#carry} does. */
   interface Links {
@@ -48,10 +48,20 @@ final class ScriptedCluster {
     this(topology, tuning, Capacity.UNLIMITED, rules);
   }
 
-  /** Starts it, and lets it come to rest. */
+  /** With one hub. */
   ScriptedCluster(Topology topology, Tuning tuning, Capacity capacity, String rules) {
+    this(
+        topology,
+        new Layout(Collections.nCopies(topology.nodes().size(), 0), 1),
+        tuning,
+        capacity,
+        rules);
+  }
+
+  /** Starts it, and lets it come to rest. */
+  ScriptedCluster(
+      Topology topology, Layout layout, Tuning tuning, Capacity capacity, String rules) {
     ruleSet = Rules.compile(EVENTS + rules, topology);
-    var layout = new Layout(Collections.nCopies(topology.nodes().size(), 0), 1);
     var conditions =
         new Conditions() {
           @Override
