@@ -11,11 +11,17 @@ News that keeps coming prolongs it too, for up to two minutes, and none begins t
 
 The same happened if their obligations filled a peer first, whose word then stopped the owner for good. `RoomAtPeers` now lowers the room in which they take turns for as long as a peer stays full.
 `BackpressureTest.norDoTheyIfItIsAPeerThatTheyFill` shows that.
+A peer that another rule had filled lowered that room too, and it grew back so slowly that the owner's ledger was refused for 44 s more, with its own heap nearly empty. It now doubles every 2 s once all peers have had room for 10 s,
+which makes that 14 s: `turnsEndSoonAfterAPeerThatAnotherRuleFilledHasRoomAgain`.
 
-**Tests.** `BackpressureTest.instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules`, and the two cases after it.
+**Tests.** `BackpressureTest.instancesThatNeverEndDoNotHoldUpTheirNodesOtherRules`, and the cases after it.
 
-**Cost.** An instance that is out of memory gets its verdict in its next turn: within 200 s if they are five times the room. Before, the oldest were on time and the rest had none.
+**Cost.** An instance that is out of memory gets its verdict in its next turn: within 200 s if they are five times the room and little happens that they read. Before, the oldest were on time and the rest had none.
 Each turn has settlers read their journals from the instance's epoch, so those are not trimmed meanwhile. No format changed.
 
 **What is left.** An open instance takes about ten bytes in the pending set, at its owner and in the log, and only its verdict frees those. A ledger that insists for long enough still fills that room.
-To refuse it for good is no answer, since the events that would end the instances may be in the same batches.
+To refuse it for good is no answer, since the events that would end the instances may be in the same batches. `norDoTheyHoweverLongTheirLedgerInsists` shows it, and is expected to fail.
+
+So is `instancesThatReadABusyAtomGetTheirTurnsInTime`. A turn fetches all the matches since its instance began, so if an atom matches often, ever fewer groups fit. And its news prolongs each turn to two minutes.
+With a heap of 1 MiB and five matches a second, 74 of 100 decidable instances had their verdict after 200 s. In a like run one still had none after 2,000 s. With turns of at most 20 s it was 98 after 200 s, but turns that were too short
+are what left seed 946 without verdicts. A cure must keep a group's progress from one turn to the next.

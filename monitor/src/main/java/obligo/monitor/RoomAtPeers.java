@@ -9,11 +9,16 @@ import obligo.monitor.protocol.Crowding;
 final class RoomAtPeers {
   private static final int REVISE_EVERY_MS = 2_000;
   private static final int STEP_PART = 8;
+
+  /** A peer that has had room for so long was filled by something else, which is over. */
+  private static final int RECOVERED_MS = 10_000;
+
   private static final long LEAST_BYTES = 16 << 10;
   private static final long UNLIMITED = Long.MAX_VALUE / 2;
 
   private long bytes = UNLIMITED;
   private Crowding heard = Crowding.NONE;
+  private long heardSinceMs;
   private long reviseAtMs = Long.MIN_VALUE;
 
   long bytes() {
@@ -24,6 +29,7 @@ final class RoomAtPeers {
   void follow(Crowding worst, long heldBytes, long nowMs) {
     if (worst != heard) {
       heard = worst;
+      heardSinceMs = nowMs;
       reviseAtMs = nowMs + REVISE_EVERY_MS;
     }
     if (nowMs < reviseAtMs) {
@@ -33,7 +39,8 @@ final class RoomAtPeers {
     if (heard == Crowding.FULL) {
       bytes = Math.clamp(heldBytes - heldBytes / STEP_PART, LEAST_BYTES, bytes);
     } else if (!heard.isAtLeast(Crowding.TIGHT)) {
-      bytes = Math.min(UNLIMITED, bytes + bytes / STEP_PART);
+      long step = nowMs - heardSinceMs < RECOVERED_MS ? bytes / STEP_PART : bytes;
+      bytes = Math.min(UNLIMITED, bytes + step);
     }
   }
 }

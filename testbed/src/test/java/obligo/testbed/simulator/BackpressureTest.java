@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -128,6 +129,26 @@ class BackpressureTest {
     assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * saved);
   }
 
+  /** Here they are so many that their entries in the pending set alone fill the room. */
+  @Test
+  @KnownBug("U11")
+  void norDoTheyHoweverLongTheirLedgerInsists() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"),
+            """
+            rule long on r: req at a expect eventually ack(k == r.k) at here
+            rule prompt on r: req at a expect not ack(k == r.k) at here
+            """,
+            Budget.forHeap(HEAP_BYTES / 8));
+
+    insist(cluster, 400, A, B);
+    long saved = cluster.nextEpoch(A);
+    cluster.idle(1_000, A, B);
+
+    assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * saved);
+  }
+
   @Test
   void norDoTheyIfItIsAPeerThatTheyFill() {
     SmallCluster cluster =
@@ -145,6 +166,48 @@ class BackpressureTest {
     cluster.idle(1_000, A, B);
 
     assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * 120);
+  }
+
+  /** Each turn fetches every match since the instance began, and the news then prolongs it. */
+  @Test
+  @KnownBug("U11")
+  void instancesThatReadABusyAtomGetTheirTurnsInTime() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"),
+            "rule long on r: req at a expect eventually (req at b and next ack(k == r.k) at b)",
+            Budget.forHeap(HEAP_BYTES / 4));
+    for (int epoch = 0; epoch < 2_500; epoch++) {
+      int first = 10 * epoch;
+      cluster.seal(A, events(REQ, epoch < 100 ? 10 : 0, i -> first + i));
+      cluster.seal(
+          B, epoch == 501 ? events(ACK, 100, i -> 10 * i) : events(REQ, 1 - epoch % 2, _ -> -1));
+      cluster.tick();
+    }
+
+    assertThat(cluster.verdictsOf("long").size()).isEqualTo(100);
+  }
+
+  /** The owner's own room is hundreds of times what its instances with no deadline take. */
+  @Test
+  void turnsEndSoonAfterAPeerThatAnotherRuleFilledHasRoomAgain() {
+    SmallCluster cluster =
+        start(
+            """
+            at a expect eventually ack(k == r.k) at here
+            rule filler on r: req at a expect always[0,200] not ack(k == r.k) at b
+            """);
+    cluster.failOver(A, Budget.DEFAULT);
+    for (int epoch = 0; epoch < 200; epoch++) {
+      cluster.seal(A, requests(cluster, A));
+      cluster.idle(1, B);
+    }
+
+    cluster.idle(250, A, B);
+    assertThat(cluster.verdictsOf("filler")).hasSize(RATE * 200);
+    cluster.idle(200, A, B);
+
+    assertThat(cluster.hasRoom(A, requests(cluster, A))).isTrue();
   }
 
   /** Some are in checkpoints by then, and the journal has forgotten their events. */
