@@ -12,7 +12,7 @@ Two ways round that were found afterwards, and closed:
 - A peer that was restarted from an older file heard the old machine again. Every process now marks the generations that are over, and does not start from a file that names one.
 - A local journal has no other replica to refuse it. A machine that was replaced while it was running but cut off went on acknowledging for as long as the cut lasted, so its ledger never learnt
   that it must send again. Such a node now answers only under a lease of 30 s from a majority of its partition's seats (`IngestLease`), which it checks again after the batch is saved. A start or a pause ends the lease.
-  A successor waits until all three seats have heard it, and then for 33 s. So the two never both answer, and the successor's first position accounts for all that was lost.
+  A successor waits until two seats that were never replaced have heard it, or else all three, and then for 33 s. So the two never both answer, and the successor's first position accounts for all that was lost.
 
 What the old machine acknowledged before that is on the disk which the operator gave up. That is the contract's lost local disk, and no protocol can bring it back: the ledger gets 409, and sends it again.
 Asking the log before every answer would lose no less. It would need no clock, but each batch would wait for the log, and every failure of two of its seats would stop ingest at once.
@@ -21,5 +21,5 @@ Asking the log before every answer would lose no less. It would need no clock, b
 
 **Cost.** The link format is now 4, for the frame that tells a process it is replaced. A successor waits until the other members have the new file, where it used to dial them and go on.
 With `journal: local`, a ledger gets 503 once its node has been without a majority of the log for 27 to 30 s, or at once if the node starts or wakes meanwhile. It used to be acknowledged throughout.
-A replacement takes 33 s longer, and needs all three seats of the partition. Each node calls the `copy` ports of those seats every 3 s.
+A replacement takes 33 s longer. At first it always needed all three seats, so that one dead seat kept the successor's ledger out for good. That is still so if one of the two that run has been replaced. Each node calls the `copy` ports of those seats every 3 s.
 The lease assumes that clocks run at the same rate within a tenth, and that the time of day shows a suspension.

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The right of a process with a local journal to answer its ledger. Its machine may be replaced at
@@ -17,8 +18,8 @@ import java.util.function.LongSupplier;
  * of a process never again answers an earlier one. So a successor waits until the witnesses have
  * answered it, and then for a term. After that no predecessor has a lease, or can get one.
  *
- * <p>The successor needs all of them. A seat may have been replaced along with it, and its old
- * process would make a majority with any seat that has not heard of that.
+ * <p>A majority of them will do, unless some of those have been replaced themselves. The old
+ * process of such a seat could make a majority with any seat that has not heard the successor.
  */
 final class IngestLease {
   /** Longer than a failover or a restart of the log, so that ledgers notice neither. */
@@ -40,6 +41,8 @@ final class IngestLease {
     boolean mayStillAnswer();
 
     void noteOutlasted();
+
+    boolean hasBeenReplaced(String witness);
   }
 
   /**
@@ -99,7 +102,7 @@ final class IngestLease {
     awakeAt = timeOfDay;
     boolean urgent = isWaitingOut || !hasMajority();
     witnesses.forEach(witness -> witness.askIfDue(urgent));
-    if (isWaitingOut && witnesses.stream().allMatch(Witness::hasOutlastedPredecessors)) {
+    if (isWaitingOut && areEnoughToFence(Witness::hasOutlastedPredecessors)) {
       predecessors.noteOutlasted();
       isWaitingOut = false;
     }
@@ -119,14 +122,23 @@ final class IngestLease {
     String awaited =
         "the machine that this one replaces may still be answering its ledger, until %d s after"
             .formatted(SUCCESSOR_WAITS.toSeconds());
-    return unheard.isEmpty()
+    return areEnoughToFence(it -> it.firstAnsweredAt != NEVER)
         ? awaited + " the verdict log first heard this one"
         : "%s this one has reached %s. They must be running, with the new deployment file"
             .formatted(awaited, String.join(" and ", unheard));
   }
 
+  private boolean areEnoughToFence(Predicate<Witness> those) {
+    return witnesses.stream().allMatch(those)
+        || areMajority(those.and(it -> !predecessors.hasBeenReplaced(it.name)));
+  }
+
   private boolean hasMajority() {
-    return 2 * witnesses.stream().filter(Witness::vouches).count() > witnesses.size();
+    return areMajority(Witness::vouches);
+  }
+
+  private boolean areMajority(Predicate<Witness> those) {
+    return 2 * witnesses.stream().filter(those).count() > witnesses.size();
   }
 
   private boolean isWithin(Duration span, long since) {

@@ -76,6 +76,11 @@ final class Replacements implements Generations, IngestLease.Predecessors {
     note(outlastedMark());
   }
 
+  @Override
+  public boolean hasBeenReplaced(String witness) {
+    return of(witness) > 0;
+  }
+
   private Path outlastedMark() {
     return marks.resolve("outlasted-by-" + own);
   }

@@ -16,6 +16,7 @@ class IngestLeaseTest {
   private long nowMs;
   private long suspendedMs;
   private boolean hasPredecessor;
+  private List<String> replaced = List.of();
   private IngestLease lease = start();
 
   @Test
@@ -55,8 +56,32 @@ class IngestLeaseTest {
   }
 
   @Test
-  void aSuccessorWaitsForEveryWitnessAndThenLongerThanATermButOnlyOnce() {
+  void aSuccessorDoesNotWaitForADeadWitness() {
     hasPredecessor = true;
+    lease = start();
+    assertThat(isHeld()).isFalse();
+
+    answerFor(IngestLease.TERM.plusSeconds(1), "x", "y");
+    assertThat(lease.refusal().orElseThrow()).contains("first heard this one");
+    answerFor(Duration.ofSeconds(2), "x", "y");
+    assertThat(isHeld()).isTrue();
+  }
+
+  @Test
+  void aSuccessorThatRestartsWhileItWaitsBeginsAgain() {
+    hasPredecessor = true;
+    for (int life = 0; life < 2; life++) {
+      lease = start();
+      assertThat(isHeld()).isFalse();
+      answerFor(IngestLease.TERM, "x", "y", "z");
+      assertThat(isHeld()).isFalse();
+    }
+  }
+
+  @Test
+  void ifOneWasReplacedTooItWaitsForAllAndThenLongerThanATermButOnlyOnce() {
+    hasPredecessor = true;
+    replaced = List.of("x");
     lease = start();
     assertThat(isHeld()).isFalse();
     answerFor(IngestLease.TERM.multipliedBy(2), "x", "y");
@@ -105,6 +130,11 @@ class IngestLeaseTest {
           @Override
           public void noteOutlasted() {
             hasPredecessor = false;
+          }
+
+          @Override
+          public boolean hasBeenReplaced(String witness) {
+            return replaced.contains(witness);
           }
         },
         new IngestLease.Clocks(() -> nowMs, () -> nowMs + suspendedMs));
