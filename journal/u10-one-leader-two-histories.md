@@ -17,12 +17,16 @@ the leader would have to apply an entry before it is committed, and the state ma
 A partition that is put back with its memory does not start anew, so it made none of [the checks](w10-a-restored-partition-lost-versions.md) that follow a restore, and its nodes judged by rules
 that had been changed since the copy. A hub now makes them again whenever one of its owners proves to be ahead of the log, before it gives that owner a new lease.
 
-**What is left.** If all the nodes of such a partition restart before it has heard from them, or are put back with it, none is ahead. `RestoreTest.evenIfItsNodesRestartBeforeItHasHeardFromThem` shows that, and is
-expected to fail. The restored processes cannot tell this from a pause, since their clocks and random numbers come back with them. To be sure, a partition would have to ask the others before every record that it takes,
-so that any one partition's absence would stop all verdicts. The docs say to stop the replicas first.
+A node that restarts is not ahead, since it remembers nothing. So a hub also compares versions before it gives any node a lease (`HeldRequests`), while its other nodes go on.
 
-**Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, `PartitionTest.verdictsThatALeaderLeftUnconfirmed...` and `RestoreTest.soDoesOneThatIsPutBackWithItsMemory`.
+**What is left.** Owners that need no new lease, because they were put back with the partition, judge by its old rules until another of its nodes reaches it. So does its hub, with its rules of `on epoch`:
+`RestoreTest.andTheRulesOfItsOwnHubGetTheLaterVersionToo` shows that, and is expected to fail. If they have passed the later version's start by then, the partition stops, and tells the operator.
+The restored processes cannot tell this from a pause, since their clocks and random numbers come back with them. To be sure, a partition would have to ask the others before every record that it takes,
+or every few epochs, so that any one partition's absence would stop all verdicts. The docs say to stop the replicas first.
 
-**Cost.** Each verdict is later by one commit of the log: a round trip to a follower, and a sync. The delay in the console leaves that out. A busy partition writes up to twice as many entries, 100 a second.
+**Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, `PartitionTest.verdictsThatALeaderLeftUnconfirmed...`, `RestoreTest.soDoesOneThatIsPutBackWithItsMemory` and the one after it.
+
+**Cost.** Each verdict is later by one commit of the log: a round trip to a follower, and a sync. The delay in the console leaves that out, and so does the simulator. A busy partition writes up to twice as many entries, 100 a second.
 `verdict-log` changed: four more bytes for each block, and a snapshot lists the checksums that are not yet confirmed. Checking a cursor reads a block, and a reader that is behind gets a frame for each block, and not for each 128 KiB.
 After any restore, each node that is found to be ahead can hold its partition up for one more comparison.
+With several partitions, a node's lease takes a round trip between hubs and a commit longer. A node that starts or fails over has no monitor until partition 0 has a leader, and a node of partition 0 none until all have.

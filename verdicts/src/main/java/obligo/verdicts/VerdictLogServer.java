@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -71,8 +70,7 @@ public final class VerdictLogServer {
   /** While it is not known whether the partition has lost versions. It then takes no records. */
   private @Nullable ColdStart cold;
 
-  /** By owner: the last request that came meanwhile. */
-  private final Map<Integer, Envelope> earlyRequests = new TreeMap<>();
+  private final HeldRequests held = new HeldRequests();
 
   /** By owner: the request that is on its way through the log. */
   private final Map<Integer, Message.Request> asked = new HashMap<>();
@@ -163,7 +161,9 @@ public final class VerdictLogServer {
         }
       }
       case Message.Request request when cold != null ->
-          earlyRequests.put(owner, new Envelope(owner, replica, request));
+          held.holdForCurrent(owner, replica, request);
+      case Message.Request request when needsComparison(owner, request) ->
+          held.holdForNext(owner, replica, request);
       case Message.LeaseCheck check -> {
         if (hasRoom()) {
           gather(new Envelope(owner, replica, check));
@@ -239,14 +239,24 @@ public final class VerdictLogServer {
 
   /** Returns when to call again. */
   private long checkForRestore(Message.ChangeStatus own, long nowMs) {
-    if (cold != null && comparison.isDone()) {
-      cold.whenChecked().run();
-      cold = null;
-      stand(own);
-      earlyRequests.values().forEach(this::gather);
-      earlyRequests.clear();
+    if (comparison.isDone()) {
+      if (cold != null) {
+        cold.whenChecked().run();
+        cold = null;
+        stand(own);
+      }
+      held.release(this::gather).ifPresent(nonce -> comparison.begin(layout.partitions(), nonce));
     }
-    return cold == null ? audit.step(nowMs) : comparison.step(nowMs);
+    long nextMs = comparison.step(nowMs);
+    return cold == null ? Math.min(nextMs, audit.step(nowMs)) : nextMs;
+  }
+
+  /**
+   * A node's new monitor remembers nothing, so it cannot show that the partition was put back with
+   * its memory. The other partitions can.
+   */
+  private boolean needsComparison(int owner, Message.Request request) {
+    return layout.partitions() > 1 && !layout.isHub(owner) && !held.hasReleased(owner, request);
   }
 
   /** Partition 0 speaks for all, so it waits until it has compared, and no change is half made. */
@@ -393,7 +403,7 @@ public final class VerdictLogServer {
     }
   }
 
-  /** A partition that is put back with its memory has no cold start. Only its owners can tell. */
+  /** A partition that is put back with its memory has no cold start, but its owners are ahead. */
   private void checkAgain(int owner, long fencingToken) {
     Long before = aheadOfTheLog.put(owner, fencingToken);
     if (cold == null && (before == null || before != fencingToken)) {

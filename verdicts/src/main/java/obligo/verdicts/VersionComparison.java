@@ -41,6 +41,7 @@ final class VersionComparison {
 
   void begin(int partitions, long freshNonce) {
     nonce = freshNonce;
+    hurry();
     if (partition == 0) {
       awaited.set(1, partitions);
     } else {
@@ -57,7 +58,7 @@ final class VersionComparison {
     return Optional.ofNullable(conflict);
   }
 
-  /** Asks again at once, since this partition has got another version. */
+  /** Asks again at once, as when this partition has got another version. */
   void hurry() {
     dueMs = 0;
   }

@@ -190,21 +190,42 @@ class RestoreTest {
     assertAll(cluster, BROKEN, start);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void evenIfItsNodesRestartBeforeItHasHeardFromThem(int partition) {
+    var cluster = started(paidWithin(2));
+    Copy copy = cluster.copy(partition);
+    long start = cluster.change(paidWithin(1));
+    cluster.trade(70);
+
+    List<Integer> nodes = partition == 0 ? List.of(0, BANK) : List.of(1);
+    nodes.forEach(node -> cluster.virtual.leader(node).orElseThrow().stop());
+    cluster.rest();
+    cluster.restore(MemoryPartition::restoreWithMemory, copy);
+    nodes.forEach(cluster::restart);
+    cluster.trade(10);
+
+    assertAll(cluster, BROKEN, start);
+  }
+
+  /** The rule "t" belongs to the hub of partition 1, whose only node is away. */
   @Test
   @KnownBug("U10")
-  void evenIfItsNodesRestartBeforeItHasHeardFromThem() {
-    var cluster = started(paidWithin(2));
+  void andTheRulesOfItsOwnHubGetTheLaterVersionToo() {
+    var cluster = started("rule t on epoch expect paid at bank");
     Copy copy = cluster.copy(1);
-    long start = cluster.change(paidWithin(1));
+    long start = cluster.change("rule t on epoch expect refund at bank");
     cluster.trade(70);
 
     cluster.virtual.leader(1).orElseThrow().stop();
     cluster.rest();
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
-    cluster.restart(1);
     cluster.trade(10);
+    cluster.rest();
 
-    assertAll(cluster, BROKEN, start);
+    assertThat(cluster.logged())
+        .filteredOn(each -> each.epoch() >= start)
+        .noneMatch(each -> each.verdict() == MET);
   }
 
   @ParameterizedTest
