@@ -131,6 +131,8 @@ class SmallHeapTest {
     HttpResponse<String> answer;
     do {
       long epoch = NEXT_EPOCHS.getOrDefault("a", 0L);
+      // A node refuses nothing while its instances wait for a late ledger, so b must keep up.
+      assertThat(save("b", 1, "").statusCode()).isEqualTo(200);
       answer = save("a", 1, events("pledge", 1_000, i -> -2 - 1_000 * epoch - i, 0));
     } while (answer.statusCode() == 200);
     assertThat(answer.body()).contains("rules apply FOLDER --abandon RULE");
