@@ -9,6 +9,8 @@ the replica's next entry had gone again. Even if it had not, the leader offered 
 **Fix.** A leader that serves its snapshot keeps the log from there on, until that follower is level (`Purger`), and offers that place to it (`Sender`). Journals do the same.
 
 **Test.** `PartitionTest.aReplicaCatchesUpThoughSeveralSnapshotsAreTakenWheneverItInstallsOne`. Without the fix the replica installs snapshots until the test gives up.
+The run that first showed it had installed 90 snapshots within eight rounds. It now installs 30 in all 25 rounds. On busy cores it still gave up, in its last check, at a replica that was installing nothing:
+each round reads every verdict again while the load goes on, and by then a minute was too short for 56 million. With the usual five rounds there are about a million.
 
 **Cost.** Meanwhile the leader keeps up to 64 MiB more on disk, and up to 16,384 more entries, or some 3 MB of heap. It keeps them until that bound if the follower dies on the way.
 A load that writes more than that during one restart would still outrun the replica. No format or message changes.

@@ -4,8 +4,8 @@
 
 **Cause.** `Admission` put the whole epoch together anew for each batch that it compared with it. The journal's writer also went on with requests that had been answered already.
 
-**Fix.** A request keeps the epoch that it last put together. The writer drops a request as soon as it has been answered with 503. A request that goes back and forth between epochs still needs each put together again. Once that has come to some four million events, it is refused with a 409 that says to send its batches in order.
+**Fix.** A request keeps the epoch that it last put together. The writer drops a request as soon as it has been answered with 503. A request that goes back and forth between epochs still needs each put together again. Once that has come to some four million events, it is refused with a 409 that says to send its batches in order. Only the events of those epochs are counted, so one that goes between tiny epochs of two large commands can still hold up its own node for 20 s.
 
 **Test.** `AdmissionTest.anEpochThatIsSentAgainInManyBatchesIsReadOnce` and `aRequestThatGoesToAndFroBetweenLargeEpochsIsRefusedEarlyAndTakenInOrder`.
 
-**Cost.** That refusal, which a request whose batches are in order and do not overlap never gets.
+**Cost.** That refusal, though each of the batches would be acknowledged by itself. A request never gets it if its batches are in order, do not overlap, and each have events or end an epoch.
