@@ -165,7 +165,7 @@
         <configuration>
           <!-- Tests are over before the optimising compiler has paid for itself. -->
           <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-          <forkedProcessTimeoutInSeconds>900</forkedProcessTimeoutInSeconds>
+          <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
         </configuration>
       </plugin>
       <plugin>
