@@ -1,5 +1,6 @@
 """Checks the promises that need no load, by doing an operator's chores on a small cluster of real processes."""
 import json
+import operator
 import os
 import re
 import shutil
@@ -8,9 +9,12 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import zlib
 from collections import Counter
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -183,6 +187,32 @@ def examples(api):
             yield f"{path}?{query}", next((form["example"] for form in forms if "example" in form), {} if method == "post" else None), operation
 
 
+@contextmanager
+def alerting(shop):
+    """Runs `obligo alert`, and waits for its first alert."""
+    called = threading.Event()
+
+    class Alertmanager(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response_only(200)
+            self.end_headers()
+            called.set()
+
+    with HTTPServer(("127.0.0.1", 0), Alertmanager) as manager:
+        threading.Thread(target=manager.serve_forever, daemon=True).start()
+        alert = subprocess.Popen([PROJECT / "obligo", "alert", "--data", shop.data, "--cursor-file", shop.data / "alerts.json",
+                                  "--look-seconds", "1", "--alertmanager", f"http://127.0.0.1:{manager.server_port}"], stderr=subprocess.DEVNULL)
+        try:
+            eventually(called.is_set, "an alert is sent")
+            yield
+            expect(alert.poll() is None, "`obligo alert` has ended")
+        finally:
+            alert.terminate()
+            alert.wait()
+            manager.shutdown()
+
+
 def watch(folder):
     """T6: while an idle cluster is watched, its monitors send no more, and no journal changes."""
     def messages():
@@ -205,7 +235,13 @@ def watch(folder):
         shop.trade()
         expect(messages(), "no metric counts the monitors' messages")
         time.sleep(WATCH_S)
-        alone, watched = spell([]), spell(["/metrics", "/v1/overview", "/v1/counts", "/v1/catalog", "/v1/verdicts?only=broken"])
+        alone = spell([])
+        with alerting(shop):
+            watched = spell(["/metrics", "/v1/overview", "/v1/counts", "/v1/catalog", "/v1/verdicts?only=broken",
+                             "/v1/explain?rule=answered&node=a&epoch=0&index=1", "/v1/instances?key=2"])
+        untouched = journals()
+        shop.trade()
+        expect(all(map(operator.ne, journals(), untouched)), "the check cannot see a write to each journal")
         # A keep-alive may fall on either side of a spell's end.
         expect(watched[0] <= alone[0] + len(shop.processes) ** 2 and not watched[1], f"left alone {alone}, but watched {watched}")
 
