@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from .deployment import Deployment
@@ -54,6 +54,17 @@ class Cluster:
         finally:
             process.kill()
             process.wait()
+
+    @contextmanager
+    def keeping_their_file(self, names):
+        """These processes see no change of the deployment file. Afterwards they restart with the new one, and with what they have saved."""
+        with ExitStack() as machines:
+            disks = {name: machines.enter_context(self.on_own_machine(name))[0].data(name) for name in names}
+            yield
+        for name, disk in disks.items():
+            self.wipe(name)
+            sh(f"cp -a '{disk}/.' '{self._deployment.data(name)}'")
+            self.start(name)
 
     def _launch(self, process):
         """`obligo machine` chooses the JVM's options itself, for a machine of this many cores, and has its process rehearse."""

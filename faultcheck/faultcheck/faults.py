@@ -523,15 +523,47 @@ class Nemesis:
             self._ask_positions(own, [victim, laggard], CUT_S)
         cluster.resume(victim, keeper)
 
+    def replace_running(self, kind, how):
+        """A node's only machine is replaced while its ledger still reaches it.
+
+        The loss is recorded once it no longer answers. If it answers beside its successor, the position therefore goes back.
+        """
+        cluster, node = self._cluster, self._group(kind)[0]
+        ledger, stale = self._driver.ledgers[node], self._deployment.log_processes[:2] if how == "still heard" else []
+        with self._fault(f"the machine of {node} is replaced while it is {how}", self._everyone):
+            with cluster.on_own_machine(node) as (own, old), ThreadPoolExecutor(1) as pool:
+                with cluster.keeping_their_file(stale):
+                    self._driver.await_health()
+                    cluster.cut([node], self._others(node, *stale))
+                    if how == "paused":
+                        os.killpg(old.pid, signal.SIGSTOP)
+                    cluster.replace(node)
+                    self._ask_positions(self._deployment, [node], LONG_OUTAGE_S if stale else 0)
+                successor = pool.submit(self._driver.wait_for, "the successor answers", lambda: self._ask_positions(self._deployment, [node], 1))
+                self._driver.wait_for("the old machine stops answering", lambda: not self._ask_positions(own, [node], 2))
+                self._driver.recorder.write("losses", node=node)
+                ledger.after_loss = "resend"
+                successor.result()
+                with suppress(ProcessLookupError):
+                    os.killpg(old.pid, signal.SIGCONT)
+                for _ in range(2):
+                    self._ask_positions(own, [node], CALM_S)
+                    self._ask_positions(self._deployment, [node], 1)
+                    cluster.heal()
+            self._driver.await_health()
+            ledger.after_loss = None
+
     def _ask_positions(self, deployment, processes, seconds):
-        """As a ledger does that still has the addresses of this deployment."""
-        caller, recorder, end = Caller(deployment), self._driver.recorder, time.monotonic() + seconds
+        """As a ledger does that still has the addresses of this deployment. Says whether any was given."""
+        caller, recorder, end, given = Caller(deployment), self._driver.recorder, time.monotonic() + seconds, False
         while time.monotonic() < end:
             for node, process in [(node, seat) for node, seats in deployment.seats.items() for seat in seats if seat in processes]:
                 began = recorder.now()
                 reply = caller.call(process, f"/v1/nodes/{node}/position", deployment.tokens[f"ledger:{node}"], timeout=1)
                 recorder.write(f"exchanges-{node}", kind="position", began=began, process=process, status=reply.status, reply=reply.text)
+                given |= reply.status == 200
             time.sleep(0.3)
+        return given
 
     def full_disks(self, kind, count):
         victims = self._group(kind)[:count]
@@ -657,6 +689,8 @@ SCENARIOS = {
     "relapse": [fault for how in ("empty", "old", "corrupted") for fault in each(N.relapse, KINDS[1:], how=how)],
     "replace": each(N.replace),
     "return": each(N.replaced_machine_returns, KINDS[1:]),
+    "replace-running": [partial(N.replace_running, kind=kind, how=how) for kind, how in (
+        ("region", "cut off"), ("settlement", "paused"), ("region", "still heard"))],
     "full": [*each(N.full_disks, KINDS[1:], count=1), *each(N.full_disks, KINDS[1:], count=3)],
     "overload": [N.flood, partial(N.ledger_ahead, group="regions"), partial(N.ledger_ahead, group="settlement")],
     "revoke": [N.revoke_token, *each(N.pause, ["log"]), N.revoke_token],
@@ -665,4 +699,4 @@ SCENARIOS = {
     "loss-blackout": [partial(N.lose_two_disks_in_blackout, repair=repair) for repair in ("resend", "resend", "gap")],
 }
 ONLY_WITH = {**dict.fromkeys(["disk", "amnesia", "relapse", "replace", "return", "depose", "takeover"], "replicated"),
-             **dict.fromkeys(["loss", "loss-gap", "loss-blackout"], "local")}
+             **dict.fromkeys(["loss", "loss-gap", "loss-blackout", "replace-running"], "local")}

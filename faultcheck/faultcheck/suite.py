@@ -47,6 +47,8 @@ RESTORED = "--nodes 5 --rate 400 --logins 300"
 REGRESSIONS = {
     "log-outage": f"--scenario log-outage {ACCOUNTS} --logins 500 --rendezvous ALWAYS",
     "return": "--scenario return --nodes 5 --rate 400",
+    "replace-running": "--scenario replace-running --nodes 5 --rate 200",
+    "log-outage-local": f"--scenario log-outage {ACCOUNTS} --logins 500 --rendezvous ALWAYS --journal local",
     "restore-partition": f"--scenario restore-partition {RESTORED}",
     "busy-restart": f"--scenario busy-restart {ACCOUNTS} --visits 6000 --rendezvous ALWAYS",
     "far-sites": f"--scenario calm {ACCOUNTS} --nodes 6 --sites 2 --latency 25 --out-of-phase --rendezvous ALWAYS --seconds 90",
