@@ -30,6 +30,14 @@ it waits for the first probe, so all its verdicts can be a second late.
 A peer that has been silent is not waited for, since it may be dead, and is sent all that was asked meanwhile when it returns. `theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused` shows that, and is expected to fail.
 The owner would have to keep those obligations out of the session until there is credit, which has not been tried.
 
+**Credit made bursts late.** It was raised only fourfold or not at all, so at a hub where others held a fifth of the room it never grew: a burst of 50,000 took 2 s where it had taken 0.3.
+Now it is raised whenever the asker is running out, and that burst takes 0.43 s. `CreditTest.aBurstThatFitsInAHubIsOnTimeThoughOthersHoldMuchThere` fails without this.
+What remains is a cost of credit. At a peer that is half full, it stays small: a burst that filled the other half took 4 s where it had taken 1, with a round trip of 40 ms.
+Simulated at full size for 7 s, Meridian waited for credit only in its first half second, and no verdict after the warm-up took over 418 ms.
+
+**A silent ledger can still hold up rules that do not need it.** An owner stops asking a node once it is `lag_epochs` ahead of it. If that node is full sooner, the owner stops altogether, and so never gets that far ahead.
+`CreditTest.aNodeThatFillsUpWhileItsLedgerIsSilentHoldsUpNoOtherRule` shows that, and is expected to fail. To let the owner go on would overfill the node. It would have to take a full node for lagging at once, which has not been tried.
+
 **U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
 its ledgers ignore refusals, and its rules may have no deadline. Those now [take turns](u11-instances-with-no-deadline-held-up-other-rules.md).
 

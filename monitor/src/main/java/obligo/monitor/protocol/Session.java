@@ -19,7 +19,7 @@ public final class Session {
   /** A peer that is crowded keeps saying so. One that has not for so long may be gone. */
   private static final int CROWDING_LASTS_MS = 5_000;
 
-  /** Credit is raised only by this factor or more, so that it seldom has to be told. */
+  /** Unless an asker is running out, its credit is raised only by this factor, and so seldom. */
   private static final int LEAST_RAISE = 4;
 
   private final Sessions all;
@@ -284,11 +284,15 @@ public final class Session {
         Integer.highestOneBit(
             Math.clamp(all.grants().roomFor(this), Credit.LEAST, Integer.MAX_VALUE));
     int told = toldNotices.credit();
-    return credit > told && credit / LEAST_RAISE < told ? told : credit;
+    return credit > told && credit / LEAST_RAISE < told && !isPeerRunningOut() ? told : credit;
+  }
+
+  private boolean isPeerRunningOut() {
+    return unacknowledged() >= Math.max(Credit.LEAST, toldNotices.credit()) / 2;
   }
 
   private void acknowledgeIfAwaited() {
-    if (unacknowledged() < Math.max(Credit.LEAST, toldNotices.credit()) / 2) {
+    if (!isPeerRunningOut()) {
       return;
     }
     if (all.grants().roomFor(this) > 0) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import obligo.backtest.Conditions;
@@ -50,10 +51,20 @@ final class SmallCluster {
   private int term;
 
   SmallCluster(List<String> nodes, String rules, Budget budget) {
+    this(nodes, rules, budget, 0);
+  }
+
+  /** Each packet takes so long. */
+  SmallCluster(List<String> nodes, String rules, Budget budget, long delayMs) {
     topology = new Topology(nodes, Map.of("others", nodes.subList(1, nodes.size())));
     var layout = new Layout(Collections.nCopies(nodes.size(), 0), 1);
     var conditions =
         new Conditions() {
+          @Override
+          public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+            arriveAfterMs.accept(delayMs);
+          }
+
           @Override
           public Budget budget() {
             return budget;
