@@ -28,4 +28,8 @@ and checkpoints a residual at any, so a sum over epochs on both sides of one wou
 so no watermark says which slices have come. If the node restarts, a router therefore gives the obligation back, and its owner drops them. `aSettlerAndAHubPassTheCountsOfOneObligationOnInSlices` and
 `slicesAreCountedOnceThoughTheSettlersSuccessorSendsThemAgain` show both. Each slice costs a message. Counts that come from a history in memory still leave whole.
 
+**A bug in the slices.** An asker dropped the whole answer of a cancelled obligation if its message had a false match. A first slice also says that the obligation is deferred, so the asker
+took it for answered. The next slice then counted as a late match, or made the message unreadable, and the session started afresh. No verdict was wrong. The status is now kept.
+`MultiplexerTest.theRestOfACancelledObligationIsReadThoughItsFirstSliceWasAFalseMatch` fails without that.
+
 **With heaps of 3 GiB,** checked again from outside at `4bc91d4`: the 60 requests about 3.9 million acks were all met in about 10 s, and no process died.

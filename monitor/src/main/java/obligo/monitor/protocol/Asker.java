@@ -451,7 +451,10 @@ public final class Asker extends ObligationSource {
     policy.setUrgent();
     if (answer.status == Status.REPEAT) {
       asked.repeatWhole();
-    } else if (!asked.isOver()) {
+    } else if (asked.isOver()) {
+      // If it is deferred, more may come for it, and so it must not be forgotten.
+      answer(asked, null, answer.status);
+    } else {
       // The check does not say which match was false, so each goes again with its whole key.
       if (!answer.status.isFinal()) {
         open.put(asked.id(), new Superseded(asked));

@@ -81,7 +81,7 @@ class MultiplexerTest {
 
     @Override
     public Watermarks watermarks(long messages) {
-      return Watermarks.NONE;
+      return at.through < 0 ? Watermarks.NONE : Watermarks.of(at.through, messages);
     }
 
     @Override
@@ -112,13 +112,20 @@ class MultiplexerTest {
     final Sessions sessions;
     final Multiplexer multiplexer;
 
+    /** The epoch of its watermarks, if it sends any. */
+    long through = -1;
+
     Participant(int self) {
+      this(self, Tuning.WHOLE_KEYS);
+    }
+
+    Participant(int self, int fingerprintBits) {
       this.self = self;
       policy = new FlushPolicy(100, 100, self == HUB);
       policy.tick(0);
       sessions =
           new Sessions(
-              LAYOUT, self, PLANS, policy, new GapTable(), Tuning.WHOLE_KEYS, (_, _) -> {}, this);
+              LAYOUT, self, PLANS, policy, new GapTable(), fingerprintBits, (_, _) -> {}, this);
       multiplexer = new Multiplexer(sessions, this);
     }
 
@@ -350,6 +357,30 @@ class MultiplexerTest {
     assertThat(hub.sessions.transport().spoiled()).isEmpty();
     assertThat(hub.admitted).extracting(Admitted::anchor).containsExactly(11L, 10L);
     assertThat(node.admitted).extracting(Admitted::anchor).containsExactly(20L);
+  }
+
+  /** Its window is short, so its settler is not told that it was cancelled. */
+  @Test
+  void theRestOfACancelledObligationIsReadThoughItsFirstSliceWasAFalseMatch() {
+    var asker = new Participant(OTHER_NODE, 8);
+    Session session = asker.sessions.with(NODE);
+    var asked = new Asked(session, 10);
+    session.asker().ask(asked);
+    asker.sendTo(node);
+    asked.cancel();
+
+    IncomingObligation incoming = node.incoming.getFirst();
+    node.through = 100;
+    incoming.setStatus(Status.DEFERRED);
+    incoming.bindTo(asked.keyHigh() ^ 1, asked.keyLow());
+    incoming.addMatch(11, NODE, 0, 1, new long[0], 0);
+    node.sendTo(asker);
+    assertThat(asker.sessions.falseMatches()).isOne();
+
+    session.asker().sweep();
+    incoming.setStatus(Status.READY);
+    assertThat(node.sendTo(asker)).isTrue();
+    assertThat(asker.sessions.transport().spoiled()).isEmpty();
   }
 
   private void restartStream() {
