@@ -23,3 +23,5 @@ Asking the log before every answer would lose no less. It would need no clock, b
 With `journal: local`, a ledger gets 503 once its node has been without a majority of the log for 27 to 30 s, or at once if the node starts or wakes meanwhile. It used to be acknowledged throughout.
 A replacement takes 33 s longer. At first it always needed all three seats, so that one dead seat kept the successor's ledger out for good. That is still so if one of the two that run has been replaced. Each node calls the `copy` ports of those seats every 3 s.
 The lease assumes that clocks run at the same rate within a tenth, and that the time of day shows a suspension.
+After a longer outage of the log, ledgers send their backlog while the nodes catch up. In the suite's `log-outage` with `--journal local --seed 5151`, on four full cores, verdicts came up to 7.6 s
+after all was healthy, and up to 6.2 s with a lease too long to end (one run each). Both miss the check's 5 s, which is [P8](p8-five-epochs.md). No verdict was wrong or missing.
