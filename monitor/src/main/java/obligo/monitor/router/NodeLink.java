@@ -320,7 +320,9 @@ final class NodeLink {
   long highestTick(long epoch, long now) {
     long highest = catchingUp == null ? now : publishedTick;
     for (WatermarkHold each : allHolds()) {
-      highest = each.due <= epoch ? Math.min(highest, each.tick - 1) : highest;
+      // Each hold that is covered keeps a close untold, and new ones may come for ever.
+      boolean wouldHideTheClose = watermark == FOREVER && each.tick > publishedTick;
+      highest = each.due <= epoch || wouldHideTheClose ? Math.min(highest, each.tick - 1) : highest;
     }
     return Math.max(highest, publishedTick);
   }

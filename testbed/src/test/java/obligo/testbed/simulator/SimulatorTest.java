@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import obligo.cli.traffic.Sites;
+import obligo.golden.KnownBug;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
@@ -207,6 +208,18 @@ class SimulatorTest {
   @Test
   void aNewFeedHoldsUpNoAnswer() {
     assertThat(Simulation.run(32_002_705, Mode.HEALTHY).violations()).isEmpty();
+  }
+
+  /** In this run a closed node always owed its router an answer, so nobody heard of the close. */
+  @Test
+  void aCloseIsToldThoughNewObligationsKeepComing() {
+    assertThat(Simulation.run(8_001_034, Mode.HEALTHY).violations()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("P8")
+  void aFirstEpochAcrossFourSitesIsOnTime() {
+    assertThat(Simulation.run(8_002_029, Mode.HEALTHY).violations()).isEmpty();
   }
 
   @Test
