@@ -1,4 +1,4 @@
-# A failed write could stop a replica until its process restarted
+# H25: a failed write could stop a replica until its process restarted
 
 **How it showed.** The test of P11 takes away the file that a follower is writing. In about one run of twenty the replica never came back.
 

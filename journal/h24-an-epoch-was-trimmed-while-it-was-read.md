@@ -1,4 +1,4 @@
-# A settler could read an epoch just as it was trimmed
+# H24: a settler could read an epoch just as it was trimmed
 
 **How it showed.** It was read in the code. With a journal that is trimmed at that moment, the monitor threw, and had to start again.
 

@@ -1,4 +1,4 @@
-# A router could keep a node's close untold
+# P16: a router could keep a node's close untold
 
 **How it showed.** In the simulator's healthy seed 8001034, instances that only a closed node could have met were undecided 1.6 s late, when the other ledgers closed too.
 
