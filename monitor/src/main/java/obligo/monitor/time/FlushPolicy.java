@@ -47,7 +47,7 @@ public final class FlushPolicy {
   private long originMs;
   private long epoch = -1;
   private long epochEndMs;
-  private boolean epochJustEnded;
+  private long quietForMs;
   private boolean isBusy;
 
   public FlushPolicy(int epochMs, int patiencePercent, boolean atHub) {
@@ -82,7 +82,7 @@ public final class FlushPolicy {
   public void tick(long timeMs) {
     nowMs = timeMs;
     originMs = timeMs;
-    epochJustEnded = false;
+    quietForMs = 0;
     if (rounds != null) {
       rounds.tick(timeMs);
     }
@@ -148,8 +148,8 @@ public final class FlushPolicy {
           epochEndMs + Math.min(ended - epoch, 1000) * epochMs * (100 + DRIFT_PERCENT) / 100;
       boolean inRhythm = epoch >= 0 && nowMs - expectedMs < (long) RHYTHM_LOST_EPOCHS * epochMs;
       epochEndMs = inRhythm ? Math.min(nowMs, expectedMs) : nowMs;
+      quietForMs = (epoch >= 0 && ended > epoch + 1 ? 2L : 1L) * epochMs;
       epoch = ended;
-      epochJustEnded = true;
     }
   }
 
@@ -219,10 +219,11 @@ public final class FlushPolicy {
 
   /**
    * What is due by this time leaves now. When an epoch has just ended, nothing new will come from
-   * this node before the next one does, so there is no point in waiting for an earlier deadline.
+   * this node before the next one does, so there is no point in waiting for an earlier deadline. If
+   * several have ended at once, the ledger may have sealed ahead, and then the next comes later.
    */
   public long horizonMs() {
-    return epochJustEnded ? nowMs + epochMs : nowMs;
+    return nowMs + quietForMs;
   }
 
   /** The age of news, as a message gives it. */

@@ -216,10 +216,16 @@ class SimulatorTest {
     assertThat(Simulation.run(8_001_034, Mode.HEALTHY).violations()).isEmpty();
   }
 
+  /** In this run a verdict waited for the end of an epoch that its ledger had already sealed. */
+  @Test
+  void aNodeWhoseLedgerSealsAheadIsOnTime() {
+    assertThat(Simulation.run(8_002_029, Mode.HEALTHY).violations()).isEmpty();
+  }
+
   @Test
   @KnownBug("P8")
-  void aFirstEpochAcrossFourSitesIsOnTime() {
-    assertThat(Simulation.run(8_002_029, Mode.HEALTHY).violations()).isEmpty();
+  void aVerdictThatTakesSixLegsAcrossSitesIsOnTime() {
+    assertThat(Simulation.run(8_101_255, Mode.HEALTHY).violations()).isEmpty();
   }
 
   @Test
