@@ -15,3 +15,19 @@ Meridian was `./obligo bench --nodes 12 --rate 100000 --rules 1000 --seconds 20`
 | | delay p99.9, ms | 352 (351 to 357) | 355 (353 to 358) |
 
 No verdict was wrong, and none of the steady ones was late. `orders` may take 7% more processor time, but the ranges overlap. These loads are light, so they say nothing about a node whose thread is nearly full.
+
+## After the later fixes
+
+The same runs, of `79f4c43` and `3558e33`:
+
+| | | `79f4c43` | `3558e33` |
+| --- | --- | --- | --- |
+| Meridian | cores | 3.00 (2.68 to 3.35) | 3.64 (3.54 to 4.04) |
+| | share of bytes | 4.38% | 4.39% |
+| | share of messages | 1.34% | 1.51% |
+| `orders` | cores | 4.47 (4.29 to 4.69) | 5.01 (4.92 to 5.06) |
+| | share of bytes | 10.6% | 10.7% |
+| | share of messages | 4.3% | 5.0% |
+
+So the fixes now cost about 21% more processor time on Meridian and 12% on `orders`, with ranges that do not overlap, and busy nodes send 13 to 17% more packets. No verdict was wrong or late.
+Which fix costs what was not measured. The extra commit of U10 and the credit of H6 each add work to a healthy cluster.
