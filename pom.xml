@@ -164,7 +164,7 @@
         <version>3.6.1</version>
         <configuration>
           <!-- Tests are over before the optimising compiler has paid for itself. -->
-          <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djunit.jupiter.execution.timeout.default=15m</argLine>
           <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
         </configuration>
       </plugin>
