@@ -24,6 +24,9 @@ A node that restarts is not ahead, since it remembers nothing. So a hub also com
 The restored processes cannot tell this from a pause, since their clocks and random numbers come back with them. To be sure, a partition would have to ask the others before every record that it takes,
 or every few epochs, so that any one partition's absence would stop all verdicts. The docs say to stop the replicas first.
 
+The comparison before a lease has brought a false alarm. If partition 0 is put back so and all nodes restart, another hub can stop and say that the histories differ. Its monitor is started again by itself,
+and in the simulator then gives the right verdicts. `RestoreTest.noOtherHubStopsIfAllNodesRestartThen` is expected to fail. The comparison stays, since without it those nodes gave wrong verdicts.
+
 **Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, `PartitionTest.verdictsThatALeaderLeftUnconfirmed...`, `RestoreTest.soDoesOneThatIsPutBackWithItsMemory` and the one after it.
 
 **Cost.** Each verdict is later by one commit of the log: a round trip to a follower, and a sync. The delay in the console leaves that out, and so does the simulator. A busy partition writes up to twice as many entries, 100 a second.

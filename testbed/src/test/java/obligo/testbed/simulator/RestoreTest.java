@@ -208,6 +208,25 @@ class RestoreTest {
     assertAll(cluster, BROKEN, start);
   }
 
+  /** The other partition takes the restored one's old versions for another history, and stops. */
+  @Test
+  @KnownBug("U10")
+  void noOtherHubStopsIfAllNodesRestartThen() {
+    var cluster = started(paidWithin(2));
+    Copy copy = cluster.copy(0);
+    long start = cluster.change(paidWithin(1));
+    cluster.trade(70);
+
+    List<Integer> nodes = List.of(1, 0, BANK);
+    nodes.forEach(node -> cluster.virtual.leader(node).orElseThrow().stop());
+    cluster.rest();
+    cluster.restore(MemoryPartition::restoreWithMemory, copy);
+    nodes.forEach(cluster::restart);
+    cluster.trade(10);
+
+    assertAll(cluster, BROKEN, start);
+  }
+
   /** The rule "t" belongs to the hub of partition 1, whose only node is away. */
   @Test
   @KnownBug("U10")
