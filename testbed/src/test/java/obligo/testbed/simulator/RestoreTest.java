@@ -5,6 +5,7 @@ import static obligo.model.Verdict.MET;
 import static obligo.model.Verdict.UNDECIDED;
 import static obligo.testbed.simulator.RestorableCluster.BANK;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -222,8 +223,8 @@ class RestoreTest {
     cluster.rest();
     cluster.restore(MemoryPartition::restoreWithMemory, copy);
     nodes.forEach(cluster::restart);
-    cluster.trade(10);
 
+    assertThatCode(() -> cluster.trade(10)).doesNotThrowAnyException();
     assertAll(cluster, BROKEN, start);
   }
 
