@@ -13,6 +13,9 @@ and recent events give way once open instances can give no more. To drop obligat
 **Tests.** `HeapEstimateTest` weighs object graphs, so the collector plays no part. It now allows a tenth over the charge where it allowed a quarter and 1 MiB, and has cases in which obligations or waiting epochs outweigh all else.
 `HeapShareTest.threeNodesThatWereFullFitInTheSharesOfOneProcess` checks the arithmetic, and `PendingRoomTest` the checkpoints. No test runs three full nodes in one process, or checks the share for packets.
 
-**Cost.** A settler is full at two thirds as many obligations, and sooner if it has replicas and its states take over 7% of the heap. Simulated at full size, Meridian's busiest settler is charged 73 MiB of the 276 that it has at 3 GiB.
+The higher charge at first had a settler of 3 GiB refuse 700,000 obligations, where it had taken a million. It now borrows up to half a share that open instances do not use, and they give that up:
+`HeapShareTest.aSettlerBorrowsForAMillionObligationsFromOpenInstances`.
+
+**Cost.** If open instances use their whole share, a settler is full at two thirds as many obligations, and sooner if it has replicas and its states take over 7% of the heap. Simulated at full size, Meridian's busiest settler is charged 73 MiB of the 276 that it has at 3 GiB.
 With replicas, subformulas give way to atoms at a third as many.
 A hub may borrow as much again from its open instances, which makes up for most of its higher charges unless its process has three partitions. Fewer epochs wait in memory for an absent node, and the rest wait in the journal.

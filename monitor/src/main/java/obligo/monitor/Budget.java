@@ -145,20 +145,25 @@ public record Budget(
 
   /**
    * What a settler's obligations may take. A successor is asked them all again, so those of all the
-   * process's seats must fit there at once, beside their states.
+   * process's seats must fit there at once, beside their states. They may take up to half a share
+   * more that open instances do not use.
    */
   long obligationBytes() {
     long beside = percent(SETTLERS_OF_ALL_SEATS) / heap.seats() - heap.held(HeapShare.STATES);
-    return Math.min(bytesFor(HeapShare.OBLIGATIONS), beside);
+    long lent = lentByInstances(HeapShare.OBLIGATIONS.of(heapBytes()) / 2);
+    return Math.min(heap.roomIn(HeapShare.OBLIGATIONS, -lent), beside);
   }
 
   /** The same for a hub's. They may take up to another share that open instances do not use. */
   long routedObligationBytes() {
-    long unused = heapBytes() / 4 - heap.heldByAll(HeapShare.INSTANCES);
-    long lent = Math.clamp(unused, 0, HeapShare.ROUTED_OBLIGATIONS.of(heapBytes()));
+    long lent = lentByInstances(HeapShare.ROUTED_OBLIGATIONS.of(heapBytes()));
     return Math.min(
         heap.roomIn(HeapShare.ROUTED_OBLIGATIONS, -lent),
         percent(ROUTERS_OF_ALL_SEATS) / heap.seats());
+  }
+
+  private long lentByInstances(long most) {
+    return Math.clamp(heapBytes() / 4 - heap.heldByAll(HeapShare.INSTANCES), 0, most);
   }
 
   /**
@@ -174,6 +179,7 @@ public record Budget(
   /** What cannot leave this process's memory, and does not fit in its own shares. */
   private long overdraft(long stateBytes) {
     long lent = Math.clamp(stateBytes - HeapShare.STATES.of(heapBytes()), 0, mostLent());
+    lent += Math.max(0, heap.held(HeapShare.OBLIGATIONS) - HeapShare.OBLIGATIONS.of(heapBytes()));
     long brought = heap.heldByOthers(HeapShare.STATES) + heap.heldByOthers(HeapShare.OBLIGATIONS);
     long unused =
         Math.max(0, HeapShare.STATES.of(heapBytes()) - stateBytes)

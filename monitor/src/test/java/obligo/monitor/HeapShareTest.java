@@ -93,4 +93,17 @@ class HeapShareTest {
     assertThat(3 * budget.stateBytes(0))
         .isLessThan(HeapShare.STATES.of(HEAP) + HeapShare.INSTANCES.of(HEAP));
   }
+
+  @Test
+  void aSettlerBorrowsForAMillionObligationsFromOpenInstances() {
+    var budget = Budget.DEFAULT.drawingOn(new ProcessHeap(3L << 30, 3).open());
+    long million = 300_000_000;
+    long forInstances = budget.instanceBytes(0);
+
+    assertThat(budget.obligationBytes() / 4 * 3).isGreaterThan(million);
+
+    budget.charge(HeapShare.OBLIGATIONS, million);
+    assertThat(forInstances - budget.instanceBytes(0))
+        .isEqualTo(million - HeapShare.OBLIGATIONS.of(3L << 30));
+  }
 }
