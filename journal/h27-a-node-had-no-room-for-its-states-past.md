@@ -1,4 +1,4 @@
-# After failovers, a node had no room for the past of its states
+# H27: after failovers, a node had no room for the past of its states
 
 **Open.** It was seen once, from outside. No fix has been tried, and no test shows it.
 
