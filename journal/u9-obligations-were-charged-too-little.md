@@ -19,3 +19,6 @@ The higher charge at first had a settler of 3 GiB refuse 700,000 obligations, wh
 **Cost.** If open instances use their whole share, a settler is full at two thirds as many obligations, and sooner if it has replicas and its states take over 7% of the heap. Simulated at full size, Meridian's busiest settler is charged 73 MiB of the 276 that it has at 3 GiB.
 With replicas, subformulas give way to atoms at a third as many.
 A hub may borrow as much again from its open instances, which makes up for most of its higher charges unless its process has three partitions. Fewer epochs wait in memory for an absent node, and the rest wait in the journal.
+
+**Still open.** The room for keys of states ignores obligations. If those fill first, three seats that one process leads may be allowed 104% of its heap; it was 90.5% before settlers could borrow.
+`HeapShareTest.keysAndObligationsKeepToTheirPartIfTheObligationsComeFirst` shows the arithmetic, and is expected to fail. No fix has been tried.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class HeapShareTest {
@@ -85,6 +86,16 @@ class HeapShareTest {
             .sum();
     // The two that came last have their reserves besides.
     assertThat(held).isLessThan(shares + HEAP / 50);
+  }
+
+  @Test
+  @KnownBug("U9")
+  void keysAndObligationsKeepToTheirPartIfTheObligationsComeFirst() {
+    Budget alone = Budget.DEFAULT.drawingOn(new ProcessHeap(HEAP, 3).open());
+    long obligations = alone.obligationBytes();
+    alone.charge(HeapShare.OBLIGATIONS, obligations);
+
+    assertThat(3 * (obligations + alone.stateBytes(0))).isLessThanOrEqualTo(HEAP / 100 * 48);
   }
 
   @Test
