@@ -41,6 +41,4 @@ So a cold start seems to need about half a core for each process, or a rehearsal
 A hand-back starts a new monitor in the midst of catching up, so some work is done twice. Keeping a lead until its monitor has caught up has not been tried. It needs a bound, since a stand-in may be behind just because its process leads two nodes.
 
 **Test.** `DelayAndTrafficTest.verdictsAreOnTimeThroughABurstThatFillsANodesThread` is expected to fail. It shows only the want of processor time.
-So is `SimulatorTest.aVerdictThatTakesSixLegsAcrossSitesIsOnTime`, at 544 ms. By the times of its packets, a subformula went through one hub to its settler,
-which asked a group through the other hub. No leg of the way back waited long. Keeping such a subformula at home when its way is relayed has not been tried. Seed 8203508 takes 508 ms, and has not been traced. Those are the two failures in 8,000 healthy seeds.
-`SimulatorTest` draws 40 fresh healthy seeds, so it may meet such a run about once in a hundred times.
+The few late runs of the healthy simulator had [another cause](p8-an-old-obligation-waited-behind-a-fresh-one.md), which is fixed.

@@ -66,6 +66,7 @@ final class NodeLink {
   private @Nullable WatermarkRequest catchingUp;
 
   private @Nullable WatermarkRequest reminder;
+  private @Nullable WatermarkRequest hurried;
   private @Nullable WatermarkHold oldestAtReview;
   private final Set<Subscription> feeds = new LinkedHashSet<>();
   private final Fetches fetches;
@@ -195,6 +196,7 @@ final class NodeLink {
       holds.add(last);
     }
     last.add(tick, due, cap);
+    last.originMs = Math.min(last.originMs, policy.originMs());
   }
 
   /** Whether the node has restarted, and may be behind what was published of it. */
@@ -308,6 +310,33 @@ final class NodeLink {
     long notYetDue =
         watermark == FOREVER ? 0 : Math.max(0, Math.ceilDiv(watermarkOriginMs - dueByMs, epochMs));
     return Math.min(highest, Math.max(publishedEpoch, watermark - notYetDue));
+  }
+
+  /**
+   * Asks the node to answer at once, if what must be published by now is held back for fresher
+   * news. A watermark covers ticks in their order, so an old obligation can wait behind a new one
+   * that the node has no reason to hurry.
+   */
+  void hurryIfHeldBack(long requiredTick, long dueByMs) {
+    long epoch = requiredEpoch(watermark, dueByMs, policy.epochMs());
+    if ((publishedTick >= requiredTick && publishedEpoch >= epoch)
+        || (hurried != null && !hurried.finishIfAnswered())) {
+      return;
+    }
+    for (WatermarkHold each : holds.reversed()) {
+      if (each.originMs <= dueByMs) {
+        return; // Its answer is due already, and will end the holds before it too.
+      }
+      boolean holdsBack =
+          each.tick <= publishedTick
+              ? each.due <= epoch
+              : each.tick <= requiredTick && each.due <= watermark;
+      if (holdsBack || each.cap < epoch) {
+        hurried = new WatermarkRequest();
+        asker.ask(hurried);
+        return;
+      }
+    }
   }
 
   /** When more of its watermark will be required, as an origin, or {@code Long.MAX_VALUE}. */

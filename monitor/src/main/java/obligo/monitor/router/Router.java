@@ -489,6 +489,10 @@ public final class Router {
     merged =
         WatermarkMerger.merge(
             links, layout.nodes(), merged, tick, requiredTick, dueByMs, policy.epochMs());
+    policy.setUrgent();
+    for (NodeLink link : links) {
+      link.hurryIfHeldBack(requiredTick, dueByMs);
+    }
     work += (links.size() + askers.size()) / 8;
     if (merged.watermarks().epoch() < FOREVER) {
       retention.advanceTo(merged.watermarks().epoch());

@@ -17,6 +17,9 @@ final class WatermarkHold {
   /** No watermark may go beyond this epoch. */
   long cap = FOREVER;
 
+  /** That of the oldest news that it was made for. The node answers in time for that alone. */
+  long originMs = Long.MAX_VALUE;
+
   WatermarkHold(long message, long tick) {
     this.message = message;
     this.tick = tick;

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import obligo.cli.traffic.Sites;
-import obligo.golden.KnownBug;
 import obligo.model.Layout;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
@@ -222,10 +221,12 @@ class SimulatorTest {
     assertThat(Simulation.run(8_002_029, Mode.HEALTHY).violations()).isEmpty();
   }
 
+  /** In these runs a router's watermark waited for a node that had been asked with no hurry. */
   @Test
-  @KnownBug("P8")
-  void aVerdictThatTakesSixLegsAcrossSitesIsOnTime() {
-    assertThat(Simulation.run(8_101_255, Mode.HEALTHY).violations()).isEmpty();
+  void anOldObligationDoesNotWaitBehindAFreshOne() {
+    for (long seed : List.of(8_101_255L, 8_203_508L, 50_004_527L, 50_005_016L)) {
+      assertThat(Simulation.run(seed, Mode.HEALTHY).violations()).as("seed %d", seed).isEmpty();
+    }
   }
 
   @Test
