@@ -27,5 +27,16 @@ One that is idle starts no epoch until the version comes, for up to 500 ms, and 
 
 **Cost.** A change on an idle cluster takes one or two round trips longer, or up to 300 ms if owners are away. No format changed.
 
-**What is left.** With several partitions the owners of partition 0 wait for the others' polls too. At 20 ms between machines the five epochs allow that. At 40 ms, with three partitions, the first verdict takes 516 ms if the change comes 40 or 50 ms
-before the first epoch's end, and under 490 ms otherwise. `ChangeAsLedgersBeginTest.soIsItWithSeveralPartitions` shows it, and is expected to fail.
+## The same with several partitions
+
+**How it showed.** With three partitions and 40 ms between all machines, the first verdict took 516 ms if the change came 40 or 50 ms before the first epoch's end.
+
+**Cause.** The other partitions began their polls only when partition 0 had ended its own and logged its limit. Its owners waited through both.
+
+**Fix.** Partition 0 tells the others to poll when it does, and that poll serves a prepare that comes within 300 ms. The steps of a change no longer wait 12 ms each to share a command.
+The longest delay is now 452 ms, wherever the owner is, with the change moved in steps of 5 ms. At 50 ms between machines it is 532 ms, where it was 610;
+there three partitions can take 527 ms even if the change comes later. These runs have no time for commits.
+
+**Test.** `ChangeAsLedgersBeginTest.soIsItWithSeveralPartitions`.
+
+**Cost.** One more small message to each partition, for a change on an idle cluster. Hubs did not take it before, so `monitor-packets` has a new version.

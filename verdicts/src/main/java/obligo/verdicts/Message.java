@@ -109,7 +109,7 @@ sealed interface Message {
   /** The state machine cannot adopt a version, since it has logged epochs that belong to it. */
   record CannotAdopt(int version) implements Message {}
 
-  /** Asks an owner which versions it has. */
+  /** Asks an owner which versions it has, or another hub to ask its owners if they are idle. */
   record VersionQuery() implements Message {}
 
   /** The holder of this lease has the versions up to this one. */

@@ -42,6 +42,9 @@ public final class VerdictLogServer {
   /** How long a partition that seems idle waits for its owners to say that they are. */
   private static final int POLL_MS = 150;
 
+  /** A poll that partition 0 has asked for serves a prepare that comes within this time. */
+  private static final int POLL_SERVES_MS = 2 * POLL_MS;
+
   /** How long a request for prompt acknowledgements lasts. */
   private static final int PROMPT_MS = 2_000;
 
@@ -95,7 +98,7 @@ public final class VerdictLogServer {
   private long lastMs;
   private long lastRecordMs = Long.MIN_VALUE;
   private Message.@Nullable Prepare polled;
-  private long pollEndsMs = Long.MAX_VALUE;
+  private long polledAtMs = Long.MIN_VALUE;
 
   public VerdictLogServer(
       Layout layout, int partition, int epochMs, Partition log, Listener listener) {
@@ -149,6 +152,7 @@ public final class VerdictLogServer {
       case Message.ChangeRequest change when fromOtherHub && sender == 0 -> move(partition, change);
       case Message.ChangeStatus theirs when fromOtherHub && partition == 0 ->
           coordinator.receive(sender, theirs, nowMs);
+      case Message.VersionQuery _ when fromOtherHub && sender == 0 -> pollIfIdle();
       case Message.Compare compare when fromOtherHub -> {
         if (hasRoom()) {
           gather(new Envelope(owner, replica, compare));
@@ -226,7 +230,7 @@ public final class VerdictLogServer {
   /** Proposes what has waited long enough. Returns when to call again, or Long.MAX_VALUE. */
   public long step(long nowMs) {
     lastMs = nowMs;
-    if (polled != null && (distributor.haveAllAnswered() || nowMs >= pollEndsMs)) {
+    if (polled != null && (distributor.haveAllAnswered() || nowMs >= polledAtMs + POLL_MS)) {
       endPoll(polled);
     }
     if (nowMs >= dueMs) {
@@ -234,6 +238,7 @@ public final class VerdictLogServer {
     }
     long restoreMs = status == null ? Long.MAX_VALUE : checkForRestore(status, nowMs);
     long nextMs = Math.min(distributor.step(nowMs), coordinator.step(nowMs));
+    long pollEndsMs = polled == null ? Long.MAX_VALUE : polledAtMs + POLL_MS;
     return Math.min(Math.min(nextMs, restoreMs), Math.min(dueMs, pollEndsMs));
   }
 
@@ -272,7 +277,9 @@ public final class VerdictLogServer {
 
   private void gather(Envelope envelope) {
     envelope.write(command);
-    dueMs = Math.min(dueMs, lastMs + GATHER_MS);
+    // Idle owners wait for each step of a change of rules in turn.
+    boolean isUrgent = envelope.message() instanceof Message.ChangeRequest;
+    dueMs = Math.min(dueMs, lastMs + (isUrgent ? 0 : GATHER_MS));
     if (command.size() >= FULL_COMMAND_BYTES) {
       propose();
     }
@@ -299,17 +306,25 @@ public final class VerdictLogServer {
    * partition takes a margin after all. The others wait for the version: see {@link IdlePause}.
    */
   private void pollBefore(Message.Prepare prepare) {
-    if (polled == null) {
-      pollEndsMs = lastMs + POLL_MS;
-      distributor.poll();
-    }
+    pollIfIdle();
     polled = prepare;
+  }
+
+  /** Owners wait from their poll until the version comes, so all partitions poll at one time. */
+  private void pollIfIdle() {
+    if (isIdle() && polled == null && lastMs - POLL_SERVES_MS >= polledAtMs) {
+      polledAtMs = lastMs;
+      distributor.poll();
+      for (int other = 1; partition == 0 && other < layout.partitions(); other++) {
+        move(other, new Message.VersionQuery());
+      }
+    }
   }
 
   private void endPoll(Message.Prepare prepare) {
     int margin = isIdle() ? 0 : prepare.margin();
     polled = null;
-    pollEndsMs = Long.MAX_VALUE;
+    polledAtMs = Long.MIN_VALUE;
     var own = new Message.Prepare(prepare.attempt(), prepare.version(), margin);
     gather(new Envelope(layout.hub(partition), 0, own));
   }

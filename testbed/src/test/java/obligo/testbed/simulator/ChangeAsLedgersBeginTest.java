@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
-import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -61,13 +60,15 @@ class ChangeAsLedgersBeginTest {
     assertThat(run.cluster.rulebook(0).version()).isEqualTo(2);
   }
 
-  /** The owners of partition 0 wait while the other partitions ask theirs, and take 516 ms. */
-  @Test
-  @KnownBug("P7")
-  void soIsItWithSeveralPartitions() {
-    run = start(new Layout(List.of(0, 1, 2), 3));
+  /** The owners of partition 0 waited for their own poll, and then for those of the others. */
+  @ParameterizedTest
+  @MethodSource("leads")
+  void soIsItWithSeveralPartitions(int changeLeadsByMs) {
+    for (var partitionOfNode : List.of(List.of(0, 1, 2), List.of(1, 0, 2), List.of(1, 2, 2))) {
+      run = start(new Layout(partitionOfNode, 3));
 
-    everyVerdictIsOnTimeWheneverTheChangeComes(40);
+      everyVerdictIsOnTimeWheneverTheChangeComes(changeLeadsByMs);
+    }
   }
 
   private static ScriptedCluster start(Layout layout) {
