@@ -210,7 +210,8 @@ public final class HubMonitor implements Monitor {
         producer,
         evaluator,
         owner.costlyRules(),
-        hasAllVersions && logServer.hasCheckedEveryNode());
+        hasAllVersions && logServer.hasCheckedEveryNode(),
+        policy.nowMs());
   }
 
   /** For the simulator: see {@link InstanceEvaluator#auditSleepers}. */

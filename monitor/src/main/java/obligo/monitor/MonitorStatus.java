@@ -9,6 +9,7 @@ import java.util.Map;
  * @param recovered whether it holds its lease and knows what is open
  * @param progressedThrough the last epoch whose instances it has started, or -1
  * @param loggedThrough the last whose instances the log has acknowledged, or -1
+ * @param unloggedMs how long its oldest record has waited for the log's acknowledgement, or 0
  * @param openInstances instances without a verdict
  * @param logged whether the log holds every instance and verdict that it has
  * @param waits the nodes that are behind, with what waits on each
@@ -20,6 +21,7 @@ public record MonitorStatus(
     boolean recovered,
     long progressedThrough,
     long loggedThrough,
+    long unloggedMs,
     long openInstances,
     boolean logged,
     List<Wait> waits,

@@ -270,7 +270,11 @@ public final class NodeMonitor implements Monitor {
     return owner == null
         ? Reports.recovering()
         : Reports.status(
-            producer, evaluator, evaluator.costlyRules(), /* knowsAllInstances= */ true);
+            producer,
+            evaluator,
+            evaluator.costlyRules(),
+            /* knowsAllInstances= */ true,
+            policy.nowMs());
   }
 
   /** See {@link EventOwner#subformulasSent}. */

@@ -33,7 +33,8 @@ final class Reports {
       VerdictProducer producer,
       InstanceEvaluator evaluator,
       Map<String, Long> costly,
-      boolean knowsAllInstances) {
+      boolean knowsAllInstances,
+      long nowMs) {
     List<MonitorStatus.Wait> behind =
         evaluator.waits().all().stream()
             .map(each -> new MonitorStatus.Wait(each.node(), each.watermark(), each.instances()))
@@ -42,6 +43,7 @@ final class Reports {
         true,
         producer.pending().firstIncomplete() - 1,
         producer.loggedThrough(),
+        producer.unloggedMs(nowMs),
         producer.pending().openInstances(),
         knowsAllInstances && producer.logged(producer.newsStamp()),
         behind,
@@ -49,6 +51,6 @@ final class Reports {
   }
 
   static MonitorStatus recovering() {
-    return new MonitorStatus(false, -1, -1, 0, false, List.of(), Map.of());
+    return new MonitorStatus(false, -1, -1, 0, 0, false, List.of(), Map.of());
   }
 }

@@ -845,7 +845,7 @@ components:
     Lead:
       description: What a replica's monitor knows, if the replica leads and the monitor answered in time.
       type: [object, "null"]
-      required: [saved_through, closed, sending, throttled, judges_epochs, recovered, progressed_through, logged_through, open_instances, logged, waits, costly]
+      required: [saved_through, closed, sending, throttled, judges_epochs, recovered, progressed_through, logged_through, unlogged_ms, open_instances, logged, waits, costly]
       properties:
         position: {oneOf: [{$ref: "#/components/schemas/Position"}, {type: "null"}]}
         saved_through: {type: integer, format: int64}
@@ -856,6 +856,7 @@ components:
         recovered: {type: boolean}
         progressed_through: {type: integer, format: int64}
         logged_through: {type: integer, format: int64, description: The last epoch whose instances the log has acknowledged.}
+        unlogged_ms: {type: integer, format: int64, description: How long its oldest record has waited for the log's acknowledgement.}
         open_instances: {type: integer, format: int64}
         logged: {type: boolean}
         costly: {$ref: "#/components/schemas/ByRule", description: Instances that are late because of what their rule costs.}

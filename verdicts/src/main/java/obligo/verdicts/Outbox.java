@@ -24,10 +24,10 @@ final class Outbox {
   private static final int MAX_BATCHES = 20_000;
 
   /**
-   * The records that were written together, where they begin in the stream, and the first epoch
-   * that they leave undeclared.
+   * The records that were written together, where they begin in the stream, the first epoch that
+   * they leave undeclared, and when they were written.
    */
-  private record RecordBatch(long start, byte[] bytes, long nextEpoch) {
+  private record RecordBatch(long start, byte[] bytes, long nextEpoch, long writtenMs) {
     long end() {
       return start + bytes.length;
     }
@@ -43,8 +43,8 @@ final class Outbox {
   private long resendAtMs = Long.MAX_VALUE;
 
   /** Returns where they end in the stream. */
-  long add(byte[] records, long nextEpoch) {
-    waiting.add(new RecordBatch(end, records, nextEpoch));
+  long add(byte[] records, long nextEpoch, long nowMs) {
+    waiting.add(new RecordBatch(end, records, nextEpoch, nowMs));
     end += records.length;
     batches++;
     return end;
@@ -60,6 +60,10 @@ final class Outbox {
 
   long acknowledgedEpochs() {
     return acknowledgedEpochs;
+  }
+
+  long unacknowledgedMs(long nowMs) {
+    return waiting.isEmpty() ? 0 : nowMs - waiting.getFirst().writtenMs;
   }
 
   long acknowledgedCuts() {

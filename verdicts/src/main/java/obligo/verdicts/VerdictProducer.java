@@ -272,6 +272,11 @@ public final class VerdictProducer {
     return lease == null ? -1 : Math.max(lease.firstEpoch, outbox.acknowledgedEpochs()) - 1;
   }
 
+  /** How long the oldest record that the log has yet to acknowledge has waited, or 0. */
+  public long unloggedMs(long nowMs) {
+    return outbox.unacknowledgedMs(nowMs);
+  }
+
   /** Logs a checkpoint, which is never committed before the decisions made so far. */
   public void saveCheckpoint(byte[] blob) {
     pending().changes().checkpoint(blob);
@@ -343,6 +348,7 @@ public final class VerdictProducer {
     pause.noteActivity(nowMs);
     long declared = held.pending.declaredBytes();
     wantsPromptAck |= window.isHalfUsed(declared);
-    window.written(outbox.add(out.toByteArray(), held.pending.firstIncomplete()), declared, nowMs);
+    long end = outbox.add(out.toByteArray(), held.pending.firstIncomplete(), nowMs);
+    window.written(end, declared, nowMs);
   }
 }

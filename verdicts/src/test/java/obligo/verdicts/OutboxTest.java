@@ -8,8 +8,8 @@ class OutboxTest {
   @Test
   void aVerdictBehindMegabytesOfEvidenceWaitsForNoAcknowledgement() {
     var outbox = new Outbox();
-    outbox.add(new byte[5 << 19], 0);
-    outbox.add(new byte[10], 0);
+    outbox.add(new byte[5 << 19], 0, 0);
+    outbox.add(new byte[10], 0, 0);
     long[] sent = {0};
 
     outbox.send(

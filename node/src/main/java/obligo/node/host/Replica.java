@@ -190,6 +190,7 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
         monitor.recovered(),
         cluster.offset().external(monitor.progressedThrough()),
         cluster.offset().external(monitor.loggedThrough()),
+        monitor.unloggedMs(),
         monitor.openInstances(),
         monitor.logged(),
         monitor.waits().stream()

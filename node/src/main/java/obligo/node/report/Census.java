@@ -21,11 +21,7 @@ public final class Census {
   /** Processes answer at different times, and ledgers' clocks differ a little. */
   private static final long JITTER_EPOCHS = 50;
 
-  /**
-   * A record and its acknowledgement wait for packets to ride on, for less than the two together.
-   */
-  private static final long LOGGING_EPOCHS = 5;
-
+  /** A record is acknowledged well within this time, however fast the epochs come. */
   private static final long LOGGING_MS = 2_000;
 
   private record Leader(String process, Replica replica) {}
@@ -157,9 +153,7 @@ public final class Census {
 
   /** An epoch that has been started counts, unless the log is overdue in acknowledging it. */
   private long doneThrough(Lead lead) {
-    long usual = LOGGING_EPOCHS + LOGGING_MS / deployment.settings().tuning().epochMs();
-    boolean isOverdue = lead.progressedThrough() - lead.loggedThrough() > usual;
-    return isOverdue ? lead.loggedThrough() : lead.progressedThrough();
+    return lead.unloggedMs() > LOGGING_MS ? lead.loggedThrough() : lead.progressedThrough();
   }
 
   private long aheadEpochs(Lead lead) {

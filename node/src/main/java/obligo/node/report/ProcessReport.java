@@ -70,6 +70,7 @@ public record ProcessReport(
       boolean recovered,
       long progressedThrough,
       long loggedThrough,
+      long unloggedMs,
       long openInstances,
       boolean logged,
       List<Wait> waits,

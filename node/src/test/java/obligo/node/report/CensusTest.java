@@ -20,18 +20,35 @@ class CensusTest {
 
   @Test
   void aNodeIsBehindByTheEpochsThatItsLogHasNotTaken() {
-    assertThat(behindIfLoggedThrough(600)).isEqualTo(400);
+    assertThat(behindIfLoggedThrough(600, 40_000)).isEqualTo(400);
   }
 
   @Test
   void butNotByThoseThatAreOnTheirWay() {
-    assertThat(behindIfLoggedThrough(990)).isZero();
+    assertThat(behindIfLoggedThrough(990, 1_000)).isZero();
   }
 
-  private @Nullable Long behindIfLoggedThrough(long epoch) {
+  @Test
+  void howeverManyThoseAreInAFastReplay() {
+    assertThat(behindIfLoggedThrough(600, 400)).isZero();
+  }
+
+  private @Nullable Long behindIfLoggedThrough(long epoch, long unloggedMs) {
     var lead =
         new ProcessReport.Lead(
-            null, 1_000, false, true, false, false, true, 1_000, epoch, 0, false, List.of(),
+            null,
+            1_000,
+            false,
+            true,
+            false,
+            false,
+            true,
+            1_000,
+            epoch,
+            unloggedMs,
+            0,
+            false,
+            List.of(),
             Map.of());
     var seat = new ProcessReport.Replica("a", 0, 0, "leading", 1, lead, null);
     var none = new Traffic(0, 0, 0, 0, 0, 0, 0);

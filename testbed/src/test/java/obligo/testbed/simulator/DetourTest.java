@@ -125,6 +125,23 @@ class DetourTest implements Conditions {
 
     assertThat(status().progressedThrough()).isGreaterThan(status().loggedThrough());
     assertThat(status().loggedThrough()).isLessThan(epoch - 100);
+    assertThat(status().unloggedMs()).isGreaterThan(9_000);
+  }
+
+  /** So a count of epochs cannot tell whether the log is late. */
+  @Test
+  void inAFastReplayManyEpochsAreOnTheirWayButNoneForLong() {
+    cluster.start();
+    assertPromptAfter(50);
+    long mostEpochs = 0;
+
+    for (int i = 0; i < 2_000; i++) {
+      run(1, 2);
+      mostEpochs = Math.max(mostEpochs, status().progressedThrough() - status().loggedThrough());
+      assertThat(status().unloggedMs()).isLessThan(500);
+    }
+
+    assertThat(mostEpochs).isGreaterThan(50);
   }
 
   @Override
@@ -144,13 +161,17 @@ class DetourTest implements Conditions {
   }
 
   private void run(int epochs) {
+    run(epochs, 100);
+  }
+
+  private void run(int epochs, int msAnEpoch) {
     for (int end = epoch + epochs; epoch < end; epoch++) {
       long first = (long) epoch * pingsAnEpoch;
       for (int node = 0; node < 2; node++) {
         cluster.save(
             node, Batch.sealed(epoch, SmallCluster.events(node, pingsAnEpoch, i -> first + i)));
       }
-      cluster.runFor(100);
+      cluster.runFor(msAnEpoch);
     }
   }
 
