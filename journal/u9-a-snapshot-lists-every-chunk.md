@@ -1,12 +1,15 @@
-# U9: a snapshot lists every chunk, and some buffers have no share (open)
+# U9: a snapshot listed every chunk of the archive
 
-**How it shows.** A partition's snapshot names each chunk of its archive, in some twenty bytes. A chunk is sealed with every snapshot, so after 2 MiB of log or 16 MiB of verdicts at the latest.
-With no retention the list grows for ever: by 20 MB for a million chunks, which are written again with each snapshot and take two or three times that in the heap. The storage layer's buffers
-have no share of the heap either. A journal's are bounded, though: with 900,000 tiny entries, each replica
-held a steady 30 to 45 MiB, and up to 100 MiB just after a restart.
+**How it showed.** It was read in the code. With no retention a partition's snapshot grew by 20 MB for a million chunks. They were written again with each snapshot, and took several times that in the heap.
 
-**What was tried.** No fix. The list could move to a file that is only appended to, with its length and checksum in the snapshot. That changes what a follower fetches and what a damaged disk can lose.
-It would leave the list in the heap,
-which only pages of it that are read on demand would not. Until then, retention of verdicts bounds the list.
+**Cause.** The snapshot named each chunk with its checksum, and the machine's state held the history id at the end of each.
 
-**Test.** `SnapshotTest.aSnapshotDoesNotGrowWithTheArchive` is expected to fail.
+**Fix.** `Catalog` moves every 256 chunks to a list on the disk, and every 256 lists to a list of the next level. Only the files that are in no list are in the snapshot and the heap: at most 255 for each level.
+A list is a sealed file like a chunk. It is synced before the snapshot that names it, is vouched for by a checksum in the file above it, and is the same on every replica whatever its retention.
+So crashes, damage and followers that fetch a snapshot are handled as they were for chunks.
+
+**Tests.** `SnapshotTest.aSnapshotDoesNotGrowWithTheArchive` was expected to fail. `ArchiveTest` covers retention, crashes, a damaged list and what a follower lacks, and
+`PartitionTest.theListsOfTheArchiveAreMendedLikeItsChunks` the mending. The storage tests put only three files in a list, and `RandomFaultsTest` now harms lists too.
+
+**Cost.** The formats `snapshot`, `verdict-log` and `replication` have new versions. A read of an old chunk first reads a list of about 6 KB for each level.
+A list that is lost on all three replicas takes the chunks beneath it out of reach.

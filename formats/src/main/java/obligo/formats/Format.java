@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  */
 public enum Format {
   /** The file that says where a replica's log begins. */
-  SNAPSHOT(Scope.STORED, 'S', 1),
+  SNAPSHOT(Scope.STORED, 'S', 2),
 
   /** Ratis's log files, and how a command is cut into their entries. */
   RAFT_LOG(Scope.STORED, 'E', 1),
@@ -32,7 +32,7 @@ public enum Format {
   VERDICT_RECORDS(Scope.STORED, 'R', 5),
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
-  VERDICT_LOG(Scope.STORED, 'V', 2),
+  VERDICT_LOG(Scope.STORED, 'V', 3),
 
   /** What a monitor saves for its successor. */
   CHECKPOINT(Scope.STORED, 'C', 9),
@@ -41,7 +41,7 @@ public enum Format {
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
 
   /** What the replicas of a Raft group say to each other. */
-  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 2),
+  REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 3),
 
   /** What monitors say to each other. */
   MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 13),

@@ -35,6 +35,11 @@ public record Settings(
     return segmentBytes / 32;
   }
 
+  /** How many of an archive's files are named in one list: 256 by default. */
+  public int filesInList() {
+    return Math.max(3, segmentBytes / 4096);
+  }
+
   public Settings withRetention(long journalEpochs, long verdictBytes) {
     return new Settings(
         process,

@@ -23,6 +23,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import obligo.formats.CursorRefused;
 import obligo.formats.LogPosition;
+import obligo.storage.disk.Snapshot;
 import obligo.verdicts.Partition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -161,6 +162,31 @@ class PartitionTest {
       Cluster.flipByte(cluster.files(1, 3 * CHUNK + ".chunk").getFirst(), 50);
       assertThatThrownBy(() -> cluster.at(1).read(0, 1)).isInstanceOf(IOException.class);
       assertHolds(cluster.at(1), 0, end);
+    }
+  }
+
+  @Test
+  void theListsOfTheArchiveAreMendedLikeItsChunks() throws IOException {
+    try (var cluster = Partitions.cluster(root).startAll()) {
+      fill(cluster, 0, 9);
+      cluster.seats().forEach(seat -> assertHolds(cluster.at(seat), 0, 9 * CHUNK));
+      // Until a snapshot has named a list, only the replica itself could write it again.
+      Path archive = cluster.disk(1).resolve("partition-7/archive");
+      await("they are saved", () -> savedEnd(archive.resolveSibling("snapshot")) == 9 * CHUNK);
+      Cluster.flipByte(archive.resolve((9 * CHUNK - 1) + ".list2"), 9);
+      Files.delete(archive.resolve((3 * CHUNK - 1) + ".list1"));
+      Files.delete(archive.resolve("0.chunk"));
+
+      assertHolds(cluster.at(1), 0, 9 * CHUNK);
+    }
+  }
+
+  private static long savedEnd(Path snapshot) {
+    try {
+      return Snapshot.decode(Files.readAllBytes(snapshot)).orElseThrow().catalog().end().count();
+    } catch (IOException e) {
+      // There is none yet.
+      return 0;
     }
   }
 

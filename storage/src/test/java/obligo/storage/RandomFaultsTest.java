@@ -169,7 +169,7 @@ class RandomFaultsTest {
   }
 
   private void harm(Cluster<?> cluster, int seat) throws IOException {
-    List<Path> files = cluster.files(seat, "log_.*|raft-meta|snapshot|.*chunk");
+    List<Path> files = cluster.files(seat, "log_.*|raft-meta|snapshot|.*chunk|.*list\\d+");
     Path file = files.get(random.nextInt(files.size()));
     long place = random.nextLong(Long.MAX_VALUE);
     Harm harm = Harm.values()[random.nextInt(Harm.values().length)];

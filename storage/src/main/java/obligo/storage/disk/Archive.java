@@ -14,9 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import obligo.formats.ByteWriter;
 import obligo.formats.CursorRefused;
@@ -40,8 +38,8 @@ public final class Archive implements AutoCloseable {
 
   /** Who mends what cannot be read. */
   public interface Repairs {
-    /** Checks a sealed chunk, and if need be gets another replica's copy. */
-    void refetch(Chunk chunk);
+    /** Checks the sealed files that lead to a verdict, and if need be gets another replica's. */
+    void refetch(long verdict);
 
     /** Starts again from the snapshot, which writes the growing chunk anew. */
     void rebuild(IOException cause);
@@ -91,22 +89,22 @@ public final class Archive implements AutoCloseable {
 
   private final Disk disk;
   private final Repairs repairs;
-  private final Histories histories;
-  private final TreeMap<Long, Chunk> sealed = new TreeMap<>();
-  private final SequencedMap<Chunk, Index> indexes = new LinkedHashMap<>();
+  private final int filesInList;
+  private final SequencedMap<ArchiveFile, Index> indexes = new LinkedHashMap<>();
   private final CRC32C checksum = new CRC32C();
+  private Catalog sealed;
   private Index growing;
   private LogPosition last;
   private OutputStream out;
 
-  public Archive(Disk disk, List<Chunk> chunks, Histories histories, Repairs repairs)
-      throws IOException {
+  /** All replicas must put as many files in each of the catalog's lists. */
+  public Archive(Disk disk, Catalog sealed, int filesInList, Repairs repairs) throws IOException {
     this.disk = disk;
     this.repairs = repairs;
-    this.histories = histories;
-    chunks.forEach(chunk -> sealed.put(chunk.first(), chunk));
-    this.growing = new Index(chunks.isEmpty() ? 0 : chunks.getLast().end());
-    this.last = histories.startOfChunk(growing.first());
+    this.filesInList = filesInList;
+    this.sealed = sealed;
+    this.growing = new Index(sealed.end().count());
+    this.last = sealed.end().position();
     this.out = new FileOutputStream(disk.chunkFile(growing.first()).toFile());
   }
 
@@ -117,7 +115,7 @@ public final class Archive implements AutoCloseable {
   }
 
   public synchronized long first() {
-    return sealed.isEmpty() ? growing.first() : sealed.firstKey();
+    return sealed.first().count();
   }
 
   public synchronized long end() {
@@ -141,7 +139,7 @@ public final class Archive implements AutoCloseable {
       return positionAt(count);
     } catch (IOException | CursorRefused _) {
       // The chunk is being mended, or has just been dropped. A little earlier or later will do.
-      return histories.startOfChunk(Math.max(first(), count));
+      return catalog().boundaryBefore(count, disk);
     }
   }
 
@@ -151,10 +149,14 @@ public final class Archive implements AutoCloseable {
         return last;
       }
     }
-    LogPosition start = histories.startOfChunk(count);
+    LogPosition start = catalog().boundaryBefore(count, disk);
     return start.count() == count
         ? start
         : new LogPosition(count, read(count - 1, 0).getFirst().history());
+  }
+
+  private synchronized Catalog catalog() {
+    return sealed;
   }
 
   public synchronized long unsealedBytes() {
@@ -190,23 +192,19 @@ public final class Archive implements AutoCloseable {
   }
 
   /** Seals the growing chunk, forgets those that are not needed to keep so much, gives the rest. */
-  public synchronized List<Chunk> seal(long keepBytes) throws IOException {
+  public synchronized Catalog seal(long keepBytes) throws IOException {
     if (!growing.isEmpty()) {
       out.close();
-      Chunk chunk = new Chunk(growing.first(), growing.end(), growing.bytes(), checksum.getValue());
-      sealed.put(chunk.first(), chunk);
-      histories.note(last);
+      var chunk =
+          new ArchiveFile(0, sealed.end(), growing.end(), growing.bytes(), checksum.getValue());
+      sealed = sealed.with(chunk, last, filesInList, disk);
       remember(chunk, growing);
       checksum.reset();
       growing = new Index(chunk.end());
       out = new FileOutputStream(disk.chunkFile(chunk.end()).toFile());
     }
-    long bytes = sealed.values().stream().mapToLong(Chunk::bytes).sum();
-    while (sealed.size() > 1 && bytes - sealed.firstEntry().getValue().bytes() >= keepBytes) {
-      bytes -= sealed.pollFirstEntry().getValue().bytes();
-    }
-    histories.forgetBefore(first());
-    return List.copyOf(sealed.values());
+    sealed = sealed.keeping(keepBytes, disk, repairs);
+    return sealed;
   }
 
   /** As {@link LogPartition#read}. */
@@ -214,33 +212,30 @@ public final class Archive implements AutoCloseable {
     if (from >= end()) {
       return List.of();
     }
-    Optional<Chunk> chunk = sealedChunkWith(from);
+    boolean isSealed = catalog().keeps(from);
     try {
       return read(runFrom(from, maxBytes));
     } catch (IOException e) {
-      chunk.ifPresentOrElse(repairs::refetch, () -> repairs.rebuild(e));
+      if (isSealed) {
+        repairs.refetch(from);
+      } else {
+        repairs.rebuild(e);
+      }
       throw e;
     }
   }
 
-  private synchronized Optional<Chunk> sealedChunkWith(long number) {
-    if (number < first()) {
-      throw CursorRefused.olderThan(first());
-    }
-    return number < growing.first()
-        ? Optional.of(sealed.floorEntry(number).getValue())
-        : Optional.empty();
-  }
-
   private Run runFrom(long number, int maxBytes) throws IOException {
-    Optional<Chunk> chunk;
+    Catalog catalog;
     synchronized (this) {
-      chunk = sealedChunkWith(number);
-      if (chunk.isEmpty()) {
+      if (number < first()) {
+        throw CursorRefused.olderThan(first());
+      } else if (number >= growing.first()) {
         return growing.runFrom(number, maxBytes);
       }
+      catalog = sealed;
     }
-    return indexOf(chunk.get()).runFrom(number, maxBytes);
+    return indexOf(catalog.chunkWith(number, disk)).runFrom(number, maxBytes);
   }
 
   private List<StoredBlock> read(Run run) throws IOException {
@@ -263,7 +258,7 @@ public final class Archive implements AutoCloseable {
     return blocks;
   }
 
-  private Index indexOf(Chunk chunk) throws IOException {
+  private Index indexOf(ArchiveFile chunk) throws IOException {
     synchronized (this) {
       Index known = indexes.get(chunk);
       if (known != null) {
@@ -288,7 +283,7 @@ public final class Archive implements AutoCloseable {
     return index;
   }
 
-  private synchronized void remember(Chunk chunk, Index index) {
+  private synchronized void remember(ArchiveFile chunk, Index index) {
     indexes.putLast(chunk, index);
     if (indexes.size() > CACHED_INDEXES) {
       indexes.pollFirstEntry();

@@ -1,14 +1,14 @@
 package obligo.storage.disk;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,15 +24,16 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * snapshot               where the log begins
  * archive/FIRST.chunk    a partition's verdicts
+ * archive/LAST.listN     the catalog's lists of level N
  * raft/ID/current/       Ratis's log and its term
  * sealed/                the older files of a long log, which Ratis no longer has
- * incoming/              a fetched snapshot that is not yet installed, and its chunks
+ * incoming/              a fetched snapshot that is not yet installed, and its files
  * damaged/               what was last found damaged, for an operator to look at
  * </pre>
  */
 public final class Disk {
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
-  private static final Pattern CHUNK = Pattern.compile("(\\d+)\\.chunk");
+  private static final Pattern ARCHIVED = Pattern.compile("(\\d{1,18})\\.(chunk|list\\d+)");
   private static final long ROOM_TO_START_BYTES = 4 << 20;
 
   private final Path root;
@@ -64,11 +65,24 @@ public final class Disk {
   }
 
   public Path chunkFile(long first) {
-    return archive.resolve(first + ".chunk");
+    return archiveFile(0, first);
   }
 
-  public Path incomingFile(long first) {
-    return incoming.resolve(first + ".chunk");
+  /** The file of that level that is {@linkplain ArchiveFile#namedAfter named after} a verdict. */
+  public Path archiveFile(int level, long verdict) {
+    return archive.resolve(verdict + (level == 0 ? ".chunk" : ".list" + level));
+  }
+
+  public Path pathOf(ArchiveFile file) {
+    return archiveFile(file.level(), file.namedAfter());
+  }
+
+  public Path incomingPathOf(ArchiveFile file) {
+    return incoming.resolve(pathOf(file).getFileName());
+  }
+
+  public List<ArchiveFile> filesListedIn(ArchiveFile file) throws IOException {
+    return file.filesListedIn(pathOf(file));
   }
 
   public Path incomingSnapshot() {
@@ -109,13 +123,7 @@ public final class Disk {
     Snapshot loaded = load(damaged);
     snapshot = loaded.withoutState();
     new Salvage(log, sealedLog, snapshot.last(), damaged).run();
-    Set<Path> sealed = new HashSet<>();
-    snapshot.chunks().forEach(chunk -> sealed.add(chunkFile(chunk.first())));
-    for (Path file : list(archive)) {
-      if (!sealed.contains(file)) {
-        Files.delete(file);
-      }
-    }
+    keepInArchive(snapshot.catalog()::keeps);
     for (Path directory :
         List.of(log, sealedLog, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
       DurableFiles.sync(directory);
@@ -141,27 +149,49 @@ public final class Disk {
     return intact.orElse(Snapshot.NONE);
   }
 
-  /** Makes a snapshot durable with its chunks, and deletes the chunks that it has dropped. */
+  /** Makes a snapshot durable with its archive, and deletes the files that it has dropped. */
   public void save(Snapshot next) throws IOException {
-    Set<Chunk> durable = new HashSet<>(snapshot.chunks());
-    for (Chunk chunk : next.chunks()) {
-      if (!durable.contains(chunk)) {
-        DurableFiles.sync(chunkFile(chunk.first()));
-      }
-    }
+    next.catalog().walk(this::syncIfNew);
+    replaceSnapshot(next);
+  }
+
+  /** The content of its archive's files must be durable already. */
+  private void replaceSnapshot(Snapshot next) throws IOException {
+    Catalog catalog = next.catalog();
     DurableFiles.sync(archive);
     DurableFiles.replace(snapshotFile(), next.encode());
     snapshot = next.withoutState();
-    if (!next.chunks().isEmpty() && next.chunks().getFirst().first() > 0) {
-      deleteChunksBefore(next.chunks().getFirst().first());
+    if (catalog.first().count() > 0) {
+      keepInArchive(verdict -> verdict >= catalog.first().count());
     }
   }
 
-  /** Goes by the directory: a chunk may have come and gone between two saved snapshots. */
-  private void deleteChunksBefore(long first) throws IOException {
-    for (Path file : list(archive)) {
-      Matcher name = CHUNK.matcher(file.getFileName().toString());
-      if (name.matches() && Long.parseLong(name.group(1)) < first) {
+  private List<ArchiveFile> syncIfNew(ArchiveFile file) throws IOException {
+    if (file.end() <= snapshot.catalog().end().count()) {
+      return List.of();
+    }
+    DurableFiles.sync(pathOf(file));
+    return filesListedIn(file);
+  }
+
+  /**
+   * Deletes the archive's files but those named after these verdicts. It goes by the directory,
+   * since a chunk may have come and gone between two saved snapshots, and a list may be damaged.
+   */
+  private void keepInArchive(LongPredicate verdicts) throws IOException {
+    deleteFrom(
+        archive,
+        file -> {
+          Matcher name = ARCHIVED.matcher(file.getFileName().toString());
+          return name.matches() && !verdicts.test(Long.parseLong(name.group(1)));
+        });
+  }
+
+  /** One at a time, since the names of a whole archive need not fit in the heap. */
+  private static void deleteFrom(Path directory, DirectoryStream.Filter<Path> unwanted)
+      throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, unwanted)) {
+      for (Path file : files) {
         Files.delete(file);
       }
     }
@@ -175,22 +205,25 @@ public final class Disk {
       }
       DurableFiles.sync(directory);
     }
-    for (Chunk chunk : fetched.chunks()) {
-      if (Files.exists(incomingFile(chunk.first()))) {
-        adopt(chunk);
-      }
-    }
-    save(fetched);
-    for (Path leftOver : list(incoming)) {
-      Files.delete(leftOver);
-    }
+    fetched.catalog().walk(this::adoptIfFetched);
+    replaceSnapshot(fetched);
+    deleteFrom(incoming, _ -> true);
   }
 
-  /** Moves a fetched chunk into the archive. */
-  public void adopt(Chunk chunk) throws IOException {
-    DurableFiles.sync(incomingFile(chunk.first()));
-    Files.move(
-        incomingFile(chunk.first()), chunkFile(chunk.first()), StandardCopyOption.ATOMIC_MOVE);
+  /** A download that a crash cut short may have left a part of a file that was not fetched now. */
+  private List<ArchiveFile> adoptIfFetched(ArchiveFile file) throws IOException {
+    Path copy = incomingPathOf(file);
+    if (file.isChunk() ? copy.toFile().length() != file.bytes() : !file.isIntactIn(copy)) {
+      return List.of();
+    }
+    adopt(file);
+    return filesListedIn(file);
+  }
+
+  /** Moves a fetched file into the archive. */
+  public void adopt(ArchiveFile file) throws IOException {
+    DurableFiles.sync(incomingPathOf(file));
+    Files.move(incomingPathOf(file), pathOf(file), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Syncs the log's directory, if a file has come or gone since the last time. */

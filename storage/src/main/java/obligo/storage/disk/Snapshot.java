@@ -1,7 +1,5 @@
 package obligo.storage.disk;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import obligo.formats.ByteReader;
@@ -13,21 +11,21 @@ import obligo.model.BadInput;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
- * A machine as it was after one entry. It names its chunks and does not hold them, so the archive
- * adds only some twenty bytes for each.
+ * A machine as it was after one entry. It names its archive and does not hold it.
  *
  * <pre>
- * file = checksum (8 bytes) header term (index + 1) count (first end bytes checksum)* length state
+ * file = checksum (8 bytes) header term (index + 1) catalog length state
  * </pre>
  *
  * The checksum stays as it is in every version, so that damage is never taken for another format.
  */
-public record Snapshot(TermIndex last, List<Chunk> chunks, ByteRope state) {
+public record Snapshot(TermIndex last, Catalog catalog, ByteRope state) {
   /** Before the first entry. */
-  public static final Snapshot NONE = new Snapshot(TermIndex.INITIAL_VALUE, List.of(), new byte[0]);
+  public static final Snapshot NONE =
+      new Snapshot(TermIndex.INITIAL_VALUE, Catalog.EMPTY, new byte[0]);
 
-  public Snapshot(TermIndex last, List<Chunk> chunks, byte[] state) {
-    this(last, chunks, ByteRope.of(state));
+  public Snapshot(TermIndex last, Catalog catalog, byte[] state) {
+    this(last, catalog, ByteRope.of(state));
   }
 
   public boolean isNone() {
@@ -35,7 +33,7 @@ public record Snapshot(TermIndex last, List<Chunk> chunks, ByteRope state) {
   }
 
   Snapshot withoutState() {
-    return new Snapshot(last, chunks, NONE.state);
+    return new Snapshot(last, catalog, NONE.state);
   }
 
   ByteRope encode() {
@@ -48,13 +46,7 @@ public record Snapshot(TermIndex last, List<Chunk> chunks, ByteRope state) {
   private void writeHead(ByteWriter body) {
     Format.SNAPSHOT.writeHeader(body);
     TermIndexes.write(last, body);
-    body.writeVarint(chunks.size());
-    for (Chunk chunk : chunks) {
-      body.writeVarint(chunk.first());
-      body.writeVarint(chunk.end());
-      body.writeVarint(chunk.bytes());
-      body.writeVarint(chunk.checksum());
-    }
+    catalog.write(body);
   }
 
   /**
@@ -76,12 +68,7 @@ public record Snapshot(TermIndex last, List<Chunk> chunks, ByteRope state) {
 
   private static Snapshot read(ByteReader in) {
     Format.SNAPSHOT.readHeader(in);
-    TermIndex last = TermIndexes.read(in);
-    List<Chunk> chunks = new ArrayList<>();
-    for (int i = in.readCount(); i > 0; i--) {
-      chunks.add(new Chunk(in.readVarint(), in.readVarint(), in.readVarint(), in.readVarint()));
-    }
-    return new Snapshot(last, chunks, in.readRope());
+    return new Snapshot(TermIndexes.read(in), Catalog.read(in), in.readRope());
   }
 
   private static long checksum(byte[] bytes, int from) {

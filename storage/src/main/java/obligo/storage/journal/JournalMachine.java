@@ -17,6 +17,7 @@ import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.Batch;
 import obligo.storage.Settings;
+import obligo.storage.disk.Catalog;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.journal.EpochIndex.Entry;
@@ -242,7 +243,8 @@ final class JournalMachine implements Machine {
     state.writeBool(checkpoint != null);
     checkpoint().ifPresent(state::writeBytes);
     TermIndex at = TermIndex.valueOf(last.span().term(), last.span().last());
-    return Optional.of(new Cut(new Snapshot(at, List.of(), state.toByteArray()), at.getIndex()));
+    return Optional.of(
+        new Cut(new Snapshot(at, Catalog.EMPTY, state.toByteArray()), at.getIndex()));
   }
 
   private List<Entry> entriesOf(long epoch) throws IOException {

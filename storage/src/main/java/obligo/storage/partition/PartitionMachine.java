@@ -18,7 +18,6 @@ import obligo.storage.Settings;
 import obligo.storage.StoredBlock;
 import obligo.storage.disk.Archive;
 import obligo.storage.disk.Disk;
-import obligo.storage.disk.Histories;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
 import obligo.storage.raft.Machine;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * command  = header leader's-id leader's-checksum (length proposal)*
- * snapshot = header histories checksums length state
+ * snapshot = header checksums length state
  * </pre>
  */
 final class PartitionMachine implements Machine {
@@ -45,7 +44,6 @@ final class PartitionMachine implements Machine {
 
   private final Settings settings;
   private final Clerk clerk;
-  private final Histories histories;
   private final OutputChecksum output;
   private final Archive archive;
   private final Runnable onVerdicts;
@@ -68,16 +66,14 @@ final class PartitionMachine implements Machine {
     this.settings = settings;
     this.clerk = clerk;
     if (snapshot.isNone()) {
-      histories = new Histories();
       output = new OutputChecksum();
     } else {
       ByteReader in = snapshot.state().reader();
       Format.VERDICT_LOG.readHeader(in);
-      histories = Histories.read(in);
       output = new OutputChecksum(in);
       clerk.load(in.readRope());
     }
-    this.archive = new Archive(disk, snapshot.chunks(), histories, repairs);
+    this.archive = new Archive(disk, snapshot.catalog(), settings.filesInList(), repairs);
     this.onVerdicts = onVerdicts;
     this.snapshotIndex = snapshot.last().getIndex();
   }
@@ -186,7 +182,6 @@ final class PartitionMachine implements Machine {
   private ByteRope state() {
     ByteWriter out = new ByteWriter();
     Format.VERDICT_LOG.writeHeader(out);
-    histories.write(out);
     output.write(out);
     return ByteRope.of(out.toByteArray()).addWithLength(clerk.save());
   }

@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import obligo.formats.UnreadableData;
 import obligo.storage.Settings;
 import obligo.storage.disk.Archive;
-import obligo.storage.disk.Chunk;
 import obligo.storage.disk.Disk;
 import obligo.storage.disk.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +84,8 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   }
 
   @Override
-  public void refetch(Chunk chunk) {
-    fetcher.suspect(chunk);
+  public void refetch(long verdict) {
+    fetcher.suspect(verdict);
   }
 
   @Override

@@ -144,7 +144,7 @@ public final class Replica implements AutoCloseable {
         member.senderTo(sender).ifPresent(its -> its.holdFrom(last));
         Fetcher.serve(disk.snapshotFile(), in, out);
       }
-      case CHUNK -> Fetcher.serve(disk.chunkFile(in.readVarint()), in, out);
+      case CHUNK -> Fetcher.serve(disk.archiveFile(in.readInt(), in.readVarint()), in, out);
       case BARRIER, FRONTIER ->
           throw new IllegalArgumentException(call + " is not answered on this thread");
     }

@@ -1,25 +1,39 @@
 package obligo.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 import obligo.formats.LogPosition;
 import obligo.formats.VerdictBlock;
 import obligo.model.Verdict;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveTest {
   private static final int LEADER = 7;
-  private static final Archive.Repairs NONE =
+  private static final int FILES_IN_LIST = 3;
+
+  private final List<Long> suspected = new ArrayList<>();
+  private final Archive.Repairs repairs =
       new Archive.Repairs() {
         @Override
-        public void refetch(Chunk chunk) {}
+        public void refetch(long verdict) {
+          suspected.add(verdict);
+        }
 
         @Override
-        public void rebuild(IOException cause) {}
+        public void rebuild(IOException cause) {
+          throw new AssertionError(cause);
+        }
       };
 
   @TempDir Path root;
@@ -38,14 +52,118 @@ class ArchiveTest {
     }
   }
 
+  /** Some snapshots are never saved, and a crash loses all since the last that was. */
+  @Test
+  void whatIsKeptCanBeReadAndNothingElseStaysWhateverTheRetentionAndTheCrashes()
+      throws IOException {
+    for (int seed = 0; seed < 5; seed++) {
+      var random = new Random(seed);
+      Disk disk = disk("seed" + seed);
+      for (int life = 0; life < 8; life++) {
+        int keptChunks = 1 + random.nextInt(40);
+        try (Archive archive = open(disk)) {
+          assertIsWhole(archive, disk);
+          for (int left = random.nextInt(30); left > 0; left--) {
+            long first = archive.first();
+            append(archive, 0);
+            Catalog catalog = archive.seal(keptChunks * archive.unsealedBytes());
+            assertThat(archive.first()).isEqualTo(Math.max(first, archive.end() - keptChunks));
+            if (random.nextInt(8) == 0) {
+              save(catalog, disk);
+              assertIsWhole(archive, disk);
+            }
+          }
+        }
+      }
+    }
+    assertThat(suspected).isEmpty();
+  }
+
+  @Test
+  void aDamagedListIsReportedAndHoldsRetentionUpOnlyUntilItIsMended() throws IOException {
+    try (Archive archive = archive("damaged", LongStream.range(0, 20).toArray())) {
+      Path list = root.resolve("damaged/archive/5.list1");
+      byte[] intact = Files.readAllBytes(list);
+      byte[] damaged = intact.clone();
+      damaged[damaged.length - 1] ^= 1;
+      Files.write(list, damaged);
+      long allButOneChunk = 9 * Files.size(list.resolveSibling("2.chunk"));
+
+      assertThatThrownBy(() -> archive.read(3, 0)).isInstanceOf(IOException.class);
+      assertThat(archive.beforeEnd(17)).isEqualTo(LogPosition.START);
+      assertThat(archive.read(6, 0)).hasSize(1);
+      assertThat(archive.seal(allButOneChunk).first().count()).isZero();
+      assertThat(suspected).hasSize(3).allMatch(verdict -> verdict < 6);
+
+      Files.write(list, intact);
+      assertThat(archive.seal(allButOneChunk).first().count()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aReplicaLacksOnlyTheFilesThatItHasNotSealedOrHasDropped() throws IOException {
+    Disk disk = disk("behind");
+    try (Archive behind = archive("behind", LongStream.range(0, 10).toArray());
+        Archive ahead = archive("ahead", LongStream.range(0, 18).toArray())) {
+      Catalog own = behind.seal(4 * Files.size(disk.chunkFile(2)));
+      Catalog wanted = ahead.seal(Long.MAX_VALUE);
+      List<String> lacking = new ArrayList<>();
+
+      wanted.walk(
+          file -> {
+            if (own.includes(file, wanted, disk)) {
+              return List.of();
+            }
+            lacking.add(disk.pathOf(file).getFileName().toString());
+            return disk("ahead").filesListedIn(file);
+          });
+
+      assertThat(String.join(" ", lacking))
+          .isEqualTo(
+              "17.list2 5.list1 0.chunk 11.list1 10.chunk 17.list1 12.chunk 14.chunk 16.chunk");
+    }
+  }
+
+  private static void assertIsWhole(Archive archive, Disk disk) throws IOException {
+    for (long verdict = archive.first(); verdict < archive.end(); verdict++) {
+      assertThat(archive.read(verdict, 0).getFirst().first()).isEqualTo(verdict);
+      assertThat(archive.contains(archive.beforeEnd(archive.end() - verdict))).isTrue();
+    }
+    List<Path> named = new ArrayList<>(List.of(disk.chunkFile(archive.end())));
+    disk.snapshot()
+        .catalog()
+        .walk(
+            file -> {
+              named.add(disk.pathOf(file));
+              return disk.filesListedIn(file);
+            });
+    assertThat(Disk.list(disk.root().resolve("archive")))
+        .containsExactlyInAnyOrderElementsOf(named);
+  }
+
+  private static void save(Catalog catalog, Disk disk) throws IOException {
+    disk.save(new Snapshot(TermIndex.valueOf(1, catalog.end().count()), catalog, new byte[0]));
+  }
+
+  private Disk disk(String name) {
+    return new Disk(root.resolve(name), RaftGroupId.emptyGroupId());
+  }
+
+  private Archive open(Disk disk) throws IOException {
+    return new Archive(disk, disk.recover().catalog(), FILES_IN_LIST, repairs);
+  }
+
+  private static void append(Archive archive, long epoch) throws IOException {
+    var block = new VerdictBlock.Builder();
+    block.accept(0, 0, epoch, 0, Verdict.MET, null);
+    archive.append(block.build(), LEADER);
+  }
+
   /** Has a block for each of these epochs, and a chunk for every two. */
   private Archive archive(String name, long... epochs) throws IOException {
-    var disk = new Disk(root.resolve(name), RaftGroupId.emptyGroupId());
-    var archive = new Archive(disk, disk.recover().chunks(), new Histories(), NONE);
+    Archive archive = open(disk(name));
     for (long epoch : epochs) {
-      var block = new VerdictBlock.Builder();
-      block.accept(0, 0, epoch, 0, Verdict.MET, null);
-      archive.append(block.build(), LEADER);
+      append(archive, epoch);
       if (archive.end() % 2 == 0) {
         archive.seal(Long.MAX_VALUE);
       }

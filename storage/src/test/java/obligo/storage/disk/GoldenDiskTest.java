@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
+import obligo.formats.LogPosition;
 import obligo.formats.UnreadableData;
 import obligo.golden.Golden;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -24,9 +25,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 class GoldenDiskTest {
   private static final RaftGroupId GROUP = RaftGroupId.randomId();
+  private static final Boundary START = new Boundary(new LogPosition(1, 50), 600);
+  private static final Boundary END = new Boundary(new LogPosition(200, 70), 3600);
+  private static final List<ArchiveFile> FILES =
+      List.of(new ArchiveFile(0, START, 200, 3000, 40_000));
   private static final Snapshot SNAPSHOT =
-      new Snapshot(
-          TermIndex.valueOf(3, 500), List.of(new Chunk(1, 200, 3000, 40_000)), new byte[] {7, 8});
+      new Snapshot(TermIndex.valueOf(3, 500), new Catalog(FILES, START, END), new byte[] {7, 8});
 
   @TempDir Path root;
 
@@ -37,6 +41,18 @@ class GoldenDiskTest {
     assertThat(
             Snapshot.decode(SNAPSHOT.encode().toByteArray()).orElseThrow().encode().toByteArray())
         .isEqualTo(SNAPSHOT.encode().toByteArray());
+  }
+
+  @Test
+  void aListOfTheArchiveIsWrittenAndReadAsItWas() throws IOException {
+    var disk = new Disk(root, GROUP);
+    disk.recover();
+
+    ArchiveFile list = ArchiveFile.list(FILES, disk);
+
+    Golden.of(Format.SNAPSHOT.id())
+        .pin("199.list1", Files.readAllBytes(root.resolve("archive/199.list1")));
+    assertThat(disk.filesListedIn(list)).isEqualTo(FILES);
   }
 
   @Test

@@ -6,10 +6,9 @@ import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
-import obligo.golden.KnownBug;
+import obligo.formats.LogPosition;
+import obligo.storage.Settings;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
@@ -26,7 +25,7 @@ class SnapshotTest {
     disk.recover();
 
     long start = allocatedBytes();
-    disk.save(new Snapshot(TermIndex.valueOf(1, 1), List.of(), state));
+    disk.save(new Snapshot(TermIndex.valueOf(1, 1), Catalog.EMPTY, state));
     long saved = allocatedBytes();
     Snapshot loaded = disk.recover();
 
@@ -36,12 +35,17 @@ class SnapshotTest {
   }
 
   @Test
-  @KnownBug("U9")
-  void aSnapshotDoesNotGrowWithTheArchive() {
-    List<Chunk> chunks =
-        LongStream.range(0, 10_000).mapToObj(n -> new Chunk(n, n + 1, 16 << 20, n)).toList();
-    var snapshot = new Snapshot(TermIndex.valueOf(1, 1), chunks, new byte[0]);
+  void aSnapshotDoesNotGrowWithTheArchive() throws IOException {
+    var disk = new Disk(root, RaftGroupId.randomId());
+    int filesInList = Settings.defaults("p", root).filesInList();
+    Catalog catalog = disk.recover().catalog();
+    for (long n = 0; n < 10_000; n++) {
+      var chunk = new ArchiveFile(0, catalog.end(), n + 1, 16 << 20, n);
+      catalog = catalog.with(chunk, new LogPosition(n + 1, (int) n), filesInList, disk);
+    }
+    var snapshot = new Snapshot(TermIndex.valueOf(1, 1), catalog, new byte[0]);
 
+    assertThat(catalog.chunkWith(1234, disk).checksum()).isEqualTo(1234);
     assertThat(snapshot.encode().size()).isLessThan(10_000);
   }
 

@@ -1,0 +1,146 @@
+package obligo.storage.disk;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import obligo.formats.ByteReader;
+import obligo.formats.ByteWriter;
+import obligo.formats.LogPosition;
+
+/**
+ * Names all the sealed files of an archive in little room. Whenever it has enough files of one
+ * level, they move to a list on the disk, which takes their place here. So the files form trees,
+ * and each is vouched for by the checksum in the list above it.
+ *
+ * <p>Retention moves {@code first} and leaves the roots alone. That way the lists depend only on
+ * the log, and replicas that keep different amounts can still mend each other.
+ *
+ * @param roots the files that are in no list, oldest first
+ * @param first where the oldest chunk that is kept begins. Files that end no later may be gone
+ */
+public record Catalog(List<ArchiveFile> roots, Boundary first, Boundary end) {
+  public static final Catalog EMPTY = new Catalog(List.of(), Boundary.START, Boundary.START);
+
+  /** Is shown files of a catalog, each before those that it lists. */
+  @FunctionalInterface
+  public interface Visitor {
+    /** Gives the files to be shown next: those that this one lists, or none. */
+    List<ArchiveFile> visit(ArchiveFile file) throws IOException;
+  }
+
+  static Catalog read(ByteReader in) {
+    return new Catalog(ArchiveFile.readAll(in), Boundary.read(in), Boundary.read(in));
+  }
+
+  void write(ByteWriter out) {
+    ArchiveFile.writeAll(roots, out);
+    first.write(out);
+    end.write(out);
+  }
+
+  /** Whether that verdict is in a sealed chunk that is kept. */
+  public boolean keeps(long verdict) {
+    return verdict >= first.count() && verdict < end.count();
+  }
+
+  /** With one more chunk, which ends at that position. It may write lists. */
+  Catalog with(ArchiveFile chunk, LogPosition after, int filesInList, Disk disk)
+      throws IOException {
+    List<ArchiveFile> files = new ArrayList<>(roots);
+    files.add(chunk);
+    while (files.size() >= filesInList
+        && files.get(files.size() - filesInList).level() == files.getLast().level()) {
+      List<ArchiveFile> newest = files.subList(files.size() - filesInList, files.size());
+      ArchiveFile list = ArchiveFile.list(newest, disk);
+      newest.clear();
+      files.add(list);
+    }
+    return new Catalog(
+        List.copyOf(files), first, new Boundary(after, end.offset() + chunk.bytes()));
+  }
+
+  /** Without the chunks that are not needed to keep so much. The newest always stays. */
+  Catalog keeping(long bytes, Disk disk, Archive.Repairs repairs) {
+    long offset = end.offset() - bytes;
+    if (offset <= first.offset()) {
+      return this;
+    }
+    ArchiveFile file = lastFrom(roots, Boundary::offset, offset);
+    try {
+      while (!file.isChunk()) {
+        file = lastFrom(disk.filesListedIn(file), Boundary::offset, offset);
+      }
+    } catch (IOException e) {
+      // More is kept until the list has been mended.
+      repairs.refetch(file.namedAfter());
+      return this;
+    }
+    return new Catalog(roots, file.start(), end);
+  }
+
+  /** The chunk of a verdict that {@linkplain #keeps is kept}. */
+  ArchiveFile chunkWith(long verdict, Disk disk) throws IOException {
+    return fileWith(verdict, 0, disk);
+  }
+
+  /** The file with a verdict that is kept: the one of that level, or else the highest there is. */
+  private ArchiveFile fileWith(long verdict, int level, Disk disk) throws IOException {
+    ArchiveFile file = lastFrom(roots, Boundary::count, verdict);
+    while (file.level() > level) {
+      file = lastFrom(disk.filesListedIn(file), Boundary::count, verdict);
+    }
+    return file;
+  }
+
+  /**
+   * Where the chunk begins that holds a verdict, or would, or else the oldest. It may give an
+   * earlier one if a list cannot be read.
+   */
+  LogPosition boundaryBefore(long verdict, Disk disk) {
+    if (!keeps(verdict)) {
+      return (verdict < first.count() ? first : end).position();
+    }
+    Boundary start;
+    try {
+      start = chunkWith(verdict, disk).start();
+    } catch (IOException e) {
+      // The roots are in memory, so they can always say.
+      start = lastFrom(roots, Boundary::count, verdict).start();
+    }
+    return (start.count() > first.count() ? start : first).position();
+  }
+
+  /** Whether this has a file of another catalog, with all that the other keeps beneath it. */
+  public boolean includes(ArchiveFile file, Catalog other, Disk disk) {
+    long oldest = Math.max(file.first(), other.first.count());
+    try {
+      return keeps(oldest) && fileWith(oldest, file.level(), disk).equals(file);
+    } catch (IOException e) {
+      // What lies beneath a damaged list is fetched again, and so is the list.
+      return false;
+    }
+  }
+
+  /** Shows the files that are kept, oldest first. */
+  public void walk(Visitor visitor) throws IOException {
+    walk(roots, visitor);
+  }
+
+  private void walk(List<ArchiveFile> files, Visitor visitor) throws IOException {
+    for (ArchiveFile file : files) {
+      if (file.end() > first.count()) {
+        walk(visitor.visit(file), visitor);
+      }
+    }
+  }
+
+  /** The last file that begins no later than that. */
+  private static ArchiveFile lastFrom(
+      List<ArchiveFile> files, ToLongFunction<Boundary> measure, long place) {
+    return files.reversed().stream()
+        .filter(file -> measure.applyAsLong(file.start()) <= place)
+        .findFirst()
+        .orElseThrow();
+  }
+}
