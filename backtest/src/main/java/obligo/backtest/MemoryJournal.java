@@ -74,7 +74,7 @@ public final class MemoryJournal {
   Optional<Outcome.OverLimit> append(Batch batch, Quota quota) throws Admission.Refusal {
     var admission = new Admission(frontier, new Retained());
     try {
-      admission.admit(batch);
+      admission.admit(List.of(batch));
       List<Batch> fresh = admission.admitted();
       Optional<Outcome.OverLimit> refusal =
           fresh.isEmpty() ? Optional.empty() : quota.judge(fresh, new Retained());

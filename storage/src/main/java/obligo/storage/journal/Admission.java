@@ -2,6 +2,7 @@ package obligo.storage.journal;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import obligo.model.Batch;
 import obligo.model.Batch.End;
@@ -9,7 +10,13 @@ import obligo.model.Event;
 import obligo.model.Position;
 import org.jspecify.annotations.Nullable;
 
-/** Judges the batches of one request against a journal, and keeps what is new in them. */
+/**
+ * Judges the batches of one request against a journal, and keeps what is new in them.
+ *
+ * <p>What is new follows from positions alone, so it is taken first. What is repeated is compared
+ * afterwards, in the order of its epochs. That gives the same answer, since what is saved never
+ * changes, and reads the journal forwards in whatever order the batches come.
+ */
 public final class Admission {
   /** The journal as it is before the request. */
   public interface Saved {
@@ -26,11 +33,8 @@ public final class Admission {
     }
   }
 
-  /** In units of {@link #workOf}: a few epochs of the largest size, or a fraction of a second. */
-  private static final long MOST_WORK_DONE_AGAIN = 4_000_000;
-
-  private static final int WORK_FOR_AN_EPOCH = 16;
-  private static final int CHARS_FOR_A_UNIT = 64;
+  /** A batch that repeats something, and whether its epoch had ended when it came. */
+  private record Repeat(Batch batch, boolean hadEnded) {}
 
   private final Saved saved;
   private final List<Batch> admitted = new ArrayList<>();
@@ -39,8 +43,8 @@ public final class Admission {
   /** The epoch that was last put together. A request may repeat it in thousands of batches. */
   private @Nullable Batch lastJoined;
 
-  private long latestJoined = -1;
-  private long workDoneAgain;
+  /** The last open epoch that a batch has marked with restate. */
+  private long restated = -1;
 
   public Admission(Frontier frontier, Saved saved) {
     this.frontier = frontier;
@@ -56,7 +60,27 @@ public final class Admission {
     return frontier;
   }
 
-  public void admit(Batch batch) throws Refusal, IOException {
+  public void admit(List<Batch> batches) throws Refusal, IOException {
+    List<Repeat> repeats = new ArrayList<>();
+    for (Batch batch : batches) {
+      Position at = frontier.next();
+      takeWhatIsNew(batch);
+      if (at.isAfter(batch.start())) {
+        repeats.add(new Repeat(batch, batch.epoch() < at.epoch()));
+      }
+    }
+    repeats.sort(Comparator.comparingLong(repeat -> repeat.batch.epoch()));
+    for (Repeat repeat : repeats) {
+      Batch whole = epoch(repeat.batch.epoch());
+      compareEvents(repeat.batch, whole);
+      if (repeat.hadEnded) {
+        compareEnd(repeat.batch, whole);
+      }
+    }
+    compareEmptyEpochs(repeats);
+  }
+
+  private void takeWhatIsNew(Batch batch) throws Refusal, IOException {
     Position at = frontier.next();
     if (batch.start().isAfter(at)) {
       throw new Refusal(
@@ -75,9 +99,6 @@ public final class Admission {
   private void admitOpen(Batch batch) throws Refusal, IOException {
     Position at = frontier.next();
     int known = at.offset() - batch.offset();
-    if (known > 0) {
-      compareEvents(batch, epoch(at.epoch()));
-    }
     if (known > batch.events().size() && (batch.end() != End.MORE || batch.close())) {
       throw contradiction(batch, "more events of that epoch are saved");
     }
@@ -86,7 +107,10 @@ public final class Admission {
     boolean addsToEpoch =
         !fresh.isEmpty()
             || batch.end() != End.MORE
-            || (batch.restate() && !epoch(at.epoch()).restate());
+            || (batch.restate() && restated != at.epoch() && !epoch(at.epoch()).restate());
+    if (batch.restate()) {
+      restated = at.epoch();
+    }
     if (addsToEpoch || (batch.close() && !frontier.closed())) {
       add(
           new Batch(
@@ -110,25 +134,6 @@ public final class Admission {
               + Batch.EXPIRED
               + ", or than the deployment's first epoch");
     }
-    Batch whole = epoch(batch.epoch());
-    compareEvents(batch, whole);
-    int reach = batch.offset() + batch.events().size();
-    if (reach > whole.events().size()) {
-      throw contradiction(batch, "that epoch ended after " + whole.events().size() + " events");
-    }
-    if (batch.restate() && !whole.restate()) {
-      throw contradiction(batch, "that epoch ended without restate");
-    }
-    if (batch.end() != End.MORE) {
-      if (reach < whole.events().size() || batch.end() != whole.end()) {
-        throw contradiction(batch, "that epoch ended otherwise");
-      }
-      compareEmptyEpochs(batch, whole.through() + 1);
-    }
-    admitRest(batch);
-  }
-
-  private void admitRest(Batch batch) throws Refusal {
     Position at = frontier.next();
     if (batch.through() >= at.epoch()) {
       if (at.offset() > 0) {
@@ -151,13 +156,37 @@ public final class Admission {
     }
   }
 
-  private void compareEmptyEpochs(Batch batch, long from) throws Refusal, IOException {
-    for (long e = from; e <= batch.through() && e < frontier.next().epoch(); ) {
-      Batch whole = epoch(e);
-      if (!whole.events().isEmpty() || whole.end() != batch.end()) {
-        throw contradiction(batch, "epoch " + e + " has events, or ended otherwise");
+  private static void compareEnd(Batch batch, Batch whole) throws Refusal {
+    int reach = batch.offset() + batch.events().size();
+    if (reach > whole.events().size()) {
+      throw contradiction(batch, "that epoch ended after " + whole.events().size() + " events");
+    }
+    if (batch.restate() && !whole.restate()) {
+      throw contradiction(batch, "that epoch ended without restate");
+    }
+    if (batch.end() != End.MORE && (reach < whole.events().size() || batch.end() != whole.end())) {
+      throw contradiction(batch, "that epoch ended otherwise");
+    }
+  }
+
+  /** The epochs that follow each batch's own. Those that several batches share are read once. */
+  private void compareEmptyEpochs(List<Repeat> inOrder) throws Refusal, IOException {
+    long next = 0;
+    End end = End.MORE;
+    for (Repeat repeat : inOrder) {
+      Batch batch = repeat.batch;
+      if (!repeat.hadEnded || batch.end() == End.MORE) {
+        continue;
       }
-      e = whole.through() + 1;
+      next = batch.end() == end ? Math.max(next, batch.epoch() + 1) : batch.epoch() + 1;
+      end = batch.end();
+      while (next <= batch.through()) {
+        Batch whole = epoch(next);
+        if (!whole.events().isEmpty() || whole.end() != end) {
+          throw contradiction(batch, "epoch " + next + " has events, or ended otherwise");
+        }
+        next = whole.through() + 1;
+      }
     }
   }
 
@@ -170,35 +199,11 @@ public final class Admission {
     frontier = Frontier.after(batch);
   }
 
-  private Batch epoch(long epoch) throws Refusal, IOException {
+  private Batch epoch(long epoch) throws IOException {
     if (lastJoined == null || lastJoined.epoch() != epoch) {
       lastJoined = join(epoch);
-      if (epoch <= latestJoined) {
-        countAgain(lastJoined);
-      }
-      latestJoined = Math.max(latestJoined, epoch);
     }
     return lastJoined;
-  }
-
-  /** It refuses before it counts, so that a request can always go back once, however far. */
-  private void countAgain(Batch whole) throws Refusal {
-    if (workDoneAgain > MOST_WORK_DONE_AGAIN) {
-      throw new Refusal(
-          "the request goes back too often to what is saved; send its batches in order, or fewer at a time");
-    }
-    workDoneAgain += workOf(whole);
-  }
-
-  private static long workOf(Batch whole) {
-    long work = WORK_FOR_AN_EPOCH;
-    for (Event event : whole.events()) {
-      work++;
-      for (String text : event.texts()) {
-        work += text.length() / CHARS_FOR_A_UNIT;
-      }
-    }
-    return work;
   }
 
   private Batch join(long epoch) throws IOException {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
@@ -46,6 +47,22 @@ final class JournalMachine implements Machine {
 
   /** The batches of a command of this length, which the monitor has yet to be done with. */
   private record Recent(List<Batch> batches, int bytes) {}
+
+  /** Holds on to the command that it decoded last, whatever other threads read meanwhile. */
+  final class Reader {
+    private Map<Entry, List<Batch>> last = Map.of();
+
+    List<Batch> batchesOf(long epoch) throws IOException {
+      List<Batch> batches = new ArrayList<>();
+      for (Entry entry : entriesOf(epoch)) {
+        if (!last.containsKey(entry)) {
+          last = Map.of(entry, decode(entry));
+        }
+        batches.addAll(Batches.of(epoch, Objects.requireNonNull(last.get(entry))));
+      }
+      return batches;
+    }
+  }
 
   private final long retention;
   private final BatchBytes codec;
@@ -120,11 +137,11 @@ final class JournalMachine implements Machine {
 
   /** The saved batches that speak of an epoch, in order. */
   List<Batch> batchesOf(long epoch) throws IOException {
-    List<Batch> batches = new ArrayList<>();
-    for (Entry entry : entriesOf(epoch)) {
-      batches.addAll(Batches.of(epoch, decode(entry)));
-    }
-    return batches;
+    return reader().batchesOf(epoch);
+  }
+
+  Reader reader() {
+    return new Reader();
   }
 
   /** Whether a command that speaks of an epoch passes a test. It decodes nothing. */

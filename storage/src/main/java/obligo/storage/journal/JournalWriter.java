@@ -18,7 +18,7 @@ import obligo.storage.raft.Tenure;
  * Writes a journal for one tenure, on the replica's writer thread. It judges a request against all
  * that it has submitted, saved yet or not: an answer leaves only once all that is saved.
  */
-final class JournalWriter implements Admission.Saved {
+final class JournalWriter {
   private static final int MAX_COMMAND_BYTES = 128 << 20;
   private static final int SETTLE_S = 10;
   private static final String NEARLY_FULL =
@@ -49,14 +49,11 @@ final class JournalWriter implements Admission.Saved {
   CompletableFuture<Outcome> append(
       List<Batch> batches, long released, boolean roomy, BooleanSupplier isAbandoned)
       throws IOException {
-    Admission admission = new Admission(submitted, this);
+    Admission.Saved journal = new Submitted(isAbandoned);
+    Admission admission = new Admission(submitted, journal);
     try {
-      for (Batch batch : batches) {
-        if (isAbandoned.getAsBoolean()) {
-          throw new IOException("the request has been answered already");
-        }
-        admission.admit(batch);
-      }
+      requireWanted(isAbandoned);
+      admission.admit(batches);
     } catch (Admission.Refusal e) {
       return confirmed(new Outcome.Refused(String.valueOf(e.getMessage()), submitted.next()));
     }
@@ -73,7 +70,7 @@ final class JournalWriter implements Admission.Saved {
       return CompletableFuture.completedFuture(
           new Outcome.TooLarge("the batches take more than " + MAX_COMMAND_BYTES + " bytes"));
     }
-    Optional<Outcome.OverLimit> overLimit = quota.judge(fresh, this);
+    Optional<Outcome.OverLimit> overLimit = quota.judge(fresh, journal);
     if (overLimit.isPresent()) {
       return confirmed(overLimit.get());
     }
@@ -89,18 +86,35 @@ final class JournalWriter implements Admission.Saved {
     return tenure.confirm().thenCombine(lastBatches, (_, _) -> outcome);
   }
 
-  @Override
-  public long first() {
-    return machine.first();
+  private static void requireWanted(BooleanSupplier isAbandoned) throws IOException {
+    if (isAbandoned.getAsBoolean()) {
+      throw new IOException("the request has been answered already");
+    }
   }
 
-  @Override
-  public List<Batch> batchesOf(long epoch) throws IOException {
-    try {
-      lastBatches.get(SETTLE_S, TimeUnit.SECONDS);
-    } catch (ExecutionException | TimeoutException | InterruptedException e) {
-      throw new IOException("earlier batches are not saved yet", e);
+  /** All that was submitted before one request. */
+  private final class Submitted implements Admission.Saved {
+    private final JournalMachine.Reader reader = machine.reader();
+    private final BooleanSupplier isAbandoned;
+
+    Submitted(BooleanSupplier isAbandoned) {
+      this.isAbandoned = isAbandoned;
     }
-    return machine.batchesOf(epoch);
+
+    @Override
+    public long first() {
+      return machine.first();
+    }
+
+    @Override
+    public List<Batch> batchesOf(long epoch) throws IOException {
+      requireWanted(isAbandoned);
+      try {
+        lastBatches.get(SETTLE_S, TimeUnit.SECONDS);
+      } catch (ExecutionException | TimeoutException | InterruptedException e) {
+        throw new IOException("earlier batches are not saved yet", e);
+      }
+      return reader.batchesOf(epoch);
+    }
   }
 }

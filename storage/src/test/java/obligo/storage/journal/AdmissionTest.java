@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -90,11 +89,12 @@ class AdmissionTest {
         Admission admission = new Admission(before, new InList(0, saved));
         List<Batch> batches = new ArrayList<>();
         boolean fits = true;
-        for (int i = 1 + random.nextInt(3); i > 0 && fits; i--) {
+        for (int i = 1 + random.nextInt(6); i > 0 && fits; i--) {
           Batch batch = nearby(naive.next(), random);
           batches.add(batch);
           fits = naive.save(batch);
-          assertThat(admits(admission, batch))
+          admission = new Admission(before, new InList(0, saved));
+          assertThat(admits(admission, batches))
               .as("seed %d: %s after %s", seed, batches, sent)
               .isEqualTo(fits);
         }
@@ -114,8 +114,8 @@ class AdmissionTest {
   void refusesWhatIsOlderThanTheRetention() throws IOException {
     List<Batch> saved = List.of(Journals.epoch(0), Journals.epoch(1));
     Admission admission = new Admission(Frontier.after(saved.getLast()), new InList(1, saved));
-    assertThat(admits(admission, Journals.epoch(0))).isFalse();
-    assertThat(admits(admission, Journals.epoch(1))).isTrue();
+    assertThat(admits(admission, List.of(Journals.epoch(0)))).isFalse();
+    assertThat(admits(admission, List.of(Journals.epoch(1)))).isTrue();
   }
 
   @ParameterizedTest
@@ -141,35 +141,9 @@ class AdmissionTest {
         };
     Admission admission = new Admission(Frontier.after(saved.getLast()), journal);
 
-    for (Batch again : saved) {
-      assertThat(admits(admission, again)).isTrue();
-    }
+    assertThat(admits(admission, saved)).isTrue();
 
     assertThat(read).containsExactly(0L);
-  }
-
-  @Test
-  void aRequestThatGoesToAndFroBetweenLargeEpochsIsRefusedEarlyAndTakenInOrder()
-      throws IOException {
-    List<Event> large = events(0, 100_000);
-    var journal = new InList(0, List.of(Batch.sealed(0, large), Batch.sealed(1, large)));
-    Frontier end = Frontier.after(journal.batches().getLast());
-    List<Batch> request =
-        IntStream.range(0, 1000)
-            .mapToObj(i -> new Batch(i % 2, i, events(i, 1), End.MORE, i % 2, false, false))
-            .toList();
-
-    var toAndFro = new Admission(end, journal);
-    int taken = 0;
-    while (taken < request.size() && admits(toAndFro, request.get(taken))) {
-      taken++;
-    }
-    assertThat(taken).isBetween(10, 100);
-
-    var inOrder = new Admission(end, journal);
-    for (Batch batch : request.stream().sorted(Comparator.comparingLong(Batch::epoch)).toList()) {
-      assertThat(admits(inOrder, batch)).isTrue();
-    }
   }
 
   private static void assertSameEpochs(int seed, List<Batch> saved, NaiveJournal naive) {
@@ -182,9 +156,9 @@ class AdmissionTest {
     }
   }
 
-  private static boolean admits(Admission admission, Batch batch) throws IOException {
+  private static boolean admits(Admission admission, List<Batch> request) throws IOException {
     try {
-      admission.admit(batch);
+      admission.admit(request);
       return true;
     } catch (Admission.Refusal e) {
       return false;
