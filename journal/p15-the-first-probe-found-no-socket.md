@@ -8,5 +8,6 @@ The link stayed on TCP for a rest, at the cost of more packets. No frame was los
 **Fix.** The session begins once the socket has opened. If it cannot, the link stays on TCP.
 
 **Test.** `DatagramsTest.theFirstProbeWaitsForItsSocket` sends a frame at every turn of the thread. Without the fix it fails in most runs.
+`UdpPathTest` shows that a session whose socket failed to open does not begin.
 
 **Cost.** None.
