@@ -7,6 +7,7 @@ Our own close avoided this, but Ratis's did not. The folder then stayed locked, 
 
 **Fix.** Ratis closes the state machine before the log, so `Applier.close` stops that thread first.
 
-**Test.** `JournalTest.aFollowerWhoseLogFailsInTheMiddleOfAnAppendIsSoonBack`. It failed 3 times in 57 without the fix, and never in 300 with it. No test forces the two threads to meet.
+**Test.** `JournalTest.aFollowerWhoseLogFailsInTheMiddleOfAnAppendIsSoonBack`. It failed 3 times in 57 without the fix, and never in 300 with it.
+`JournalTest.aReplicaIsBackAfterRatisHasClosedItselfWhileItsCacheWasEvicted` forces the two threads to meet, and hangs without the fix.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ import static obligo.storage.Journals.send;
 import static obligo.storage.Journals.view;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -32,6 +33,7 @@ import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.storage.raft.Gate;
 import obligo.storage.raft.Peers;
+import obligo.storage.raft.RatisClose;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -291,6 +293,18 @@ class JournalTest {
       cluster.revive(2);
 
       assertHolds(cluster, 2, 0, 60);
+    }
+  }
+
+  @Test
+  void aReplicaIsBackAfterRatisHasClosedItselfWhileItsCacheWasEvicted() {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      feed(cluster, 0, 2);
+
+      assertTimeoutPreemptively(Cluster.PATIENCE, () -> RatisClose.whileEvicting(cluster.at(0)));
+
+      feed(cluster, 2, 4);
+      assertHolds(cluster, 0, 0, 4);
     }
   }
 

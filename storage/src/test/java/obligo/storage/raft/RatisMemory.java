@@ -28,7 +28,11 @@ public final class RatisMemory {
     return log.getNextIndex() - log.getStartIndex();
   }
 
+  static Member memberOf(Journal journal) {
+    return ((Replica) RatisCache.field(journal, "replica")).keeper().member().orElseThrow();
+  }
+
   private static RaftLog logOf(Journal journal) {
-    return ((Replica) RatisCache.field(journal, "replica")).keeper().member().orElseThrow().log();
+    return memberOf(journal).log();
   }
 }

@@ -1,0 +1,46 @@
+package obligo.storage.raft;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import obligo.storage.Journal;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.AwaitToRun;
+
+/** Has Ratis close itself, as it does when a write fails, at the worst moment. */
+public final class RatisClose {
+  private RatisClose() {}
+
+  /** The thread that evicts the cache asks for the log's lock just as it is told to stop. */
+  public static void whileEvicting(Journal journal)
+      throws IOException, InterruptedException, ReflectiveOperationException {
+    Member member = RatisMemory.memberOf(journal);
+    var log = (RaftLogBase) member.log();
+    RaftServer.Division division =
+        member.server().getDivision(member.server().getGroupIds().iterator().next());
+    var evicting = new CountDownLatch(1);
+    AwaitToRun eviction = new AwaitToRun("eviction", () -> evictOnceStopped(log, evicting)).start();
+    RatisCache.stopEviction(log);
+    Field field = log.getClass().getDeclaredField("cacheEviction");
+    field.setAccessible(true);
+    field.set(log, eviction);
+    // A signal is lost unless the thread is waiting for it already.
+    do {
+      eviction.signal();
+    } while (!evicting.await(1, TimeUnit.MILLISECONDS));
+
+    division.close();
+  }
+
+  private static void evictOnceStopped(RaftLogBase log, CountDownLatch evicting) {
+    evicting.countDown();
+    try {
+      new CountDownLatch(1).await();
+    } catch (InterruptedException stopped) {
+      log.writeLock().close();
+      Thread.currentThread().interrupt();
+    }
+  }
+}
