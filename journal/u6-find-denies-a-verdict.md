@@ -5,11 +5,13 @@
 **Cause.** The log has no index, so the search stops after ten million verdicts or two seconds, which include its wait behind other inquiries. Old verdicts may also have been dropped.
 In each case, not having found a verdict was reported as there being none.
 
-**Fix.** The search knows whether it has read every verdict ever logged. Only then does `find` say "no verdict". Otherwise it says `unknown`, and points to `explain`, which looks where the instance was decided.
+**Fix.** The search knows whether it has read every verdict ever logged. Only then does `find` say "no verdict". Otherwise it asks for the instance's explanation, which works out
+from the journals when the instance was decided, and searches the log there. It says `unknown` only if that finds nothing either, or once it has taken ten seconds.
 
-**Test.** `LogSearchTest.onlyASearchOfTheWholeLogSaysThatAnInstanceHasNoVerdict`.
+**Tests.** `LogSearchTest.onlyASearchOfTheWholeLogSaysThatAnInstanceHasNoVerdict`, and `aVerdictThatWasLoggedLongAfterItsEventIsFound`, which was expected to fail.
+No test has the HTTP call between the two searches, since that takes a log of over ten million verdicts.
 
-**Cost.** In a long log, an instance that is really open is `unknown` too.
+**Cost.** In a long log, an instance that is really open is `unknown` too, and `find` can take ten seconds to say so.
 
-**What is left.** `find` still does not find a verdict that lies outside its search. `LogSearchTest.aVerdictThatWasLoggedLongAfterItsEventIsFound` shows it, and is expected to fail.
-A verdict may be logged any time after its event, so a bounded search needs an index of the archive by node and epoch, which is a new stored format. That has not been tried.
+**What is left.** A verdict that `explain` does not find stays `unknown`: one whose story the journals no longer have, or one that was logged far from the epoch that decided it. An index by node and epoch
+would not bound that search, since a chunk may hold verdicts of any earlier epoch. It would take an entry for each instance.

@@ -1,6 +1,9 @@
 package obligo.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +21,7 @@ import obligo.model.Epochs;
 import obligo.monitor.explain.InstanceExplainer;
 import obligo.monitor.explain.Search;
 import obligo.node.deployment.Cluster;
+import obligo.node.inquiry.Explanation;
 import obligo.node.inquiry.Findings;
 import obligo.node.inquiry.Inquiry;
 import obligo.node.report.ReportJson;
@@ -30,6 +34,9 @@ final class Finder {
 
   /** How far from a first hit the other events of the same matter are looked for. */
   private static final long NEAR_EPOCHS = 100;
+
+  /** No explanation is waited for once a search has taken this long. The console waits 15 s. */
+  private static final Duration TIME_TO_EXPLAIN = Duration.ofSeconds(10);
 
   private record Found(int node, Search.Hit hit) {}
 
@@ -49,14 +56,14 @@ final class Finder {
   }
 
   void find(Request request) throws IOException {
-    Errand errand =
-        new Errand(new Query(request, "key", "node", "from", "to", "limit"), request.token());
+    Errand errand = new Errand(new Query(request, "key", "node", "from", "to", "limit"), request);
     finding.json(request, () -> ReportJson.write(errand.run()));
   }
 
   /** One search. */
   private final class Errand {
-    private final String token;
+    private final long beganNanos = System.nanoTime();
+    private final Request request;
     private final String key;
     private final List<Integer> nodes;
     private final long from;
@@ -67,8 +74,8 @@ final class Finder {
     private long bytes;
     private boolean hasMore;
 
-    Errand(Query query, String token) {
-      this.token = token;
+    Errand(Query query, Request request) {
+      this.request = request;
       key = query.text("key").orElseThrow(() -> Query.missing("key"));
       nodes =
           query
@@ -116,7 +123,7 @@ final class Finder {
                 var inquiry =
                     new Inquiry.Key(cluster.nameOf(node), key, first, last.apply(node), limit);
                 return leaders
-                    .ask(node, Inquiry.Key.PATH, inquiry, token, Search.Result.class)
+                    .ask(node, Inquiry.Key.PATH, inquiry, request.token(), Search.Result.class)
                     .map(result -> keepNewest(node, result));
               }));
     }
@@ -138,7 +145,36 @@ final class Finder {
       if (answers.size() < found.size()) {
         notes.add("The verdict log did not answer, so some events lack their instances.");
       }
-      return found.stream().map(each -> answers.getOrDefault(each, bare(each))).toList();
+      return found.stream()
+          .map(
+              each ->
+                  answers
+                      .getOrDefault(each, bare(each))
+                      .withLateVerdicts(rule -> explainedVerdict(each, rule)))
+          .toList();
+    }
+
+    /** These are asked for one at a time, since a partition makes only a few at once. */
+    private Optional<Explanation.Logged> explainedVerdict(Found found, String rule) {
+      long leftMs = TIME_TO_EXPLAIN.minusNanos(System.nanoTime() - beganNanos).toMillis();
+      if (leftMs <= 0) {
+        return Optional.empty();
+      }
+      String path =
+          "/v1/explain?rule=%s&node=%s&epoch=%d&index=%d"
+              .formatted(
+                  URLEncoder.encode(rule, UTF_8),
+                  URLEncoder.encode(cluster.nameOf(found.node), UTF_8),
+                  found.hit.epoch(),
+                  found.hit.index());
+      try {
+        return leaders
+            .get(cluster.layout().hubOf(found.node), path, request, (int) leftMs)
+            .map(text -> ReportJson.read(text, Explanation.class).logged());
+      } catch (Problem noRoom) {
+        // All else that was found is still worth giving, and this verdict is shown as unknown.
+        return Optional.empty();
+      }
     }
 
     private Optional<Findings.Event> instancesOf(Found found) {
@@ -146,7 +182,7 @@ final class Finder {
           cluster.layout().hubOf(found.node),
           Inquiry.Instances.PATH,
           new Inquiry.Instances(cluster.nameOf(found.node), found.hit),
-          token,
+          request.token(),
           Findings.Event.class);
     }
 

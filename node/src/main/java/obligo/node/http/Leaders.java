@@ -51,7 +51,11 @@ final class Leaders {
 
   /** The leader's answer at a path, or nothing if there is none in time. */
   Optional<String> get(int participant, String path, Request request) {
-    return call(participant, path, null, request.token(), GET_MS)
+    return get(participant, path, request, GET_MS);
+  }
+
+  Optional<String> get(int participant, String path, Request request, int silenceMs) {
+    return call(participant, path, null, request.token(), silenceMs)
         .flatMap(answer -> textOfSuccess(answer, request::countAnswer));
   }
 

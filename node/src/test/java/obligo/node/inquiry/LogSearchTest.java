@@ -3,11 +3,13 @@ package obligo.node.inquiry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import obligo.formats.VerdictBlock;
-import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
@@ -69,11 +71,44 @@ class LogSearchTest {
   }
 
   @Test
-  @KnownBug("U6")
   void aVerdictThatWasLoggedLongAfterItsEventIsFound() {
     var search = new LogSearch(log, 1, 1, 7, () -> true);
+    var nearTheEvent =
+        Findings.Instance.of("late", search.find(Set.of(LATE_RULE), 1).get(LATE_RULE), search);
+    var sources = new LateReply(log, LATE_BLOCK);
 
-    assertThat(search.find(Set.of(LATE_RULE), 1)).containsOnlyKeys(LATE_RULE);
+    Findings.Event found =
+        new Findings.Event("b", 1, 7, Map.of(), List.of(nearTheEvent))
+            .withLateVerdicts(sources::explainedVerdict);
+
+    assertThat(nearTheEvent.verdict()).isEqualTo("unknown");
+    assertThat(found.instances()).containsExactly(new Findings.Instance("late", "met", null));
+    assertThat(reads).isLessThan(1500);
+  }
+
+  @Test
+  void onlyUnknownVerdictsAreExplainedAndThoseThatAreStillNotFoundStayUnknown() {
+    var event =
+        new Findings.Event(
+            "b",
+            1,
+            7,
+            Map.of(),
+            List.of(
+                new Findings.Instance("decided", "met", null),
+                new Findings.Instance("open", null, null),
+                new Findings.Instance("lost", "unknown", "not found")));
+    List<String> explained = new ArrayList<>();
+
+    Findings.Event after =
+        event.withLateVerdicts(
+            rule -> {
+              explained.add(rule);
+              return Optional.empty();
+            });
+
+    assertThat(after).isEqualTo(event);
+    assertThat(explained).containsExactly("lost");
   }
 
   private @Nullable String verdictOfAbsentRule(BooleanSupplier mayGoOn) {
