@@ -68,6 +68,7 @@ public final class HubMonitor implements Monitor {
   private final InstanceEvaluator evaluator;
   private final Membership membership;
   private final Checkpoints checkpoints;
+  private final RecentBacklog backlog = new RecentBacklog();
 
   /** The log server speaks when the log replies, between steps, when the time is not known. */
   private final Queue<Runnable> fromLogServer = new ArrayDeque<>();
@@ -159,6 +160,7 @@ public final class HubMonitor implements Monitor {
         transport.deliver(nowMs, () -> workDone() + shards.postedWork() < enoughWork);
     producer.noteAddressedAs(transport.addressedAs());
     router.noteBacklog(isBehind);
+    backlog.note(isBehind, nowMs);
     shards.step(isBehind);
     room.follow();
     long nextMs = owner == null ? Long.MAX_VALUE : work(owner);
@@ -192,6 +194,11 @@ public final class HubMonitor implements Monitor {
   @Override
   public boolean hasLease() {
     return owner != null;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return backlog.existsAt(policy.nowMs());
   }
 
   @Override
@@ -351,6 +358,7 @@ public final class HubMonitor implements Monitor {
     @Override
     public void noteLag(long epochs) {
       router.noteLag(epochs);
+      backlog.note(epochs > 0, policy.nowMs());
     }
 
     @Override

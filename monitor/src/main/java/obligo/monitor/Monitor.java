@@ -29,6 +29,14 @@ public interface Monitor {
     return true;
   }
 
+  /**
+   * Whether it has lately worked on a backlog of its own, or heard from an owner that has one. A
+   * successor would have much of that work to do again.
+   */
+  default boolean isCatchingUp() {
+    return false;
+  }
+
   /** Whether it starts no instances because the log has no room for them. */
   default boolean logIsFull() {
     return false;

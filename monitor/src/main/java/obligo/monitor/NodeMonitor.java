@@ -83,6 +83,7 @@ public final class NodeMonitor implements Monitor {
   private final InstanceRoom instanceRoom;
   private final FailureWindow failures;
   private final Checkpoints checkpoints;
+  private final RecentBacklog backlog = new RecentBacklog();
   private final @Nullable LoggedInstances loggedInstances;
   private @Nullable ByteReader checkpoint;
   private @Nullable EventOwner owner;
@@ -258,6 +259,11 @@ public final class NodeMonitor implements Monitor {
   @Override
   public boolean hasLease() {
     return owner != null;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return backlog.existsAt(policy.nowMs());
   }
 
   @Override
@@ -443,6 +449,8 @@ public final class NodeMonitor implements Monitor {
       long instances = owner.declare(epoch, end, budget.instancesASlice());
       routes.measure(epoch.epoch(), settler.eventsAnEpoch());
       routes.backpressure().countEpoch();
+      // One that is behind for want of room gains nothing by being left alone.
+      backlog.note(!wasFull && journal.next() - next > Retention.USUAL_LAG_EPOCHS, policy.nowMs());
       eventsDeclared += epoch.events().size();
       work = 1 + Math.max(epoch.events().size(), instances / INSTANCES_AN_EVENT);
     }
@@ -527,6 +535,7 @@ public final class NodeMonitor implements Monitor {
   private long askAgain() {
     boolean mayAsk = pace.allowsMore(policy.nowMs()) && !sessions.awaitCredit();
     long work = mayAsk ? evaluator.askAgain(budget.eventsAStep() / 4 + 1) : 0;
+    backlog.note(work > 0, policy.nowMs());
     pace.count(work, policy.nowMs());
     return work;
   }
@@ -535,6 +544,7 @@ public final class NodeMonitor implements Monitor {
     policy.setUrgent();
     boolean mayRecover = mayOpen() && !evaluator.awaitsAFirstWatermark();
     long work = mayRecover ? owner.recoverSome(settler.through()) : 0;
+    backlog.note(work > 0, policy.nowMs());
     // What was spilled may be of new epochs, so it must not wait until all old ones are open.
     work += evaluator.resumeSpilled(budget.eventsAStep() / 4 + 1, mayOpen());
     pace.count(work, policy.nowMs());
@@ -663,6 +673,7 @@ public final class NodeMonitor implements Monitor {
     @Override
     public void noteLag(long epochs) {
       settler.noteLag(epochs);
+      backlog.note(epochs > 0, policy.nowMs());
     }
 
     @Override

@@ -10,4 +10,12 @@ public interface Leadership {
 
   /** This replica no longer leads. Comes once after each {@link #gained}. */
   void lost();
+
+  /**
+   * Whether whoever uses this lead is working through a backlog, which a successor would have to
+   * begin again. A replica that stands in for seat 0 then keeps the lead, for a bounded time.
+   */
+  default boolean isCatchingUp() {
+    return false;
+  }
 }

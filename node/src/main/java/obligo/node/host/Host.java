@@ -2,7 +2,6 @@ package obligo.node.host;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class Host implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Host.class);
 
-  /** How long a new process waits for its leads, leases and links before it serves without them. */
-  private static final Duration SETTLING_IN = Duration.ofSeconds(5);
-
   /** With more hubs, a node is likely to need only some, and connects to each when it does. */
   private static final int MOST_HUBS_DIALLED_AHEAD = 32;
 
@@ -67,9 +63,8 @@ public final class Host implements AutoCloseable {
   private final Replacements replacements;
   private final RpcProtocol calls;
   private final IngestLease lease;
+  private final SettlingIn settlingIn = new SettlingIn(System.nanoTime());
   private volatile @Nullable Store store;
-  private boolean settledIn;
-  private long notServingNanos = System.nanoTime();
 
   public Host(Identity identity, Cluster cluster, Directory directory, LongSupplier monotonicMs) {
     this.name = identity.process();
@@ -241,16 +236,19 @@ public final class Host implements AutoCloseable {
         replicas().stream().filter(replica -> replica.address.replica() == 0).toList();
     if (lease.refusal().isPresent()
         || !(own.isEmpty() ? replicas() : own).stream().allMatch(Replica::serving)
-        || (!settledIn && own.stream().anyMatch(replica -> replica.monitors.isBeginning()))) {
-      notServingNanos = nowNanos;
+        || (!settlingIn.isOver()
+            && own.stream().anyMatch(replica -> replica.monitors.isBeginning()))) {
+      settlingIn.beginAgain(nowNanos);
       return false;
     }
-    settledIn =
-        settledIn
-            || own.isEmpty()
-            || (dialHubs() && own.stream().allMatch(replica -> replica.monitors.hasLease()))
-            || nowNanos - notServingNanos > SETTLING_IN.toNanos();
-    return settledIn;
+    if (!settlingIn.isOver()) {
+      settlingIn.review(
+          own.stream().allMatch(Replica::leading),
+          own.isEmpty()
+              || (dialHubs() && own.stream().allMatch(replica -> replica.monitors.hasLease())),
+          nowNanos);
+    }
+    return settlingIn.isOver();
   }
 
   /** Returns whether all those links are up. */

@@ -78,6 +78,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile boolean logIsFull;
   private volatile boolean hasBegun;
   private volatile boolean hasLease;
+  private volatile boolean isCatchingUp;
   private volatile @Nullable Refusal refusal;
   private long inspectedMs = -INSPECT_MS;
   private long complainedMs = -MAX_PAUSE_MS;
@@ -116,6 +117,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
   public void lost() {
     LOG.info("No longer leading {}", name);
     change(NO_TERM);
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   private synchronized void change(long newTerm) {
@@ -287,6 +293,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       running = null;
       hasBegun = true;
       hasLease = false;
+      isCatchingUp = false;
       effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
       logIsFull = false;
@@ -300,6 +307,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     long dueMs = monitor.step(startMs);
     effort = effort.change(nowMs(), false);
     hasLease = monitor.hasLease();
+    isCatchingUp = monitor.isCatchingUp();
     if (startMs - inspectedMs >= INSPECT_MS) {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import obligo.storage.ReplicaStatus.Phase;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -53,6 +54,15 @@ public final class Gate {
   /** Whether a log that ends there holds all that was committed when this replica started. */
   synchronized boolean covers(TermIndex last) {
     return isOpen() && last.compareTo(lastOf(answers.values())) >= 0;
+  }
+
+  /** Whether that other seat is there, and has answered with a log that is behind nobody's. */
+  synchronized boolean couldWin(int seat, TermIndex ownLast) {
+    Standing answer = answers.get(seat);
+    return answer != null
+        && answer.phase() != Phase.DOWN
+        && covers(answer.last())
+        && answer.last().compareTo(ownLast) >= 0;
   }
 
   private long termFloor() {

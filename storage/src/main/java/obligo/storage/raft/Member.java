@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 /** One life of a replica: a Ratis server and its machine, from their start until a failure. */
 public final class Member implements AutoCloseable {
   private static final int NOBODY = -1;
-  private static final int HEAD_START_IN_ELECTION_TIMEOUTS = 3;
   private static final Pattern ELECTION_THREAD = Pattern.compile(".*-LeaderElection\\d+");
   private static final int SPARE_THREADS = 16;
 
@@ -44,7 +43,7 @@ public final class Member implements AutoCloseable {
   private final WholeLog wholeLog;
   private final Gate gate;
   private final Leadership leadership;
-  private final long timeoutNanos;
+  private final HeadStart headStart;
   private final Machine.Factory machines;
   private final Machine machine;
   private final Applier applier;
@@ -56,7 +55,6 @@ public final class Member implements AutoCloseable {
   private final Lifetime lifetime = new Lifetime();
   private final Object receiving = new Object();
   private volatile boolean closed;
-  private volatile long atGateNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
   private volatile boolean appending;
   private volatile @Nullable Tenure tenure;
@@ -77,7 +75,7 @@ public final class Member implements AutoCloseable {
     this.gate = gate;
     this.leadership = leadership;
     this.machines = machines;
-    this.timeoutNanos = settings.electionTimeout().toNanos();
+    this.headStart = new HeadStart(gate, settings.electionTimeout());
     try {
       this.machine = machines.restore(snapshot, this::readCommands);
     } catch (BadInput e) {
@@ -162,13 +160,9 @@ public final class Member implements AutoCloseable {
 
   /** Whether this replica may ask for votes. After a start, seat 0 gets the first chance. */
   boolean mayStand(Ballot ballot) {
-    if (!gate.isOpen()) {
-      atGateNanos = System.nanoTime();
-    }
-    boolean waited =
-        peers.seat() == 0
-            || System.nanoTime() - atGateNanos > HEAD_START_IN_ELECTION_TIMEOUTS * timeoutNanos;
-    return isHealthy() && waited && gate.mayBack(ballot.term(), ballot.last(), ballot.preVote());
+    return isHealthy()
+        && !headStart.holdsBack(ballot.last(), System.nanoTime())
+        && gate.mayBack(ballot.term(), ballot.last(), ballot.preVote());
   }
 
   /** Stands at once in place of a leader, unless its log falls short of that entry. */
@@ -193,6 +187,7 @@ public final class Member implements AutoCloseable {
   /** A leader that waits for our disk is not silent. */
   void noteAppending(boolean begins) {
     noteHeard();
+    headStart.noteLeader();
     appending = begins;
   }
 
@@ -234,6 +229,11 @@ public final class Member implements AutoCloseable {
       machines.beginLeading(term);
       leadership.gained(term);
     }
+  }
+
+  /** See {@link Leadership#isCatchingUp}. */
+  boolean isHostCatchingUp() {
+    return leadership.isCatchingUp();
   }
 
   /** Whether Ratis still leads in a term whose tenure has ended. Only a new term mends that. */

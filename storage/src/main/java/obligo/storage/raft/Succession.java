@@ -15,16 +15,22 @@ import org.slf4j.LoggerFactory;
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
   private static final int STEADY_IN_ELECTION_TIMEOUTS = 8;
+
+  /** A stand-in may be behind just because its process has more than its own work. */
+  private static final int CATCHING_UP_IN_ELECTION_TIMEOUTS = 100;
+
   private static final int MAX_LAG_ENTRIES = 8;
 
   private final Peers peers;
   private final long steadyNanos;
+  private final long catchingUpNanos;
   private long applied;
   private long progressNanos = System.nanoTime();
 
   Succession(Peers peers, Duration electionTimeout) {
     this.peers = peers;
     this.steadyNanos = STEADY_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
+    this.catchingUpNanos = CATCHING_UP_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
   }
 
   void review(Member member, boolean roomy) {
@@ -33,17 +39,23 @@ final class Succession {
         .filter(tenure -> isStuck(member, tenure))
         .ifPresent(tenure -> tenure.end("it commits nothing"));
     member.reviewLeadership();
+    long ledNanos = member.tenure().map(Tenure::ageNanos).orElse(0L);
     try {
       if (member.leadsInVain()) {
         member.handOver(OptionalInt.empty());
       } else if (!roomy) {
         handToFirstFit(member, peers.others(), 0);
-      } else if (peers.seat() != 0) {
+      } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
         handToFirstFit(member, List.of(0), steadyNanos);
       }
     } catch (IOException e) {
       LOG.debug("{} could not hand over", peers, e);
     }
+  }
+
+  /** Whether a stand-in that has led for so long gives the lead back, if seat 0 is fit. */
+  boolean isTimeToHandBack(long ledNanos, boolean isCatchingUp) {
+    return ledNanos > (isCatchingUp ? catchingUpNanos : steadyNanos);
   }
 
   /** Ratis notices neither its own hung disk nor, as long as it is busy, that it is cut off. */
@@ -69,7 +81,7 @@ final class Succession {
   }
 
   private boolean isFit(Member member, int seat, long forNanos) throws IOException {
-    if (member.tenure().filter(tenure -> tenure.ageNanos() > forNanos).isEmpty()
+    if (member.tenure().isEmpty()
         || member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isEmpty()) {
       return false;
     }

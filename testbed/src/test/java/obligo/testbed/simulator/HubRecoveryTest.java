@@ -72,6 +72,21 @@ class HubRecoveryTest {
     assertThat(copies.get()).isLessThan(600L * NODES * SALES);
   }
 
+  /** A stand-in goes by this to keep its lead. */
+  @Test
+  void theHubAndItsNodesSayThatTheyAreCatchingUpOnlyWhileTheyAre() {
+    start("always[0,5] not recall", Tuning.DEFAULT, 3L << 30);
+    run(50);
+    assertThat(catchingUp()).isEmpty();
+
+    cluster.leader(HUB).orElseThrow().pause(60_000);
+    run(610);
+    assertThat(catchingUp()).contains(0, HUB);
+
+    run(150);
+    assertThat(catchingUp()).isEmpty();
+  }
+
   /** The members leave the state's past to their journals, and feed its keys from there. */
   @Test
   void soDoesAnAbsenceWhileAStateOutgrowsItsShareOfTheHeap() {
@@ -151,6 +166,13 @@ class HubRecoveryTest {
 
     assertRightThrough(epoch - 10);
     assertThat(150 * most).isLessThan(heapBytes / 8);
+  }
+
+  private List<Integer> catchingUp() {
+    return IntStream.rangeClosed(0, HUB)
+        .filter(each -> cluster.leader(each).orElseThrow().monitor().isCatchingUp())
+        .boxed()
+        .toList();
   }
 
   private void start(String formula, Tuning tuning, long heapBytes) {

@@ -1,0 +1,37 @@
+package obligo.storage.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import obligo.storage.Group;
+import obligo.storage.Settings;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SuccessionTest {
+  private final Settings settings = Settings.defaults("b", Path.of("unused"));
+  private final Succession succession =
+      new Succession(
+          new Peers(
+              new Group(0, List.of("a", "b", "c")),
+              settings,
+              (_, _, _) -> new CompletableFuture<>()),
+          settings.electionTimeout());
+
+  @ParameterizedTest
+  @CsvSource({
+    "4, false, false",
+    "5, false, true",
+    "5, true, false",
+    "59, true, false",
+    "61, true, true"
+  })
+  void aStandInThatIsCatchingUpKeepsTheLeadForAMinuteAtMost(
+      int ledSeconds, boolean isCatchingUp, boolean handsBack) {
+    assertThat(succession.isTimeToHandBack(Duration.ofSeconds(ledSeconds).toNanos(), isCatchingUp))
+        .isEqualTo(handsBack);
+  }
+}
