@@ -1,9 +1,11 @@
 package obligo.storage.raft;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -32,6 +34,7 @@ final class Applier extends BaseStateMachine {
   private final Pieces pieces = new Pieces();
   private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
+  private volatile @Nullable Thread applying;
 
   /** Brings the machine from the snapshot to where Ratis's entries begin. */
   Applier(Member member, Machine machine, Disk disk, WholeLog log) throws IOException {
@@ -57,9 +60,18 @@ final class Applier extends BaseStateMachine {
     return applied;
   }
 
+  /** The processor time that its thread has used, if that is in the midst of an entry. */
+  OptionalLong cpuNanosIfApplying() {
+    Thread thread = applying;
+    return thread == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+  }
+
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    applying = Thread.currentThread();
     // Nothing may be thrown from here: if Ratis is closing at the time, it never finishes.
     try {
       if (member.isHealthy()) {
@@ -70,6 +82,8 @@ final class Applier extends BaseStateMachine {
       member.fail(new UnreadableData("entry " + entry.getIndex() + " of the log", e));
     } catch (IOException | RuntimeException e) {
       member.fail(e);
+    } finally {
+      applying = null;
     }
     return APPLIED;
   }

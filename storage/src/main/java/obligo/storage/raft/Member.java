@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -120,6 +121,10 @@ public final class Member implements AutoCloseable {
 
   TermIndex applied() {
     return applier.getLastAppliedTermIndex();
+  }
+
+  OptionalLong cpuNanosIfApplying() {
+    return applier.cpuNanosIfApplying();
   }
 
   CompletableFuture<Void> whenApplied(long index) {

@@ -24,8 +24,7 @@ final class Succession {
   private final Peers peers;
   private final long steadyNanos;
   private final long catchingUpNanos;
-  private long applied;
-  private long progressNanos = System.nanoTime();
+  private final Stall stall = new Stall(System.nanoTime());
 
   Succession(Peers peers, Duration electionTimeout) {
     this.peers = peers;
@@ -60,12 +59,13 @@ final class Succession {
 
   /** Ratis notices neither its own hung disk nor, as long as it is busy, that it is cut off. */
   private boolean isStuck(Member member, Tenure tenure) {
-    long now = System.nanoTime();
-    if (!tenure.isWaiting() || member.applied().getIndex() != applied) {
-      applied = member.applied().getIndex();
-      progressNanos = now;
-    }
-    long stuckNanos = Math.min(now - progressNanos, tenure.ageNanos());
+    long stallNanos =
+        stall.review(
+            tenure.isWaiting(),
+            member.applied().getIndex(),
+            member::cpuNanosIfApplying,
+            System.nanoTime());
+    long stuckNanos = Math.min(stallNanos, tenure.ageNanos());
     return !peers.alone() && Duration.ofNanos(stuckNanos).toMillis() > peers.patienceMs();
   }
 
@@ -85,6 +85,7 @@ final class Succession {
         || member.senderTo(seat).filter(sender -> sender.isSteadyFor(forNanos)).isEmpty()) {
       return false;
     }
+    long applied = member.applied().getIndex();
     Standing heir = Standing.ask(peers, seat);
     return heir.phase() == Phase.FOLLOWING
         && heir.roomy()
