@@ -47,3 +47,19 @@ To take nodes for lagging meanwhile was kept: otherwise all that the owners aske
 **With heaps of 3 GiB,** checked from outside at `14f708a`: 24 nodes with local journals, 18,500 events a second that each ask the whole group, and 1.7 million open instances, as 27 processes on four cores.
 The hubs' live heaps were 263 MiB. Everything was then killed and started again. No process ended or logged an error, but the broken verdicts that were watched stood still for over 90 s,
 and were on time again only after 125 s. Meanwhile, with every process up, the slowest ledger had little saved for some 40 s.
+
+**Leaders that were deposed for being slow.** In that run the hubs were started seven times, and each start made every owner ask again. Some starts were [hand-backs](p8-five-epochs.md). The others came from
+the rule that a leader steps down when it commits nothing for 3 s. Thread dumps showed it applying the checkpoints of nodes with local journals, which come together after a restart: about half a second of
+computing, with a tenth of a core. Its successor had the same entries to apply. Now `Stall` does not count time in which the applying thread uses the processor. A thread that waits for a hung disk uses none. `StallTest` shows both.
+The ledger that had little saved was 600 epochs ahead of its monitor, where ingest waits.
+
+| the same run, once each | starts of the two hubs | on time again after | the slowest ledger was behind by |
+| --- | --- | --- | --- |
+| before | 6 | 118 s | 23 s |
+| with the hand-backs mended | 4 | 108 s | 13 s |
+| and with `Stall` | 2 | 76 s | 2 s |
+
+The last column leaves out the first 40 s, in which the processes start.
+
+**Still open.** The rest is want of processor time. The 900 epochs before the restart took about 200 s of it. Starting 27 processes and working through those epochs and 790 more took about 280 s, of the 305 that four cores had.
+In the simulator a hub does 1.1 to 1.3 times the work of being asked everything once. But new epochs wait behind that work, as `HubRecoveryTest.onBusyCoresNewEpochsAreOnTimeFiveSecondsAfterARestartOfEverything` shows. It is expected to fail.

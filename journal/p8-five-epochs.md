@@ -1,6 +1,6 @@
 # P8: verdicts miss five epochs on real processes
 
-**Partly fixed.** A process no longer says that it serves before its monitors are ready. What is left is want of processor time, and perhaps a lead that is handed back too early.
+**Partly fixed.** A process no longer says that it serves before its monitors are ready. A lead is no longer handed back in the first seconds of load, or while its monitor catches up. What is left is want of processor time.
 
 **How it showed.** At `79f4c43`: up to 2.3 s just after a start, 608 ms later on, and 1.2 to 145 s at full size. H8, H19 and W3 were part of it, and are fixed.
 
@@ -23,6 +23,24 @@ Four nodes and the log on four cores, with 800 events a second from the moment t
 
 **Cost.** A start is announced later, by as much as the first verdicts were late. A process that starts while the log, or a hub's first seat, is away gives 503 on `/healthz` for 5 s longer.
 
+## A lead that was handed back too early: fixed
+
+**How it showed.** In the fault check, verdicts took 6 to 12 s just after a cold start or a restart, with every node healthy. Each time a stand-in had won an election, and gave the lead back 5 s later.
+
+**Causes.**
+
+- Seat 0's head start of 1.8 s was counted from before the gate had opened, so little or none of it was left. Stand-ins often won the first election.
+- `/healthz` waited 5 s for the lead, and a hand-back takes a little longer. So the load came just before the new monitor did.
+- A stand-in handed back in the midst of catching up, and its successor began that work again.
+
+**Fix.** `HeadStart` counts from the opening of the gate, lasts 6 s, applies only if seat 0 could win, and ends when any leader is heard. `SettlingIn` waits up to 10 s for the lead, and only then begins its 5 s.
+`Succession` leaves the lead with a stand-in whose monitor says that it is catching up, for the first minute of its term. The gate and the votes are as they were.
+
+**Tests.** `HeadStartTest`, `SettlingInTest`, `SuccessionTest` and `HubRecoveryTest.theHubAndItsNodesSayThatTheyAreCatchingUpOnlyWhileTheyAre`. They check the decisions, in virtual time.
+
+**Cost.** If seat 0 answers at a start and is then lost before anybody has led, its group waits 6 s, where it waited up to 1.8. A process whose lead stays with a stand-in gives 503 on `/healthz` for 10 s, where it gave it for 5.
+A stand-in that is behind only because its process leads two nodes may keep the lead for 55 s longer.
+
 ## Still open
 
 All these runs had four cores, which the drivers shared.
@@ -38,7 +56,7 @@ All these runs had four cores, which the drivers shared.
 
 So a cold start seems to need about half a core for each process, or a rehearsal. Rehearsing everywhere would cost each process 15 s of a core at its first start.
 
-A hand-back starts a new monitor in the midst of catching up, so some work is done twice. Keeping a lead until its monitor has caught up has not been tried. It needs a bound, since a stand-in may be behind just because its process leads two nodes.
+A hand-back still starts a new monitor, which costs what a takeover does: 1 to 3 s for the verdicts that need it. A monitor that is warmed up before it leads was not tried.
 
 **Test.** `DelayAndTrafficTest.verdictsAreOnTimeThroughABurstThatFillsANodesThread` is expected to fail. It shows only the want of processor time.
 The few late runs of the healthy simulator had [another cause](p8-an-old-obligation-waited-behind-a-fresh-one.md), which is fixed.

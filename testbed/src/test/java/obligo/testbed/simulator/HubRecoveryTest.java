@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -54,6 +56,7 @@ class HubRecoveryTest {
   private VirtualCluster cluster;
 
   private int epoch;
+  private Capacity capacity = Capacity.UNLIMITED;
 
   /** How many other items each node recalls and releases by turns, an epoch at a time. */
   private int churn;
@@ -115,6 +118,21 @@ class HubRecoveryTest {
 
     assertRightThrough(epoch - 510);
     assertThat(copies.get()).isLessThan(450L * NODES * SALES);
+  }
+
+  /** The hub is a fifth busy, and must first be asked again about 90 s of open instances. */
+  @Test
+  @KnownBug("H1")
+  void onBusyCoresNewEpochsAreOnTimeFiveSecondsAfterARestartOfEverything() {
+    capacity = new Capacity(300_000, 30_000, 100, 200, 8 << 20);
+    start("always[0,1000] not recall", Tuning.DEFAULT, 3L << 30);
+    run(900);
+    for (int participant = 0; participant <= HUB; participant++) {
+      cluster.lead(new Address(participant, 0), 1);
+    }
+    run(50);
+
+    assertThat(verdicts[Verdict.BROKEN.ordinal()]).isGreaterThanOrEqualTo(epoch - 5);
   }
 
   /** The hub's heap has room for one and a half obligations an instance. */
@@ -184,6 +202,11 @@ class HubRecoveryTest {
           @Override
           public Budget budget() {
             return new Budget(heapBytes, 100_000, 800_000, 32_000);
+          }
+
+          @Override
+          public Capacity capacityOf(Address seat) {
+            return capacity;
           }
 
           @Override
