@@ -27,16 +27,22 @@ once it is more than the credit, since a hub would pass it all on. `BacklogTest.
 Credit is a new notice in `monitor-packets`, of a few bytes in a session's first message and whenever it changes. An owner that uses it up waits for a round trip, and sends an extra packet. If that peer has just died,
 it waits for the first probe, so all its verdicts can be a second late.
 
-A peer that has been silent is not waited for, since it may be dead, and is sent all that was asked meanwhile when it returns. `theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused` shows that, and is expected to fail.
-The owner would have to keep those obligations out of the session until there is credit, which has not been tried.
+**A peer that was paused** is not waited for, since it may be dead, and was sent all that was asked meanwhile when it returned. A hub passed on all that it had taken, too. Credit only slowed the opening of instances.
+Now `Asker` sends no more than its credit, and keeps the rest as `Withheld`. Such an obligation has no message number, so no watermark covers it, and a router's holds wait for it.
+That alone only put the flood off: a full peer still granted 64 at a time, and each of its answers brought 64 more. So one that is an eighth over its room now grants nothing.
+Subformulas that need other nodes do not count for that, or two settlers could stop each other for good.
+`BacklogTest.theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused` and `norDoesAHubWithWhatItTookMeanwhile` fail without this.
+
+What a hub passes on, and what is asked again after a restart, now takes a round trip for each grant. While a node grants its hub nothing, even the small flows through that hub wait. No encoding changed: a credit of 1, which was never sent, means none.
 
 **Credit made bursts late.** It was raised only fourfold or not at all, so at a hub where others held a fifth of the room it never grew: a burst of 50,000 took 2 s where it had taken 0.3.
 Now it is raised whenever the asker is running out, and that burst takes 0.43 s. `CreditTest.aBurstThatFitsInAHubIsOnTimeThoughOthersHoldMuchThere` fails without this.
 What remains is a cost of credit. At a peer that is half full, it stays small: a burst that filled the other half took 4 s where it had taken 1, with a round trip of 40 ms.
 Simulated at full size for 7 s, Meridian waited for credit only in its first half second, and no verdict after the warm-up took over 418 ms.
 
-**A silent ledger can still hold up rules that do not need it.** An owner stops asking a node once it is `lag_epochs` ahead of it. If that node is full sooner, the owner stops altogether, and so never gets that far ahead.
-`CreditTest.aNodeThatFillsUpWhileItsLedgerIsSilentHoldsUpNoOtherRule` shows that, and is expected to fail. To let the owner go on would overfill the node. It would have to take a full node for lagging at once, which has not been tried.
+**A silent ledger held up rules that did not need it.** An owner stops asking a node once it is `lag_epochs` ahead of it. If that node was full sooner, the owner stopped altogether, and so never got that far ahead.
+Now a full peer whose watermark stands still for 2 s stops no owner, since withholding protects it. The other rules are late by those 2 s, and the owner needs room for `lag_epochs` of instances, as for any node that is away.
+`CreditTest.aNodeThatFillsUpWhileItsLedgerIsSilentHoldsUpNoOtherRule` fails without this.
 
 **U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
 its ledgers ignore refusals, and its rules may have no deadline. Those now [take turns](u11-instances-with-no-deadline-held-up-other-rules.md).

@@ -476,7 +476,7 @@ public final class NodeMonitor implements Monitor {
             <= budget.mostKeptOfAnEpoch()
         && instanceRoom.hasRoomToDeclare(producer.pending())
         && !producer.congested()
-        && crowded.crowding() != Crowding.FULL
+        && (crowded.crowding() != Crowding.FULL || !room.mustWaitForAPeer())
         && !sessions.awaitCredit()
         && (isLive() || mayAskAboutThePast())
         && routes.backpressure().allowsAnEpoch();

@@ -71,6 +71,15 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     deferred = false;
   }
 
+  /** Notes that it must wait for credit. Until it is sent, no watermark covers it. */
+  public final void withheldFrom(ObligationSource to) {
+    sentTo(to, Long.MAX_VALUE);
+  }
+
+  public final boolean isWithheld() {
+    return source != null && message == Long.MAX_VALUE;
+  }
+
   /** Null until it has been asked. */
   public final @Nullable ObligationSource source() {
     return source;

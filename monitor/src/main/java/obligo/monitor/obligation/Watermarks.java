@@ -118,6 +118,11 @@ public final class Watermarks {
     return new Watermarks(epoch, messages, NO_NODES, NO_VALUES, NO_VALUES);
   }
 
+  /** The epoch of the slowest node. */
+  public long lowest() {
+    return Arrays.stream(epochs).reduce(epoch, Math::min);
+  }
+
   public long epochOf(int node) {
     int at = placeOf(node);
     return at < 0 ? epoch : epochs[at];

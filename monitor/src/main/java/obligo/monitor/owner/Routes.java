@@ -179,7 +179,7 @@ public final class Routes {
     }
   }
 
-  /** A hub passes on all that it is sent, so only a node that is asked directly can slow that. */
+  /** A hub must keep what a node has no credit for, so a burst would fill the hub instead. */
   private boolean isBurst(int obligations) {
     return obligations > Math.min(BURST, sessions.assumedCredit());
   }

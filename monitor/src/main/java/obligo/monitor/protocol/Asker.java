@@ -77,6 +77,7 @@ public final class Asker extends ObligationSource {
   private final Credit credit;
   private ObligationTable<OutgoingObligation> open = new ObligationTable<>();
   private final List<OutgoingObligation> unsent = new ArrayList<>();
+  private Withheld withheld = new Withheld();
   private final LongArrayList unsentCancellations = new LongArrayList();
   private final Queue<Sent<long[]>> cancellations = new ArrayDeque<>();
   private final Subscriber subscriber = new Subscriber(this);
@@ -110,11 +111,16 @@ public final class Asker extends ObligationSource {
     return session.peer();
   }
 
+  /** A request for a watermark needs no credit, since a node has at most a few from each asker. */
   @Override
   public void ask(OutgoingObligation obligation) {
-    obligation.sentTo(this, nextMessage());
-    unsent.add(obligation);
-    needVersion(obligation.template().version());
+    if (lacksCredit() && !obligation.template().equals(Template.WATERMARK)) {
+      obligation.withheldFrom(this);
+      withheld.add(obligation);
+      session.lacksCredit();
+      return;
+    }
+    enqueue(obligation);
     schedule();
     if (lacksCredit()) {
       session.lacksCredit();
@@ -124,7 +130,9 @@ public final class Asker extends ObligationSource {
   @Override
   protected void cancel(OutgoingObligation obligation) {
     long left = obligation.last() - watermarks().lowest(obligation.nodes(), 0);
-    if (obligation.message() >= nextMessage()) {
+    if (obligation.isWithheld()) {
+      withheld.noteCancelled();
+    } else if (obligation.message() >= nextMessage()) {
       // A peer that is dead is written no message, so that cannot be left to clear these out.
       if (++cancelledUnsent > unsent.size() / 2 + FEW_CANCELLED) {
         unsent.removeIf(OutgoingObligation::isOver);
@@ -155,9 +163,19 @@ public final class Asker extends ObligationSource {
     return density;
   }
 
-  /** The number of the message that will carry whatever is asked now. */
+  /** The number of the message that will carry whatever is asked now, unless it is withheld. */
   public long nextMessage() {
     return session.messagesWritten() + 1;
+  }
+
+  /** Stands for all that is withheld now for want of credit. It is 0 if nothing is. */
+  public long ticket() {
+    return withheld.lastTicket();
+  }
+
+  /** Whether a node has answered for all that was asked when these two were taken. */
+  public boolean hasAnsweredFor(long nextMessage, long ticket) {
+    return nextMessage <= watermarks().messages() && withheld.isCovered(ticket);
   }
 
   /** When the epoch of the peer's last watermark ended there, on this machine's clock. */
@@ -199,7 +217,26 @@ public final class Asker extends ObligationSource {
   }
 
   boolean lacksCredit() {
-    return credit.isUsedUpWith(unsent.size());
+    return isWithholding() || credit.isUsedUpWith(unsent.size());
+  }
+
+  boolean isWithholding() {
+    return !withheld.isEmpty();
+  }
+
+  /** Whether the next message has obligations. */
+  boolean hasUnsent() {
+    return !unsent.isEmpty();
+  }
+
+  /** Sends as many of those that are withheld as there is credit for. */
+  void release() {
+    int before = unsent.size();
+    withheld.release(nextMessage(), () -> !credit.isUsedUpWith(unsent.size()), this::enqueue);
+    if (unsent.size() > before) {
+      hurry();
+      session.sendBy(policy.nowMs());
+    }
   }
 
   long originMs() {
@@ -268,6 +305,7 @@ public final class Asker extends ObligationSource {
       apply(answer, keysAgree);
       work += Work.ANSWER + (answer.matches == null ? 0 : answer.matches.size() * Work.SMALL_ITEM);
     }
+    withheld.covered(next.messages());
     setWatermarks(next);
     return work;
   }
@@ -277,9 +315,11 @@ public final class Asker extends ObligationSource {
     List<OutgoingObligation> lost = new ArrayList<>();
     open.forEach(lost::add);
     lost.addAll(unsent);
+    withheld.forEach(lost::add);
     lost.removeIf(each -> each.isOver() || each.finishIfAnswered());
     lost.forEach(OutgoingObligation::detach);
     open = new ObligationTable<>();
+    withheld = new Withheld();
     List.of(unsent, unsentCancellations, cancellations).forEach(Collection::clear);
     subscriber.restart();
     credit.restart();
@@ -303,7 +343,7 @@ public final class Asker extends ObligationSource {
 
   /** Those that are over count until they are swept out. */
   public int size() {
-    return open.size() + unsent.size();
+    return open.size() + unsent.size() + withheld.size();
   }
 
   /** Has the next message leave in time for the news that is being handled. */
@@ -324,6 +364,12 @@ public final class Asker extends ObligationSource {
   void scheduleForComingRound() {
     schedule();
     session.sendBy(policy.comingRoundMs());
+  }
+
+  private void enqueue(OutgoingObligation obligation) {
+    obligation.sentTo(this, nextMessage());
+    unsent.add(obligation);
+    needVersion(obligation.template().version());
   }
 
   private void number(OutgoingObligation obligation) {

@@ -6,10 +6,14 @@ import java.util.Queue;
 /**
  * How many obligations an asker may have that its peer has not acknowledged. The peer grants that
  * from the room that it has left, so it cannot be overfilled before it has had time to say stop.
+ * What is asked beyond it is {@link Withheld}.
  */
 final class Credit {
-  /** No peer grants less, so an owner is slowed and never stopped. */
+  /** A peer that is only full still grants this, so that small flows go on. */
   static final int LEAST = 64;
+
+  /** What a peer that is overfull says, to grant nothing at all. */
+  static final int STOP = 1;
 
   /** A peer that acknowledges nothing for so long is not reading, and is waited for no longer. */
   private static final int PATIENCE_MS = 3_000;
@@ -20,6 +24,11 @@ final class Credit {
 
     /** What there is room for, or 0 if this asker should wait. */
     long roomFor(Session session);
+
+    /** Whether an asker that should wait must send nothing at all. */
+    default boolean isOverfull() {
+      return false;
+    }
   }
 
   private record Sent(long message, int obligations) {}
@@ -34,8 +43,9 @@ final class Credit {
     granted = assumed;
   }
 
-  void grant(long obligations) {
-    granted = obligations;
+  /** Takes what the peer has said. */
+  void grant(long told) {
+    granted = told == STOP ? 0 : Math.max(LEAST, told);
   }
 
   void sent(long message, int obligations) {
@@ -66,6 +76,7 @@ final class Credit {
   /** The peer has forgotten what was sent. Its last grant is the best guess at its next. */
   void restart() {
     consumed(Long.MAX_VALUE);
+    granted = Math.max(LEAST, granted); // It says nothing until it has been asked something.
     waitingSinceMs = Long.MAX_VALUE;
   }
 }

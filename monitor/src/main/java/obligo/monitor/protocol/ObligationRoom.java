@@ -10,6 +10,7 @@ import java.util.function.ToLongFunction;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
 import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.plan.Subformula;
 
 /**
  * Bounds what other monitors' obligations take of this one's heap. An obligation is never turned
@@ -17,7 +18,7 @@ import obligo.monitor.obligation.IncomingObligation;
  * a hub passes that on from a settler to the owners whose obligations it has forwarded there. Until
  * that word arrives, each asker's {@link Credit} bounds what can come.
  */
-public final class ObligationRoom {
+public final class ObligationRoom implements Credit.Grants {
   /** About what one takes, until that can be measured. */
   private static final int USUAL_BYTES = 300;
 
@@ -37,6 +38,9 @@ public final class ObligationRoom {
 
   /** What is held is counted again once this part of what was free may have been taken. */
   private static final int RECOUNT_PART = 16;
+
+  /** It is overfull once it holds this part more than its room. */
+  private static final int OVERFULL_PART = 8;
 
   /** A monitor that has no room for this one's obligations, or that speaks for one. */
   public record Crowded(int participant, Crowding crowding) {}
@@ -65,6 +69,10 @@ public final class ObligationRoom {
   private long held;
   private int askers;
   private long readWhenCounted;
+  private boolean isOverfull;
+
+  /** The subformulas that need other nodes. Only a review that finds little room counts them. */
+  private long chains;
 
   /** At a hub, whether a node has yet to take what has been passed on to it. */
   private boolean awaitsANode;
@@ -74,7 +82,7 @@ public final class ObligationRoom {
     this.budget = budget;
     this.holdings = holdings;
     free = roomBytes() / USUAL_BYTES;
-    main.limitCredit(this::roomFor, Math.max(Credit.LEAST, equalCredit()));
+    main.limitCredit(this, Math.max(Credit.LEAST, equalCredit()));
   }
 
   /** Keeps credit in step with what has been asked. Call it between reading and writing. */
@@ -85,9 +93,10 @@ public final class ObligationRoom {
       read += each.obligationsRead();
       awaitsANode |= !main.isNode(main.self()) && each.awaitCredit();
     }
-    if (free > 0 && read - readWhenCounted > free / RECOUNT_PART) {
+    boolean hadRoom = free > 0;
+    if (read - readWhenCounted > Math.max(0, free) / RECOUNT_PART) {
       readWhenCounted = read;
-      if (count(main.withThoseOfShards()) == Crowding.FULL) {
+      if (count(main.withThoseOfShards()) == Crowding.FULL && hadRoom) {
         reviewUnlessWithin(LEAST_BETWEEN_REVIEWS_MS);
       }
     }
@@ -106,6 +115,7 @@ public final class ObligationRoom {
     List<Session> sessions = main.withThoseOfShards();
     budget.charge(HeapShare.SESSIONS, (long) BYTES_A_SESSION * sessions.size());
     long subformulaBytes = holdings.subformulaBytes();
+    chains = 0;
     Crowding own = count(sessions);
     if (own != Crowding.NONE) {
       // The tables also count obligations that are over.
@@ -114,6 +124,7 @@ public final class ObligationRoom {
         session.asker().sweep();
       }
       holdings.sweep();
+      chains = sessions.stream().mapToLong(ObligationRoom::chainsOf).sum();
       own = count(sessions);
     }
     Map<Integer, Crowding> byOwner = new HashMap<>();
@@ -145,10 +156,20 @@ public final class ObligationRoom {
   }
 
   /**
+   * Whether its owner must start no epochs. A peer that has stalled does not stop it: what there is
+   * no credit for is withheld, until the owner is so far ahead that it asks no more.
+   */
+  public boolean mustWaitForAPeer() {
+    return main.all().stream()
+        .anyMatch(each -> each.heardCrowding() == Crowding.FULL && !each.isPeerStalled());
+  }
+
+  /**
    * Half of what is free is divided equally, and half by what the askers have here already. When
    * nothing is, those that have little still go on.
    */
-  private long roomFor(Session session) {
+  @Override
+  public long roomFor(Session session) {
     long has = Math.max(session.answerer().size(), session.unacknowledged());
     if (awaitsANode && session.peerHasBacklog()) {
       return 0;
@@ -158,6 +179,15 @@ public final class ObligationRoom {
     }
     long byUse = (long) (free / 2.0 * has / Math.max(1, Math.max(has, held)));
     return 1 + equalCredit() + Math.min(CREDIT_GROWTH * has, byUse);
+  }
+
+  /**
+   * Chains do not count. They wait for what their settler asks of others, so two that are full of
+   * them could stop each other for good.
+   */
+  @Override
+  public boolean isOverfull() {
+    return isOverfull;
   }
 
   private long equalCredit() {
@@ -177,6 +207,14 @@ public final class ObligationRoom {
     return session.answerer().count(IncomingObligation::isFormula);
   }
 
+  private static long chainsOf(Session session) {
+    return session
+        .answerer()
+        .count(
+            each ->
+                each.template().formula() instanceof Subformula part && part.settlerAsksOthers());
+  }
+
   private Crowding count(List<Session> sessions) {
     long outgoing = 0;
     held = 0;
@@ -188,6 +226,11 @@ public final class ObligationRoom {
     }
     long bytes = holdings.charge(held, outgoing);
     long roomBytes = roomBytes();
+    double withoutChains =
+        chains == 0
+            ? bytes
+            : (bytes - holdings.subformulaBytes()) * (1 - (double) chains / Math.max(1, held));
+    isOverfull = withoutChains > roomBytes + roomBytes / OVERFULL_PART;
     free = (roomBytes - bytes) / Math.max(USUAL_BYTES, held < FEW ? 0 : bytes / held);
     return bytes > roomBytes
         ? Crowding.FULL

@@ -19,6 +19,9 @@ public final class Session {
   /** A peer that is crowded keeps saying so. One that has not for so long may be gone. */
   private static final int CROWDING_LASTS_MS = 5_000;
 
+  /** A full peer whose watermark has not moved for so long is waiting for a ledger. */
+  private static final int STALLED_AFTER_MS = 2_000;
+
   /** Unless an asker is running out, its credit is raised only by this factor, and so seldom. */
   private static final int LEAST_RAISE = 4;
 
@@ -50,6 +53,11 @@ public final class Session {
   private long endedOriginMs = Long.MAX_VALUE;
   private Crowding crowding = Crowding.NONE;
   private long heardAtMs;
+
+  // While the peer is full: its lowest watermark, and since when it has been that.
+  private long fullAtEpoch;
+  private long fullSinceMs = Long.MAX_VALUE;
+
   private Notices toldNotices = Notices.NONE;
   private Notices heardNotices = Notices.NONE;
 
@@ -110,7 +118,7 @@ public final class Session {
   }
 
   void tell(Crowding now) {
-    if (now != Crowding.NONE || crowding != Crowding.NONE) {
+    if (now != Crowding.NONE || crowding != Crowding.NONE || toldNotices.credit() == Credit.STOP) {
       crowding = now;
       sendBy(policy.soonMs());
     }
@@ -118,6 +126,14 @@ public final class Session {
 
   Crowding heardCrowding() {
     return policy.nowMs() - heardAtMs > CROWDING_LASTS_MS ? Crowding.NONE : heardNotices.crowding();
+  }
+
+  /**
+   * Whether the peer is full, and will free no room until a silent ledger is back. To wait for that
+   * would hold up the rules that do not need it.
+   */
+  boolean isPeerStalled() {
+    return heardCrowding() == Crowding.FULL && policy.nowMs() - fullSinceMs >= STALLED_AFTER_MS;
   }
 
   /** Whether the peer's owner has said that it is behind. */
@@ -133,7 +149,9 @@ public final class Session {
   /** Its asker has used up its credit. More comes only once the peer has read what was asked. */
   void lacksCredit() {
     all.lacksCredit(this);
-    sendBy(policy.nowMs());
+    if (asker.hasUnsent()) {
+      sendBy(policy.nowMs());
+    }
   }
 
   void sendBy(long timeMs) {
@@ -233,6 +251,7 @@ public final class Session {
     }
     work += asker.write(out);
     written++;
+    asker.release(); // Those that were cancelled have left their credit unused.
     all.countWork(work);
     return coder.finish();
   }
@@ -257,7 +276,7 @@ public final class Session {
     Notices before = heardNotices;
     heardNotices = Notices.NONE.code(in.model, before, all.participants());
     heardAtMs = policy.nowMs();
-    asker.credit().grant(Math.max(Credit.LEAST, heardNotices.credit()));
+    asker.credit().grant(heardNotices.credit());
     if (heardNotices.ended() != before.ended()) {
       policy.setOrigin(in.codeOrigin(Field.ENDED_AGE, 0, policy));
     }
@@ -269,20 +288,33 @@ public final class Session {
     if (in.model.flag(Flag.HAS_ANSWERS, 0, false)) {
       work += asker.read(in, heardConsumed, askOriginMs);
     }
+    followFullPeer();
     policy.setOrigin(askOriginMs);
     long askedBefore = answerer.asked();
     work += answerer.read(in);
     all.countRead(answerer.asked() - askedBefore);
     acknowledgeIfAwaited();
+    asker.release();
     all.admitted(answerer);
     coder.expectEnd();
     all.countWork(work);
   }
 
+  private void followFullPeer() {
+    if (heardNotices.crowding() != Crowding.FULL) {
+      fullSinceMs = Long.MAX_VALUE;
+    } else if (fullSinceMs == Long.MAX_VALUE || asker.watermarks().lowest() != fullAtEpoch) {
+      fullAtEpoch = asker.watermarks().lowest();
+      fullSinceMs = policy.nowMs();
+    }
+  }
+
   private int nextCredit() {
-    int credit =
-        Integer.highestOneBit(
-            Math.clamp(all.grants().roomFor(this), Credit.LEAST, Integer.MAX_VALUE));
+    long room = all.grants().roomFor(this);
+    if (room == 0 && all.grants().isOverfull()) {
+      return Credit.STOP;
+    }
+    int credit = Integer.highestOneBit(Math.clamp(room, Credit.LEAST, Integer.MAX_VALUE));
     int told = toldNotices.credit();
     return credit > told && credit / LEAST_RAISE < told && !isPeerRunningOut() ? told : credit;
   }

@@ -232,6 +232,7 @@ public final class Sessions {
     outOfCredit.removeIf(each -> !each.asker().lacksCredit());
     for (Session each : outOfCredit) {
       if (transport.silenceMs(each.peer(), nowMs) == 0
+          && !each.isPeerStalled()
           && each.asker().credit().isWorthAwaiting(nowMs)) {
         return true;
       }
@@ -304,6 +305,9 @@ public final class Sessions {
       if (session.asker().size() + session.answerer().size() < MOST_SWEPT_IN_TIME) {
         session.asker().sweep();
         session.answerer().sweep();
+      }
+      if (session.asker().isWithholding()) {
+        session.sendLazily(); // Only a message that it leaves unread shows that a peer is gone.
       }
     }
   }

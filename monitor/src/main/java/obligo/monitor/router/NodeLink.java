@@ -189,12 +189,14 @@ final class NodeLink {
    */
   void hold(long tick, long due, long cap) {
     WatermarkHold last = holds.isEmpty() ? null : holds.getLast();
+    boolean areMany = holds.size() >= MOST_HOLDS;
     if (last == null
-        || last.message != asker.nextMessage()
-        || (last.tick != tick && holds.size() < MOST_HOLDS)) {
+        || (last.message != asker.nextMessage() && !(areMany && last.ticket > 0))
+        || (last.tick != tick && !areMany)) {
       last = new WatermarkHold(asker.nextMessage(), tick);
       holds.add(last);
     }
+    awaitAllThatIsQueued(last);
     last.add(tick, due, cap);
     last.originMs = Math.min(last.originMs, policy.originMs());
   }
@@ -226,9 +228,9 @@ final class NodeLink {
     silence.end();
     catchingUp = catchingUp == null || catchingUp.finishIfAnswered() ? null : catchingUp;
     for (WatermarkHold each : holds) {
-      earliestDue = each.message <= told.messages() ? Math.min(earliestDue, each.due) : earliestDue;
+      earliestDue = isAnswered(each) ? Math.min(earliestDue, each.due) : earliestDue;
     }
-    holds.removeIf(each -> each.message <= told.messages());
+    holds.removeIf(this::isAnswered);
     if (catchingUp == null) {
       repeated.removeIf(each -> each.settleDeferral(told.messages()));
     }
@@ -241,7 +243,7 @@ final class NodeLink {
 
   /** The session has started afresh, and the open forwards have been asked again. */
   void restarted() {
-    holds.forEach(each -> each.message = asker.nextMessage());
+    holds.forEach(this::awaitAllThatIsQueued);
     fetches.restarted();
     feeds.forEach(asker.subscriber()::subscribe);
     if (watermark >= 0 && catchingUp == null) {
@@ -359,6 +361,15 @@ final class NodeLink {
   void published(long epoch, long tick) {
     publishedEpoch = Math.max(publishedEpoch, Math.min(epoch, watermark));
     publishedTick = tick;
+  }
+
+  private void awaitAllThatIsQueued(WatermarkHold hold) {
+    hold.message = asker.nextMessage();
+    hold.ticket = asker.ticket();
+  }
+
+  private boolean isAnswered(WatermarkHold hold) {
+    return asker.hasAnsweredFor(hold.message, hold.ticket);
   }
 
   private List<WatermarkHold> allHolds() {

@@ -9,6 +9,9 @@ final class WatermarkHold {
 
   long message;
 
+  /** It also waits for the obligations that were withheld: see {@code Asker.ticket}. */
+  long ticket;
+
   /** A watermark of {@link #due} or later must not cover this tick or a later one. */
   long tick;
 

@@ -1,12 +1,12 @@
 package obligo.testbed.simulator;
 
+import static obligo.testbed.simulator.SmallCluster.ACK;
 import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -88,13 +88,51 @@ class BacklogTest {
   }
 
   @Test
-  @KnownBug("H6")
   void theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused() {
     int[] nodes = IntStream.rangeClosed(0, OWNERS).toArray();
     cluster.idle(20, nodes);
     cluster.virtual.leader(SETTLER).orElseThrow().pause(6_000);
 
     assertThat(heaviestWhileLedgersInsist(100)).isLessThan(HEAP_BYTES / 2);
+  }
+
+  /** Each flow is too thin to go direct, and only the settler has a small heap. */
+  @Test
+  void norDoesAHubWithWhatItTookMeanwhile() {
+    int[] owners = IntStream.rangeClosed(1, OWNERS).toArray();
+    int rate = 5;
+    int epochs = 60;
+    int heap = 2 << 20;
+    var relayed =
+        new SmallCluster(
+            NODES,
+            "rule long on r: req at others expect always[0,100] not ack(k == r.k) at n0",
+            Budget.DEFAULT);
+    relayed.failOver(SETTLER, Budget.forHeap(heap));
+    relayed.seal(1, events(REQ, 1, _ -> -1));
+    relayed.seal(SETTLER, events(ACK, 1, _ -> -1)); // Its answer brings the hub its credit.
+    relayed.idle(20, IntStream.rangeClosed(0, OWNERS).toArray());
+    relayed.virtual.leader(SETTLER).orElseThrow().pause(epochs * Ledger.EPOCH_MS);
+
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      long first = (long) epoch * OWNERS * rate;
+      for (int owner : owners) {
+        relayed.seal(owner, events(REQ, rate, i -> first + (owner - 1) * rate + i));
+      }
+      relayed.seal(SETTLER, events(ACK, 1, _ -> first));
+      relayed.tick();
+    }
+    long heaviest = 0;
+    for (int second = 0; second < 30; second++) {
+      relayed.idle(10, IntStream.rangeClosed(0, OWNERS).toArray());
+      heaviest = Math.max(heaviest, Scales.bytesReachedFrom(relayed.monitor(SETTLER)));
+    }
+
+    assertThat(heaviest).isLessThan(heap / 2);
+    assertThat(relayed.verdictsOf("long", 1, Long.MAX_VALUE))
+        .hasSize(epochs * OWNERS * rate)
+        .filteredOn(Verdict.BROKEN::equals)
+        .hasSize(epochs);
   }
 
   private List<Event> requestsOf(int owner) {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 
 /** What protects a peer's heap should not delay verdicts that there is room for. */
@@ -43,9 +43,8 @@ class CreditTest {
     assertThat(cluster.verdictsOf("prompt")).containsOnly(Verdict.MET);
   }
 
-  /** The owner stops before it is so far ahead that it would take the node for lagging. */
+  /** The node is full before the owner is so far ahead that it would take it for lagging. */
   @Test
-  @KnownBug("H6")
   void aNodeThatFillsUpWhileItsLedgerIsSilentHoldsUpNoOtherRule() {
     int rate = 300;
     int epochs = 150;
@@ -67,5 +66,9 @@ class CreditTest {
     cluster.idle(100, 0);
 
     assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(rate * epochs);
+    assertThat(Scales.bytesReachedFrom(cluster.monitor(1))).isLessThan(HEAP_BYTES / 4);
+
+    cluster.idle(epochs + 50, 0, 1);
+    assertThat(cluster.verdictsOf("waits")).hasSize(rate * epochs).containsOnly(Verdict.MET);
   }
 }
