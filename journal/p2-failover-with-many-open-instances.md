@@ -1,7 +1,5 @@
 # P2: a failover with many open instances stalls other rules
 
-**Fixed, unless the successor has no room for the old instances.**
-
 **How it showed.** Node `a` had a million open holds at node `s`. When either's process was killed, a quick rule between the same two got no verdicts for 6 to 15 s or more.
 
 **Causes.** There were three.
@@ -20,6 +18,10 @@ At first a third node that was gone for good made every round wait its full 2 s,
 **Cost.** Old instances are asked about at no more than some 80,000 for each round trip, or for 150 ms, so their own verdicts can come later: the million took 5 s after a settler's failover. A settler may read its journal more than once for them.
 If a node really is away, a successor's recovery pauses for 2 s.
 
-**Still open.** If the old instances do not fit in the successor's process, beside those of the other nodes that it leads, they take all its room. Its new epochs then wait in the journal, whatever their rules, until old instances end or the lead
-moves to a process with room. Nothing is lost. To fix it, instances with deadlines would have to take turns, as those with none do. That has not been tried.
-`FailoverTest.norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` is expected to fail.
+**A successor with too little room.** If the old instances did not fit in its process, they took all its room, and its new epochs waited in the journal, whatever their rules, until old instances ended.
+Now, once the room has been full for 2 s with old epochs still unopened, instances whose deadlines are over 600 epochs away [take turns](u11-instances-with-no-deadline-held-up-other-rules.md), as those with none do.
+In `FailoverTest.norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` the quick rule is then at most 22 epochs behind. That test had also wanted the holds judged 3 s after their captures,
+which cannot be when most are out of memory. It now gives them 150 s.
+
+That costs the old instances time: each is judged in its next turn, which in that test took up to 100 s. Before, those in memory were on time and the others had to wait for a deadline.
+Turns go on until the instances take about half of the room. Meanwhile ingest still counts the node as full, and journals are not trimmed. Instances with nearer deadlines hold up new epochs until they end.

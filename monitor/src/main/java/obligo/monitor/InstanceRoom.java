@@ -86,7 +86,7 @@ final class InstanceRoom {
     }
     long limit = limitBytes();
     atPeers.follow(atAPeer, heldBytes(), nowMs);
-    rotate(owner.endless(), Math.min(limit, atPeers.bytes()), nowMs);
+    rotate(owner, Math.min(limit, atPeers.bytes()), nowMs);
     if (evaluator.bytes() > limit + limit / SLACK_PART) {
       hasEvicted |= owner.evictDownTo(limit);
     }
@@ -99,13 +99,21 @@ final class InstanceRoom {
   }
 
   /** While groups with no deadline take turns, the newest of them may keep a quarter. */
-  private void rotate(EndlessGroups endless, long limit, long nowMs) {
+  private void rotate(EventOwner owner, long limit, long nowMs) {
+    EndlessGroups endless = owner.endless();
     endless.endTurns(nowMs);
     boolean isUsedUp = hasEvicted || heldBytes() >= limit;
     if (!isUsedUp && !endless.areWaiting()) {
       clearAtMs = Long.MAX_VALUE;
     } else if (nowMs >= clearAtMs || (isUsedUp && endless.areWaiting() && clearingHelped)) {
-      endless.makeRoom(endless.turnBytes() + limit / 4 - borrowedBytes);
+      long keptBytes = endless.turnBytes() + limit / 4 - borrowedBytes;
+      endless.makeRoom(keptBytes);
+      if (isUsedUp && heldBytes() > limit / 4 * 3 && owner.hasOldUnopened()) {
+        // Instances that fitted elsewhere do not fit here, and would hold up all rules until they
+        // end.
+        endless.includeDistant();
+        endless.makeRoom(keptBytes);
+      }
       clearingHelped = !hasEvicted && heldBytes() < limit;
       clearAtMs = nowMs + STUCK_MS;
     } else {

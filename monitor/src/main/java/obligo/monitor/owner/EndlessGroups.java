@@ -12,6 +12,8 @@ import obligo.monitor.plan.RulePlan;
  * The groups whose open instances all have no deadline. No epoch need ever end them, so if they
  * filled an owner's room they would hold up its other rules for good. Instead they leave memory,
  * and come back in turns. Each turn asks again about all that has happened since they began.
+ *
+ * <p>Groups with distant deadlines join them if a successor has no room for all that is open.
  */
 public final class EndlessGroups {
   /** {@code messages} changes whenever the group has to ask again. */
@@ -29,6 +31,9 @@ public final class EndlessGroups {
 
   private static final int MOST_PROLONGED = 12;
 
+  /** Room that is freed within so many epochs is better waited for. */
+  private static final int DISTANT_EPOCHS = 600;
+
   private final EventOwner owner;
   private final InstanceEvaluator evaluator;
 
@@ -38,6 +43,7 @@ public final class EndlessGroups {
   private final Queue<Turn> turns = new ArrayDeque<>();
   private long turnBytes;
   private long lastGroupBytes;
+  private boolean includesDistant;
 
   // The turns go round the waiting entries, and have come this far.
   private long nextEpoch;
@@ -69,14 +75,20 @@ public final class EndlessGroups {
     return !owner.hasGroupsInMemory() || evaluator.bytes() + lastGroupBytes <= bytes;
   }
 
+  /** Has groups whose deadlines are all distant take turns as well, until none waits. */
+  public void includeDistant() {
+    includesDistant = true;
+  }
+
   /** Takes out the oldest that are not having a turn, until all groups take only so much. */
   public void makeRoom(long bytes) {
-    for (EventOwner.LoadedEpoch loadedEpoch : owner.loadedEpochsWithNoDeadline()) {
+    for (EventOwner.LoadedEpoch loadedEpoch :
+        includesDistant ? owner.loadedEpochs() : owner.loadedEpochsWithNoDeadline()) {
       for (TriggerInstances group : loadedEpoch.all()) {
         if (evaluator.bytes() <= bytes) {
           return;
         }
-        if (!group.hasTurn && isEndless(group) && !isBeingJudged(group)) {
+        if (!group.hasTurn && takesTurns(group) && !isBeingJudged(group)) {
           takeOut(group);
         }
       }
@@ -85,10 +97,11 @@ public final class EndlessGroups {
 
   /** Takes out those whose turn is over. Once none waits, the others may stay. */
   public void endTurns(long nowMs) {
+    includesDistant &= areWaiting();
     while (!turns.isEmpty() && isOver(turns.element(), nowMs)) {
       Turn turn = turns.remove();
       TriggerInstances group = turn.group;
-      boolean isEndless = group.isLive && isEndless(group);
+      boolean isEndless = group.isLive && takesTurns(group);
       if (isEndless && needsMoreTime(turn)) {
         turns.add(new Turn(group, nowMs, turn.bytes, messagesOf(group), turn.prolonged + 1));
         continue;
@@ -166,6 +179,11 @@ public final class EndlessGroups {
       }
     }
     return true;
+  }
+
+  private boolean takesTurns(TriggerInstances group) {
+    return isEndless(group)
+        || (includesDistant && group.lastsBeyond(owner.nextEpoch() + DISTANT_EPOCHS));
   }
 
   private static boolean isBeingJudged(TriggerInstances group) {

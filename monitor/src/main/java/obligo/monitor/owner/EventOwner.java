@@ -334,6 +334,11 @@ public final class EventOwner {
     return unopened.containsKey(epoch);
   }
 
+  /** Whether entries of earlier epochs than the last are unopened, as after a takeover. */
+  public boolean hasOldUnopened() {
+    return unopened.lowerKey(pending.next() - 1) != null;
+  }
+
   public EndlessGroups endless() {
     return endless;
   }
@@ -476,6 +481,15 @@ public final class EventOwner {
       items.add(spilled);
     }
     spilled.add(group);
+  }
+
+  long nextEpoch() {
+    return pending.next();
+  }
+
+  /** Oldest first. */
+  List<LoadedEpoch> loadedEpochs() {
+    return List.copyOf(loadedEpochs.values());
   }
 
   /** Those in which some rule has none, oldest first. */

@@ -1,5 +1,6 @@
 package obligo.monitor.owner;
 
+import java.util.Arrays;
 import java.util.List;
 import obligo.language.Place;
 import obligo.model.Event;
@@ -68,6 +69,12 @@ final class TriggerInstances extends InstanceGroup {
   @Override
   List<Integer> ruleNumbers(int slot) {
     return List.of(loadedEpoch.epochInstances.rule(entry, slot));
+  }
+
+  /** Whether each of its open instances can read a later epoch than this. */
+  boolean lastsBeyond(long epoch) {
+    return Arrays.stream(rules)
+        .allMatch(rule -> rule == null || rule.reach().last() > epoch - anchor);
   }
 
   /** Adds one at the number of each open instance's rule. */

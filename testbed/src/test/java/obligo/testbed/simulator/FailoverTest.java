@@ -11,7 +11,6 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -51,6 +50,7 @@ class FailoverTest {
   private int settlersPauseMs;
   private long heapBytes = 3L << 30;
   private long successorsHeapBytes = heapBytes;
+  private int capturesJudgedInMs = 3_000;
   private boolean isTGone;
 
   @Test
@@ -71,9 +71,9 @@ class FailoverTest {
   }
 
   @Test
-  @KnownBug("P2")
   void norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances() {
     successorsHeapBytes = 32L << 20;
+    capturesJudgedInMs = 150_000; // The holds are over four times the room, and take turns in it.
     failOver(A);
   }
 
@@ -127,7 +127,7 @@ class FailoverTest {
       mostBehind = pings < 200 ? 0 : Math.max(mostBehind, pings - verdicts[0]);
     }
     cluster.save(S, captures(epoch));
-    cluster.runFor(3_000);
+    cluster.runFor(capturesJudgedInMs);
 
     assertThat(mostBehind).isLessThan(25);
     assertThat(verdicts).containsExactly(700, LOADED_EPOCHS);
