@@ -208,11 +208,12 @@ public final class ObligationRoom implements Credit.Grants {
   }
 
   private static long chainsOf(Session session) {
-    return session
-        .answerer()
-        .count(
-            each ->
-                each.template().formula() instanceof Subformula part && part.settlerAsksOthers());
+    return session.answerer().count(ObligationRoom::isChain);
+  }
+
+  private static boolean isChain(IncomingObligation asked) {
+    Subformula part = asked.template().formula();
+    return part != null && part.settlerAsksOthers();
   }
 
   private Crowding count(List<Session> sessions) {

@@ -317,11 +317,12 @@ final class NodeLink {
   /**
    * Asks the node to answer at once, if what must be published by now is held back for fresher
    * news. A watermark covers ticks in their order, so an old obligation can wait behind a new one
-   * that the node has no reason to hurry.
+   * that the node has no reason to hurry. That is no use while obligations wait for credit.
    */
   void hurryIfHeldBack(long requiredTick, long dueByMs) {
     long epoch = requiredEpoch(watermark, dueByMs, policy.epochMs());
     if ((publishedTick >= requiredTick && publishedEpoch >= epoch)
+        || asker.ticket() > 0
         || (hurried != null && !hurried.finishIfAnswered())) {
       return;
     }
