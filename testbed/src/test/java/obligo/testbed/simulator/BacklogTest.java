@@ -112,12 +112,12 @@ class BacklogTest {
     relayed.seal(1, events(REQ, 1, _ -> -1));
     relayed.seal(SETTLER, events(ACK, 1, _ -> -1)); // Its answer brings the hub its credit.
     relayed.idle(20, IntStream.rangeClosed(0, OWNERS).toArray());
-    relayed.virtual.leader(SETTLER).orElseThrow().pause(epochs * Ledger.EPOCH_MS);
+    relayed.virtual.leader(SETTLER).orElseThrow().pause((long) epochs * Ledger.EPOCH_MS);
 
     for (int epoch = 0; epoch < epochs; epoch++) {
       long first = (long) epoch * OWNERS * rate;
       for (int owner : owners) {
-        relayed.seal(owner, events(REQ, rate, i -> first + (owner - 1) * rate + i));
+        relayed.seal(owner, events(REQ, rate, i -> first + (owner - 1L) * rate + i));
       }
       relayed.seal(SETTLER, events(ACK, 1, _ -> first));
       relayed.tick();
