@@ -1,15 +1,31 @@
-# H27: after failovers, a node had no room for the past of its states
-
-**Open.** No fix has been tried. `PastOfStatesTest` shows the same refusal, and is expected to fail.
+# H27: a node had no room for the past of its states
 
 **How it showed.** `./faultcheck/run --scenario suite --only busy-restart --seed 93286`, at 3b39bf1. The busy node turns 600 keys on in each epoch, and off 200 epochs later.
 Its leader was killed five times. From 11 s after the last hand-back, its ledger got 429: its keys "with their past" took 76 to 104 MiB, where 76 are allowed.
-In the next 125 s only 222 epochs were taken, and none in the last 70 s. Every process was up, and every other ledger kept pace. The one request for `status` at the end failed.
-Nothing was lost, and no verdict was wrong. With another seed, the scenario held at a66200b.
+In the next 125 s only 222 epochs were taken, and none in the last 70 s. Nothing was lost, and no verdict was wrong.
 
-**Cause.** It is not known. The 120,000 keys that are on should take about 23 MiB, so the rest is their past, or copies of them. That may be kept for questions that wait on this same node's epochs.
+**Cause.** The checkpoints in that run's journal show three things.
 
-In virtual time it needs no failover. A node of 16 MiB that has 100 keys on, and other ones in each epoch, is refused at epoch 516, and still is minutes later. With no instance open anywhere, that happens at epoch 577.
-So there seems to be a circle: the past is dropped only as the node's own epochs go on, and those are refused. That the run above met this same circle is inferred.
+| checkpoint after epoch | keys on | past held from | keys and past | snapshot |
+| --- | --- | --- | --- | --- |
+| 678 | 122,000 | 356 | 57 MiB | 1 MiB |
+| 822 | 126,000 | 660 | 47 MiB | 1 MiB |
+| 1,044 | 129,000 | 806 | 58 MiB | 25 MiB |
 
-**A way round.** The refusal names a `restate`, turning keys off and a larger heap. The check's ledger tries none of them.
+1. The past was cut only at a checkpoint. Those are rare when they are large, and each new leader begins to count afresh. So the first refusal came with the past of 467 epochs, and lasted until a checkpoint came by the clock.
+2. The cut spared the last 160 epochs, and more while an owner was behind. Only the node's own later epochs could free those, and they were refused.
+3. The snapshot from which older epochs are replayed was a second copy of 120,000 keys, at the full price. With it, even what a cut left was over the limit.
+
+In virtual time it needed no failover: a node of 16 MiB with 100 keys on, and other ones in each epoch, was refused for good at epoch 516.
+
+**Fix.**
+- Ingest counts only the keys that are set now, against a fixed room. That room used to shrink as open instances grew, which may wait for the same epochs. Now they give way.
+- After each epoch, `Settler.fitStatesInto` leaves to the journal whatever past does not fit, however recent it is.
+- `StateSnapshot` keeps values and no changes, at 64 bytes a key. Each key that is set reserves that much, so the snapshot always has room.
+
+**Tests.** The four cases of `PastOfStatesTest` failed before the fix. `StateSnapshotTest` holds the snapshot to what `States` make of the same epochs.
+The run above then held with the same seed, and had no 429.
+
+**Cost.** A key needs 300 bytes of room where it needed 216: at 3 GiB with replicas, a node takes 1.07 million keys and not 1.49. Without replicas, it now has 20% of the heap even when open instances are full.
+A question about a past that did not fit waits for a replay of the journal from the low watermark. No format changed.
+A successor reads the snapshot at the full price for a moment, before it holds any instances or obligations.

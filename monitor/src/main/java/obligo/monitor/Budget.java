@@ -176,6 +176,11 @@ public record Budget(
     return Math.min(alone, STATE_SHARES_OF_ALL_SEATS * share / heap.seats());
   }
 
+  /** What the keys that are set may take. Open instances give way to them. */
+  public long keyBytes() {
+    return stateBytes(0);
+  }
+
   /** What cannot leave this process's memory, and does not fit in its own shares. */
   private long overdraft(long stateBytes) {
     long lent = Math.clamp(stateBytes - HeapShare.STATES.of(heapBytes()), 0, mostLent());

@@ -142,6 +142,7 @@ public final class NodeMonitor implements Monitor {
             IntSet.of(),
             0,
             settler.stateBytes(),
+            settler.keyBytes(),
             budget,
             settler.typesThatAddKeys(),
             FOREVER,
@@ -160,8 +161,8 @@ public final class NodeMonitor implements Monitor {
    * @param behind whether its owner has a backlog of saved epochs
    * @param triggeringTypes the event types that can start an instance at this node
    * @param openBytes an estimate of what open instances take of the heap
-   * @param stateBytes the same for the keys of its states, and their changes since the low
-   *     watermark
+   * @param stateBytes the same for the keys of its states, with the past that is in memory
+   * @param keyBytes the room that the keys which are set now need
    * @param growingTypes the event types that can give a state another key
    * @param nextEpoch the first whose instances it has yet to start
    * @param rulebook the versions that it has heard of, which may declare more events
@@ -174,16 +175,13 @@ public final class NodeMonitor implements Monitor {
       IntSet triggeringTypes,
       long openBytes,
       long stateBytes,
+      long keyBytes,
       Budget budget,
       IntSet growingTypes,
       long nextEpoch,
       Rulebook rulebook) {
     public long openRoomBytes() {
       return budget.ingestLimitBytes(stateBytes);
-    }
-
-    public long stateRoomBytes() {
-      return budget.stateBytes(openBytes);
     }
 
     /** Events that start nothing are always taken, since they and their epochs only make room. */
@@ -195,9 +193,12 @@ public final class NodeMonitor implements Monitor {
       return crowdedPeer.isEmpty() || !hasAny(batch, triggeringTypes);
     }
 
-    /** Keys can always be turned off, which makes room once the low watermark has passed. */
+    /**
+     * Keys can always be turned off, which makes room at once. Nothing else counts here, since
+     * whatever else could take their room may be waiting for this node's epochs.
+     */
     public boolean hasRoomForStates(Batch batch) {
-      return stateBytes <= stateRoomBytes() || !hasAny(batch, growingTypes);
+      return keyBytes <= budget.keyBytes() || !hasAny(batch, growingTypes);
     }
 
     private static boolean hasAny(Batch batch, IntSet types) {
@@ -335,6 +336,7 @@ public final class NodeMonitor implements Monitor {
     policy.setOrigin(policy.nowMs());
     owner.followVersions();
     evaluator.followVersions();
+    fitStates();
     instanceRoom.enforce(owner, producer.pending(), crowded.crowding(), policy.nowMs());
     boolean isLeft = repeat(() -> takeEpoch(owner));
     isLeft |= settler.readPast(budget.eventsAStep());
@@ -379,6 +381,7 @@ public final class NodeMonitor implements Monitor {
                 : IntSet.of(),
             openBytes,
             settler.stateBytes(),
+            settler.keyBytes(),
             budget,
             settler.typesThatAddKeys(),
             nextEpoch(),
@@ -502,6 +505,7 @@ public final class NodeMonitor implements Monitor {
       policy.setOrigin(policy.endOf(epoch.through()));
       settler.noteLag(ownerLag());
       settler.take(epoch);
+      fitStates();
       if (epoch.epoch() >= nextEpoch()) {
         settled.add(epoch);
       }
@@ -517,6 +521,12 @@ public final class NodeMonitor implements Monitor {
       session.answerer().review();
     }
     return work;
+  }
+
+  private void fitStates() {
+    // The past has only what open instances do not use, where the keys take what they need.
+    settler.fitStatesInto(
+        Math.clamp(settler.keyBytes(), budget.stateBytes(evaluator.bytes()), budget.keyBytes()));
   }
 
   /**

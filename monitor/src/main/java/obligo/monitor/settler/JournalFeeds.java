@@ -36,6 +36,9 @@ final class JournalFeeds {
   private static final int MOST_SLICE_KEYS = 65_536;
   private static final int LEAST_SLICE_EPOCHS = 8;
 
+  /** The keys of states, with their values from {@code firstHeld} until {@code next}. */
+  record Known(States.Keys keys, long firstHeld, long next) {}
+
   /** What the feeds of one session have yet to send. They wait together, and so stay in step. */
   private static final class Slice {
     int keys;
@@ -103,17 +106,17 @@ final class JournalFeeds {
       slice.keys++;
     }
 
-    /** Takes a state's keys from a snapshot, and goes on after that. */
-    void beginWith(OldStates.Snapshot snapshot) {
-      snapshot.states.forEach(
+    /** Takes a state's keys that are known, and goes on after that. */
+    void beginWith(Known known) {
+      known.keys.forEach(
           terms.index().state(),
           key -> {
             if (wants(key.low) && key.isSetIn(terms.from(), FOREVER)) {
               add(key.high, next);
             }
           });
-      restartsAt = snapshot.states.firstHeld();
-      next = snapshot.next;
+      restartsAt = known.firstHeld;
+      next = known.next;
       onSlice.run();
     }
 
@@ -124,10 +127,10 @@ final class JournalFeeds {
 
   private final SavedEpochs journal;
   private final Digests digests;
-  private final LongFunction<OldStates.Snapshot> statesFrom;
+  private final LongFunction<Known> statesFrom;
   private final List<JournalFeed> feeds = new ArrayList<>();
 
-  JournalFeeds(SavedEpochs journal, Digests digests, LongFunction<OldStates.Snapshot> statesFrom) {
+  JournalFeeds(SavedEpochs journal, Digests digests, LongFunction<Known> statesFrom) {
     this.statesFrom = statesFrom;
     this.journal = journal;
     this.digests = digests;

@@ -16,45 +16,46 @@ import obligo.monitor.plan.Selector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The past of a node's states, once it has outgrown memory. That happens when the low watermark
- * stands still, as it does while any ledger is silent. What is kept is a <b>snapshot</b> of the
- * values at the low watermark. For obligations about later epochs the journal is replayed from
- * there, with only the keys that they may have.
+ * The past of a node's states, once it has outgrown memory. That happens when keys change often, or
+ * the low watermark stands still, as it does while any ledger is silent. What is kept is a
+ * <b>snapshot</b> of the values at the low watermark. For obligations about later epochs the
+ * journal is replayed from there, with only the keys that they may have.
  */
 final class OldStates {
-  /** The states after all epochs before {@code next}. */
-  static final class Snapshot {
+  /** One pass through the journal, for watches that ask about these epochs between them. */
+  private static final class Replay {
     final States states;
+    final List<Watch> watches;
+    final long first;
+    final long last;
+
+    /** Its states have taken all epochs before this one. */
     long next;
+
     private long bytesWhenPruned;
 
-    Snapshot(States states, long next) {
+    Replay(States states, long next, List<Watch> watches, long first, long last) {
       this.states = states;
       this.next = next;
+      this.watches = watches;
+      this.first = first;
+      this.last = last;
     }
 
-    /**
-     * Takes the next epoch, of which only those from {@code wanted} on matter. Returns its work.
-     */
-    private long follow(SavedEpochs journal, long wanted) {
-      Batch epoch = journal.read(next);
+    void follow(Batch epoch) {
       states.follow(epoch);
       next = epoch.through() + 1;
       if (states.bytes() > bytesWhenPruned + bytesWhenPruned / 4) {
-        states.forgetBefore(Math.min(wanted, next - 1));
+        states.forgetBefore(Math.min(first, next - 1));
         bytesWhenPruned = states.bytes();
       }
-      return 1L + epoch.events().size();
     }
   }
-
-  /** One pass through the journal, for watches that ask about these epochs between them. */
-  private record Replay(Snapshot position, List<Watch> watches, long first, long last) {}
 
   private final SavedEpochs journal;
   private final Consumer<Watch> resume;
   private final Waiters waiting = new Waiters();
-  private @Nullable Snapshot snapshot;
+  private @Nullable StateSnapshot snapshot;
   private @Nullable Replay replay;
   private long lowWatermark;
 
@@ -71,35 +72,42 @@ final class OldStates {
   }
 
   long bytes() {
-    return snapshot == null ? 0 : snapshot.states.bytes();
+    return snapshot == null ? 0 : snapshot.bytes();
   }
 
-  @Nullable Snapshot snapshot() {
+  @Nullable StateSnapshot snapshot() {
     return snapshot;
   }
 
-  void load(@Nullable Snapshot saved) {
+  void load(@Nullable StateSnapshot saved) {
     snapshot = saved;
     savedNeedsFrom = needsFrom();
   }
 
+  /** Makes the present states forget what the journal has released. That needs no snapshot. */
+  void forgetReleased(States present, long through) {
+    if (snapshot == null) {
+      present.forgetBefore(Math.min(journal.released(), through));
+    }
+  }
+
   /** Makes the present states forget their changes before this epoch. */
   void takeOver(States present, long epoch) {
-    if (snapshot == null) {
-      long released = Math.max(journal.released(), present.gaps().firstReadable());
-      present.forgetBefore(Math.min(released, epoch));
-      snapshot = released < epoch ? new Snapshot(present.at(released), released + 1) : null;
+    forgetReleased(present, epoch);
+    long first = present.firstHeld();
+    if (snapshot == null && first < epoch) {
+      snapshot = new StateSnapshot(present, first, first + 1);
     }
     present.dropBefore(epoch);
   }
 
   /** Returns what a checkpoint must hold. */
-  @Nullable Snapshot takeCheckpoint(States present) {
+  @Nullable StateSnapshot takeCheckpoint(States present) {
     if (snapshot != null && lowWatermark >= present.firstHeld()) {
       present.forgetBefore(present.firstHeld());
       snapshot = null;
     } else if (snapshot != null) {
-      present.forgetBefore(snapshot.states.gaps().firstReadable());
+      present.forgetBefore(snapshot.firstHeld());
     }
     checkpointsTaken++;
     takenNeedsFrom = needsFrom();
@@ -117,13 +125,13 @@ final class OldStates {
   /** Notes that nobody will ask about earlier epochs, and returns the first that must be kept. */
   long release(long epoch) {
     lowWatermark = Math.max(lowWatermark, epoch);
-    return Math.min(
-        Math.min(epoch, savedNeedsFrom), replay == null ? FOREVER : replay.position.next);
+    long needed = Math.min(needsFrom(), replay == null ? FOREVER : replay.next);
+    return Math.min(Math.min(epoch, savedNeedsFrom), needed);
   }
 
   /** The first epoch whose values it can still tell. */
   long firstReadable() {
-    return snapshot == null ? 0 : snapshot.states.gaps().firstReadable();
+    return snapshot == null ? 0 : snapshot.firstHeld();
   }
 
   /** Holds a watch until its states have been replayed. False if it needs no replay. */
@@ -160,22 +168,27 @@ final class OldStates {
     while (work < budget
         && replay == null
         && snapshot != null
-        && snapshot.next <= Math.min(lowWatermark, present.firstHeld())) {
-      work += snapshot.follow(journal, lowWatermark);
+        && snapshot.next() <= Math.min(lowWatermark, present.firstHeld())) {
+      Batch epoch = journal.read(snapshot.next());
+      snapshot.follow(epoch, lowWatermark);
+      work += 1L + epoch.events().size();
     }
     if (work < budget && replay == null && !waiting.isEmpty()) {
       replay = begin(waiting.takeAll(), present);
       work++;
     }
-    if (replay instanceof Replay(Snapshot position, List<Watch> watches, long first, long last)) {
-      while (work < budget && position.next <= Math.min(last, next - 1)) {
-        work += position.follow(journal, first);
+    Replay pass = replay;
+    if (pass != null) {
+      while (work < budget && pass.next <= Math.min(pass.last, next - 1)) {
+        Batch epoch = journal.read(pass.next);
+        pass.follow(epoch);
+        work += 1L + epoch.events().size();
       }
-      if (position.next > Math.min(last, next - 1)) {
-        watches.forEach(each -> each.setReplayed(position.states, Math.min(position.next, next)));
-        watches.forEach(resume);
+      if (pass.next > Math.min(pass.last, next - 1)) {
+        pass.watches.forEach(each -> each.setReplayed(pass.states, Math.min(pass.next, next)));
+        pass.watches.forEach(resume);
         replay = null;
-        work += watches.size();
+        work += pass.watches.size();
       }
     }
     return work;
@@ -183,7 +196,7 @@ final class OldStates {
 
   /** The first epoch that the snapshot needs from the journal. */
   private long needsFrom() {
-    return snapshot == null ? FOREVER : snapshot.next;
+    return snapshot == null ? FOREVER : snapshot.next();
   }
 
   private @Nullable Replay begin(List<Watch> held, States present) {
@@ -195,7 +208,7 @@ final class OldStates {
         resume.accept(each);
       }
     }
-    Snapshot from = snapshot;
+    StateSnapshot from = snapshot;
     if (from == null || watches.isEmpty()) {
       return null;
     }
@@ -210,8 +223,8 @@ final class OldStates {
       first = Math.min(first, each.asked.from());
       last = Math.max(last, each.asked.last());
     }
-    States some = from.states.onlyKeys(high -> fitsAny(byLength, high));
-    return new Replay(new Snapshot(some, from.next), watches, first, last);
+    States some = from.onlyKeys(high -> fitsAny(byLength, high));
+    return new Replay(some, from.next(), watches, first, last);
   }
 
   private static boolean fitsAny(Int2ObjectMap<LongSet> byBitsDropped, long high) {

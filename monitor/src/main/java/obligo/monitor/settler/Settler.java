@@ -47,6 +47,9 @@ public final class Settler implements ObligationHandler {
   /** However large an epoch is, so many watches may test all its events. */
   private static final int LEAST_TESTS_AN_EVENT = 4;
 
+  /** However many keys are set, this part of the room of states is left for their past. */
+  private static final int LEAST_PAST_PART = 16;
+
   private final int node;
   private final SavedEpochs journal;
   private final Consumer<IncomingObligation> subformulas;
@@ -157,6 +160,15 @@ public final class Settler implements ObligationHandler {
   /** An estimate of the heap that its states take. */
   public long stateBytes() {
     return states.bytes() + oldStates.bytes();
+  }
+
+  /**
+   * The room that its states need for the keys that are set now. As many may be in a snapshot
+   * later, and some of the past must fit beside both.
+   */
+  public long keyBytes() {
+    long bytesAKey = States.BYTES_A_KEY_THAT_IS_SET + StateSnapshot.BYTES_A_KEY;
+    return bytesAKey * states.keysSet() * LEAST_PAST_PART / (LEAST_PAST_PART - 1);
   }
 
   /** The event types that can give a state another key now. */
@@ -310,7 +322,10 @@ public final class Settler implements ObligationHandler {
     }
   }
 
-  /** Leaves the past of its states to the journal, if that takes more than so much of the heap. */
+  /**
+   * Leaves the past of its states that is seldom asked about to the journal, if their past takes
+   * more than so much of the heap.
+   */
   public void limitPast(long bytes) {
     states.forgetBefore(Math.min(journal.first(), next));
     long horizon =
@@ -320,12 +335,28 @@ public final class Settler implements ObligationHandler {
     }
   }
 
+  /**
+   * Leaves as much of the past of its states to the journal as it must for them to fit in this
+   * room, however recent that is. Only the node's later epochs would free it otherwise.
+   */
+  public void fitStatesInto(long roomBytes) {
+    if (states.pastBytes() <= roomForPast(roomBytes)) {
+      return;
+    }
+    oldStates.forgetReleased(states, next - 1);
+    // Each turn visits every key, so it makes room for more than the next epoch.
+    while (states.pastBytes() > roomForPast(roomBytes) / 4 * 3 && states.firstHeld() < next - 1) {
+      oldStates.takeOver(states, states.firstHeld() + (next - states.firstHeld()) / 2);
+    }
+  }
+
+  private long roomForPast(long roomBytes) {
+    return Math.max(roomBytes / LEAST_PAST_PART, roomBytes - (stateBytes() - states.pastBytes()));
+  }
+
   public void save(ByteWriter out) {
     states.forgetBefore(Math.min(journal.first(), next));
-    OldStates.Snapshot old = oldStates.takeCheckpoint(states);
-    var older =
-        old == null ? null : new SettlerCheckpoint(old.next, old.next - 1, old.states, null);
-    new SettlerCheckpoint(next, ended, states, older).write(out);
+    SettlerCheckpoint.write(next, ended, states, oldStates.takeCheckpoint(states), out);
   }
 
   /** What to run once the checkpoint that it wrote last has been saved. */
@@ -355,7 +386,10 @@ public final class Settler implements ObligationHandler {
     ended = checkpoint.ended();
     states = checkpoint.states();
     SettlerCheckpoint older = checkpoint.older();
-    oldStates.load(older == null ? null : new OldStates.Snapshot(older.states(), older.next()));
+    oldStates.load(
+        older == null
+            ? null
+            : new StateSnapshot(older.states(), older.states().lastChange(), older.next()));
     if (!states.gaps().declared().isEmpty()) {
       tellGaps();
     }
@@ -422,9 +456,11 @@ public final class Settler implements ObligationHandler {
   }
 
   /** The present states if they reach back to an epoch, and otherwise the oldest that there are. */
-  private OldStates.Snapshot statesFrom(long epoch) {
-    OldStates.Snapshot old = oldStates.snapshot();
-    return old != null && epoch < states.firstHeld() ? old : new OldStates.Snapshot(states, next);
+  private JournalFeeds.Known statesFrom(long epoch) {
+    StateSnapshot old = oldStates.snapshot();
+    return old != null && epoch < states.firstHeld()
+        ? new JournalFeeds.Known(old::forEach, old.firstHeld(), old.next())
+        : new JournalFeeds.Known(states::forEach, states.firstHeld(), next);
   }
 
   private void tellFirstReadable() {

@@ -1,6 +1,7 @@
 package obligo.monitor.settler;
 
 import java.util.List;
+import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.State;
@@ -50,12 +51,28 @@ public record SettlerCheckpoint(
   }
 
   void write(ByteWriter out) {
-    out.writeVarint(next);
-    out.writeVarint(ended + 1);
-    states.save(out);
+    writePart(next, ended, states::save, out);
     out.writeBool(older != null);
     if (older != null) {
       older.write(out);
     }
+  }
+
+  /** Writes one whose older part is a snapshot, which would take much room as {@link States}. */
+  static void write(
+      long next, long ended, States states, @Nullable StateSnapshot older, ByteWriter out) {
+    writePart(next, ended, states::save, out);
+    out.writeBool(older != null);
+    if (older != null) {
+      writePart(older.next(), older.next() - 1, older::save, out);
+      out.writeBool(false);
+    }
+  }
+
+  private static void writePart(
+      long next, long ended, Consumer<ByteWriter> states, ByteWriter out) {
+    out.writeVarint(next);
+    out.writeVarint(ended + 1);
+    states.accept(out);
   }
 }

@@ -20,7 +20,6 @@ import obligo.language.Literal;
 import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Event;
-import obligo.model.Field;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.MatchSeries;
 import obligo.monitor.obligation.Gaps;
@@ -102,11 +101,22 @@ public final class States {
     void accept(long epoch, int value);
   }
 
+  /** Takes the value that an event gives a key. */
+  interface TurnReader {
+    void accept(State state, long high, int low, int value);
+  }
+
+  /** Whatever can visit a state's keys in the order of their digests. */
+  interface Keys {
+    void forEach(State state, Consumer<Key> visitor);
+  }
+
   private static final int UNTOUCHED = -1;
 
   // About what each takes of the heap, with its share of the tables and of a checkpoint.
   private static final int BYTES_A_KEY = 200;
   private static final int BYTES_A_CHANGE = 16;
+  static final int BYTES_A_KEY_THAT_IS_SET = BYTES_A_KEY + BYTES_A_CHANGE;
 
   private final List<State> declared;
   private final IntSet fromTypes = new IntOpenHashSet();
@@ -161,7 +171,13 @@ public final class States {
       }
       unknownByDefault = false;
     }
-    declared.forEach(state -> touchAll(state, events, touched));
+    readTurns(
+        events,
+        (state, high, low, value) -> {
+          if (isKept.test(high)) {
+            touch(getOrAdd(state, high, low), value, touched);
+          }
+        });
     return commit(touched, epoch.epoch());
   }
 
@@ -216,6 +232,22 @@ public final class States {
     keys.forEach(visitor);
   }
 
+  void forEachUnordered(Consumer<Key> visitor) {
+    byState.forEach(keys -> keys.forEach(visitor));
+  }
+
+  /** How many keys do not have the default value now. */
+  int keysSet() {
+    return set.size();
+  }
+
+  /** The first epoch that it holds and after which no key has changed. */
+  long lastChange() {
+    long[] last = {firstHeld};
+    forEachUnordered(key -> last[0] = Math.max(last[0], key.epochOf(key.changes.size() - 1)));
+    return last[0];
+  }
+
   /** An estimate of the heap that it takes. A key counts the same however long its fields are. */
   long bytes() {
     return BYTES_A_KEY * keyCount + BYTES_A_CHANGE * changeCount;
@@ -223,7 +255,7 @@ public final class States {
 
   /** The part of that which tells only of the past. */
   long pastBytes() {
-    return bytes() - (long) (BYTES_A_KEY + BYTES_A_CHANGE) * set.size();
+    return bytes() - (long) BYTES_A_KEY_THAT_IS_SET * set.size();
   }
 
   /** It has the values from this epoch on. Those of earlier ones may be with {@link OldStates}. */
@@ -251,7 +283,8 @@ public final class States {
             firstReadable);
     copy.unknownByDefault = copy.gaps.unknownStates().contains(to);
     copy.firstHeld = from;
-    byState.forEach(keys -> keys.forEach(key -> copy.copy(key, from, to)));
+    copy.isKept = isKept;
+    forEachUnordered(key -> copy.copy(key, from, to));
     return copy;
   }
 
@@ -262,15 +295,25 @@ public final class States {
     copy.unknownByDefault = unknownByDefault;
     copy.firstHeld = firstHeld;
     copy.isKept = chosen;
-    for (DigestTable<Key> keys : byState) {
-      keys.forEach(
-          key -> {
-            if (chosen.test(key.high)) {
-              copy.copy(key, firstHeld, FOREVER);
-            }
-          });
-    }
+    forEachUnordered(
+        key -> {
+          if (chosen.test(key.high)) {
+            copy.add(key);
+          }
+        });
     return copy;
+  }
+
+  /** Takes a copy of a key that it does not have yet. */
+  void add(Key other) {
+    copy(other, firstHeld, FOREVER);
+  }
+
+  /** A key that is not one of its own, and has one value in all the epochs that it holds. */
+  Key keyHeldThroughout(int state, long high, int low, int value) {
+    var key = new Key(declared.get(state), high, low);
+    key.changes.add(firstHeld << 2 | value);
+    return key;
   }
 
   /** After a gap, a key that is turned off differs from the default too. The set never changes. */
@@ -313,6 +356,11 @@ public final class States {
 
   /** The keys are saved as digests, and so with the secret that they were made with. */
   void save(ByteWriter out) {
+    save(this::forEach, out);
+  }
+
+  /** The same with other keys in place of its own. */
+  void save(Keys keys, ByteWriter out) {
     out.writeLong(digests.secret());
     out.writeBool(unknownByDefault);
     save(gaps.declared(), out);
@@ -320,7 +368,7 @@ public final class States {
     out.writeVarint(gaps.firstReadable());
     out.writeVarint(firstHeld);
     for (State state : declared) {
-      forEach(
+      keys.forEach(
           state,
           key -> {
             out.writeBool(true);
@@ -365,25 +413,23 @@ public final class States {
     }
   }
 
-  /** Takes the events that turn a state on and those that turn it off, in their order. */
-  private void touchAll(State state, EventsByType epoch, List<Key> touched) {
-    IntList ons = epoch.places(state.from());
-    IntList offs = epoch.places(state.to());
+  /** Reads the events that turn each state on and those that turn it off, in their order. */
+  void readTurns(EventsByType epoch, TurnReader reader) {
     List<Event> events = epoch.batch().events();
-    for (int on = 0, off = 0; on < ons.size() || off < offs.size(); ) {
-      if (off == offs.size() || (on < ons.size() && ons.getInt(on) < offs.getInt(off))) {
-        touch(keyOf(state, events.get(ons.getInt(on++)), state.fromKey()), Matches.ON, touched);
-      } else {
-        Key key = keyOf(state, events.get(offs.getInt(off++)), state.toKey());
-        touch(key, unknownByDefault ? Matches.OFF : Matches.DEFAULT, touched);
+    for (State state : declared) {
+      IntList ons = epoch.places(state.from());
+      IntList offs = epoch.places(state.to());
+      for (int on = 0, off = 0; on < ons.size() || off < offs.size(); ) {
+        boolean isOn = off == offs.size() || (on < ons.size() && ons.getInt(on) < offs.getInt(off));
+        Event event = events.get(isOn ? ons.getInt(on++) : offs.getInt(off++));
+        int width = digests.put(event, isOn ? state.fromKey() : state.toKey(), words, 0);
+        int value = isOn ? Matches.ON : unknownByDefault ? Matches.OFF : Matches.DEFAULT;
+        reader.accept(state, digests.high(words, width), digests.low(words, width), value);
       }
     }
   }
 
-  private static void touch(@Nullable Key key, int value, List<Key> touched) {
-    if (key == null) {
-      return;
-    }
+  private static void touch(Key key, int value, List<Key> touched) {
     if (key.upcoming == UNTOUCHED) {
       touched.add(key);
     }
@@ -405,13 +451,6 @@ public final class States {
       key.upcoming = UNTOUCHED;
     }
     return changed;
-  }
-
-  /** Null if it is one of those that are ignored. */
-  private @Nullable Key keyOf(State state, Event event, List<Field> fields) {
-    int width = digests.put(event, fields, words, 0);
-    long high = digests.high(words, width);
-    return isKept.test(high) ? getOrAdd(state, high, digests.low(words, width)) : null;
   }
 
   private @Nullable Key get(State state, long high, int low) {

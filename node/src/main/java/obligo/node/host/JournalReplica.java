@@ -172,11 +172,10 @@ public final class JournalReplica extends Replica {
               .formatted(
                   pressure.openBytes() >> 20, pressure.openRoomBytes() >> 20, HOW_TO_ABANDON);
       case STATE_KEYS ->
-          ("it has no room for more keys of its states: with their past they take %d MiB, and the limit"
-                  + " is %d MiB, 10 to 20%% of the heap. Turn keys off, or send an empty epoch with"
-                  + " \"restate\"; if another ledger is silent, end its epochs as a gap, so that the past"
-                  + " can be dropped; or restart its processes with a larger -Xmx")
-              .formatted(pressure.stateBytes() >> 20, pressure.stateRoomBytes() >> 20);
+          ("it has no room for more keys of its states: they take %d MiB, and the limit is %d MiB, 10"
+                  + " to 20%% of the heap. Turn keys off; send an empty epoch with \"restate\"; or"
+                  + " restart its processes with a larger -Xmx")
+              .formatted(pressure.keyBytes() >> 20, pressure.budget().keyBytes() >> 20);
       case OBLIGATIONS ->
           ("there is no room for more of its obligations at %s, or at a node that they reach"
                   + " through it. Seal empty epochs there and here so that deadlines pass; restart"

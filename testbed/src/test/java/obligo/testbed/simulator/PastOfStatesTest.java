@@ -7,38 +7,100 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.golden.KnownBug;
+import obligo.model.Event;
+import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node has few keys on at a time, but their past is more than its heap has room for. */
+/** A node's keys fit in its heap, but their past does not. */
 class PastOfStatesTest {
+  private static final long HEAP = 16 << 20;
   private static final int ASKER = 0;
   private static final int BUSY = 1;
   private static final int KEYS_AN_EPOCH = 100;
   private static final int EPOCHS = 1_000;
 
   @Test
-  @KnownBug("H27")
   void aLedgerIsNotRefusedForAPastThatOnlyItsOwnEpochsCanFree() {
     var cluster =
-        new SmallCluster(
-            List.of("asker", "busy"),
-            """
-            state on(k) from req to ack
-            rule soon on r: req at asker expect eventually[0,600] on(k == r.k) at busy
-            """,
-            Budget.forHeap(16 << 20));
+        start("rule soon on r: req at asker expect eventually[0,600] on(k == r.k) at busy");
 
     for (int tries = 0; tries < 4 * EPOCHS && cluster.nextEpoch(BUSY) < EPOCHS; tries++) {
-      long first = KEYS_AN_EPOCH * cluster.nextEpoch(BUSY);
-      var changes = new ArrayList<>(events(REQ, KEYS_AN_EPOCH, i -> first + KEYS_AN_EPOCH + i));
-      changes.addAll(events(ACK, KEYS_AN_EPOCH, i -> first + i));
-      var _ = cluster.offer(BUSY, changes);
+      var _ = cluster.offer(BUSY, changes(cluster.nextEpoch(BUSY), 1));
       cluster.seal(ASKER, events(REQ, 1, _ -> -1));
       cluster.tick();
     }
 
     assertThat(cluster.nextEpoch(BUSY)).isEqualTo(EPOCHS);
+  }
+
+  /**
+   * In the second case the keys that are on all but fill their room, and the snapshot holds as many
+   * others. The asker asks by turns about the first key of 300 epochs ago, and of the epoch after.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 110})
+  void whatIsLeftToTheJournalIsStillAnsweredAboutAndTheRestKeepsToItsRoom(int onForEpochs) {
+    var cluster =
+        start(
+            """
+            rule was on r: req at asker expect once[300,300] on(k == r.k) at busy
+            rule slow on r: ack at asker expect always[0,200] not req(k == r.k) at busy
+            """);
+
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      long key = KEYS_AN_EPOCH * (epoch - 300L + epoch % 2);
+      var questions = new ArrayList<>(events(ACK, 1, _ -> -1));
+      questions.addAll(events(REQ, epoch > 400 && epoch % 50 < 2 ? 1 : 0, _ -> key));
+      cluster.seal(ASKER, questions);
+      assertThat(cluster.offer(BUSY, changes(epoch, onForEpochs))).as("epoch %d", epoch).isTrue();
+      if (epoch == 560 || epoch == 790) {
+        cluster.failOver(BUSY, Budget.forHeap(HEAP));
+      }
+      cluster.tick();
+      assertThat(cluster.monitor(BUSY).pressure().stateBytes())
+          .isLessThanOrEqualTo(HeapShare.STATES.of(HEAP) + HEAP / 20);
+    }
+
+    for (int epoch = 450; epoch < EPOCHS; epoch += 50) {
+      assertThat(cluster.verdictsOf("was", epoch, epoch + 1)).containsExactly(Verdict.MET);
+      assertThat(cluster.verdictsOf("was", epoch + 1, epoch + 2)).containsExactly(Verdict.BROKEN);
+    }
+  }
+
+  @Test
+  void keysAreNotRefusedForInstancesThatWaitForTheirNodesEpochs() {
+    var cluster =
+        start(
+            """
+            event ask(k: int, n: int)
+            rule slow on a: ask at busy expect eventually[0,5000] ack(k == a.k) at busy
+            """);
+    cluster.idle(10, ASKER, BUSY);
+    cluster.seal(BUSY, events(2, 30_000, i -> -1 - i));
+    cluster.idle(10, ASKER, BUSY);
+    assertThat(cluster.monitor(BUSY).pressure().full()).isTrue();
+
+    for (int epoch = 0; epoch < 200; epoch++) {
+      assertThat(cluster.offer(BUSY, changes(epoch, 110))).as("epoch %d", epoch).isTrue();
+      cluster.idle(1, ASKER);
+    }
+  }
+
+  private static SmallCluster start(String rules) {
+    return new SmallCluster(
+        List.of("asker", "busy"), "state on(k) from req to ack\n" + rules, Budget.forHeap(HEAP));
+  }
+
+  /** Each epoch turns keys of its own on, and those of an earlier one off. */
+  private static List<Event> changes(long epoch, int onForEpochs) {
+    long first = KEYS_AN_EPOCH * epoch;
+    long firstOff = KEYS_AN_EPOCH * (epoch - onForEpochs);
+    var changes = new ArrayList<>(events(REQ, KEYS_AN_EPOCH, i -> first + i));
+    changes.addAll(events(ACK, epoch < onForEpochs ? 0 : KEYS_AN_EPOCH, i -> firstOff + i));
+    return changes;
   }
 }
