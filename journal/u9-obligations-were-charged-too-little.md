@@ -11,7 +11,7 @@ and checkpoints out of the common room for pending sets. The seats divide the sh
 and recent events give way once open instances can give no more. To drop obligations at a failover would not have helped, since their owners ask again at once.
 
 **Tests.** `HeapEstimateTest` weighs object graphs, so the collector plays no part. It now allows a tenth over the charge where it allowed a quarter and 1 MiB, and has cases in which obligations or waiting epochs outweigh all else.
-`HeapShareTest.threeNodesThatWereFullFitInTheSharesOfOneProcess` checks the arithmetic, and `PendingRoomTest` the checkpoints. No test runs three full nodes in one process, or checks the share for packets.
+`HeapShareTest.threeNodesThatWereFullFitInTheSharesOfOneProcess` checks the arithmetic, and `PendingRoomTest` the checkpoints. `MonitorThreadTest.eachOfThreeSeatsKeepsAThirdOfTheShareForPackets` checks the share for packets.
 
 The higher charge at first had a settler of 3 GiB refuse 700,000 obligations, where it had taken a million. It now borrows up to half a share that open instances do not use, and they give that up:
 `HeapShareTest.aSettlerBorrowsForAMillionObligationsFromOpenInstances`.
@@ -20,5 +20,12 @@ The higher charge at first had a settler of 3 GiB refuse 700,000 obligations, wh
 With replicas, subformulas give way to atoms at a third as many.
 A hub may borrow as much again from its open instances, which makes up for most of its higher charges unless its process has three partitions. Fewer epochs wait in memory for an absent node, and the rest wait in the journal.
 
-**Still open.** The room for keys of states ignores obligations. If those fill first, three seats that one process leads may be allowed 104% of its heap; it was 90.5% before settlers could borrow.
-`HeapShareTest.keysAndObligationsKeepToTheirPartIfTheObligationsComeFirst` shows the arithmetic, and is expected to fail. No fix has been tried.
+**Keys that came after obligations.** The room for keys ignored obligations. If those filled first, three seats that one process leads could be allowed 104% of its heap. To refuse the keys would have made a circle,
+since the obligations may wait for the epochs that bring them, and a settler cannot give obligations back. So if the rules declare a state, obligations keep out of all the room for keys.
+The past of states and obligations also no longer borrow the same unused room of open instances.
+
+`HeapShareTest.keysAndObligationsKeepToTheirPartIfTheObligationsComeFirst` and `statesAndObligationsDoNotBorrowTheSameUnusedRoom` failed before that. So did `ThreeFullNodesTest`, which fills three nodes and
+moves them to one process: their monitors weighed 64% of its heap, where their shares are 61%, and now weigh 54%.
+
+That costs room. With three seats and a declared state, however few its keys, a settler has 6% of the heap for obligations, where it had up to 13.5%. At 3 GiB that is 184 MiB, and owners are told to stop
+at 480,000 obligations and not at 1.09 million. Rules with no state, and journals with no replicas, lose nothing.

@@ -147,9 +147,13 @@ public record Budget(
    * What a settler's obligations may take. A successor is asked them all again, so those of all the
    * process's seats must fit there at once, beside their states. They may take up to half a share
    * more that open instances do not use.
+   *
+   * @param besideKeys whether the rules declare a state. Then all the room for keys is kept free,
+   *     since keys cannot wait for obligations to end, which may wait for the keys' epochs
    */
-  long obligationBytes() {
-    long beside = percent(SETTLERS_OF_ALL_SEATS) / heap.seats() - heap.held(HeapShare.STATES);
+  long obligationBytes(boolean besideKeys) {
+    long states = Math.max(heap.held(HeapShare.STATES), besideKeys ? keyBytes() : 0);
+    long beside = percent(SETTLERS_OF_ALL_SEATS) / heap.seats() - states;
     long lent = lentByInstances(HeapShare.OBLIGATIONS.of(heapBytes()) / 2);
     return Math.min(heap.roomIn(HeapShare.OBLIGATIONS, -lent), beside);
   }
@@ -163,28 +167,37 @@ public record Budget(
   }
 
   private long lentByInstances(long most) {
-    return Math.clamp(heapBytes() / 4 - heap.heldByAll(HeapShare.INSTANCES), 0, most);
+    long taken = heap.heldByAll(HeapShare.INSTANCES) + borrowedFor(HeapShare.STATES);
+    return Math.clamp(heapBytes() / 4 - taken, 0, most);
   }
 
   /**
-   * What states may take while open instances take so much. Keys must be in memory wherever their
-   * node is led, so those of all the process's seats must fit there at once.
+   * What the keys that are set may take. They must be in memory wherever their node is led, so
+   * those of all the process's seats must fit there at once. Open instances give way to them.
    */
-  long stateBytes(long openBytes) {
+  public long keyBytes() {
     long share = HeapShare.STATES.of(heapBytes());
-    long alone = share + Math.clamp(heapBytes() / 4 - openBytes, 0, mostLent());
-    return Math.min(alone, STATE_SHARES_OF_ALL_SEATS * share / heap.seats());
+    return Math.min(share + mostLent(), STATE_SHARES_OF_ALL_SEATS * share / heap.seats());
   }
 
-  /** What the keys that are set may take. Open instances give way to them. */
-  public long keyBytes() {
-    return stateBytes(0);
+  /**
+   * What states may take with their past, while open instances take so much. The past can be left
+   * to the journal, so it borrows only what nothing else uses.
+   */
+  long stateBytes(long openBytes) {
+    long unused = heapBytes() / 4 - openBytes - borrowedFor(HeapShare.OBLIGATIONS);
+    return Math.min(keyBytes(), HeapShare.STATES.of(heapBytes()) + Math.max(0, unused));
+  }
+
+  /** What this monitor holds beyond a share. */
+  private long borrowedFor(HeapShare share) {
+    return Math.max(0, heap.held(share) - share.of(heapBytes()));
   }
 
   /** What cannot leave this process's memory, and does not fit in its own shares. */
   private long overdraft(long stateBytes) {
     long lent = Math.clamp(stateBytes - HeapShare.STATES.of(heapBytes()), 0, mostLent());
-    lent += Math.max(0, heap.held(HeapShare.OBLIGATIONS) - HeapShare.OBLIGATIONS.of(heapBytes()));
+    lent += borrowedFor(HeapShare.OBLIGATIONS);
     long brought = heap.heldByOthers(HeapShare.STATES) + heap.heldByOthers(HeapShare.OBLIGATIONS);
     long unused =
         Math.max(0, HeapShare.STATES.of(heapBytes()) - stateBytes)

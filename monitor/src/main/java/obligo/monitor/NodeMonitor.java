@@ -14,6 +14,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.language.Rulebook;
+import obligo.language.State;
 import obligo.model.Batch;
 import obligo.model.Layout;
 import obligo.model.SavedEpochs;
@@ -122,7 +123,9 @@ public final class NodeMonitor implements Monitor {
     evaluator =
         new InstanceEvaluator(
             layout.nodes(), plans, tuning, budget, policy, routes, gaps, context.traffic());
-    room = new ObligationRoom(sessions, budget, new SettlerHoldings(budget, evaluator));
+    List<State> states = context.rulebook().versions().getFirst().ruleSet().states();
+    var holdings = new SettlerHoldings(budget, evaluator, !states.isEmpty());
+    room = new ObligationRoom(sessions, budget, holdings);
     crowded = room.worstHeard();
     instanceRoom = new InstanceRoom(budget, evaluator, settler::stateBytes);
     failures = new FailureWindow(budget.failuresInFlight(layout.nodesOf(hub).length));
@@ -130,7 +133,7 @@ public final class NodeMonitor implements Monitor {
     loggedInstances = context.alone() ? new LoggedInstances(producer) : null;
     checkpoint = journal.checkpoint().map(Format.CHECKPOINT::open).orElse(null);
     if (checkpoint != null) {
-      settler.load(context.rulebook().versions().getFirst().ruleSet().states(), checkpoint);
+      settler.load(states, checkpoint);
     }
     budget.charge(HeapShare.STATES, settler.stateBytes());
     pressure =

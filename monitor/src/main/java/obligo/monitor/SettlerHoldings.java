@@ -4,7 +4,7 @@ import obligo.monitor.owner.InstanceEvaluator;
 import obligo.monitor.protocol.ObligationRoom;
 
 /** What a node keeps for other monitors' obligations. */
-record SettlerHoldings(Budget budget, InstanceEvaluator evaluator)
+record SettlerHoldings(Budget budget, InstanceEvaluator evaluator, boolean hasStates)
     implements ObligationRoom.Holdings {
   /** Itself and its watch take 184, and the rest is for tables that may be half empty. */
   private static final int BYTES_AN_OBLIGATION = 300;
@@ -18,7 +18,7 @@ record SettlerHoldings(Budget budget, InstanceEvaluator evaluator)
 
   @Override
   public long roomBytes() {
-    return budget.obligationBytes();
+    return budget.obligationBytes(hasStates);
   }
 
   @Override

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
-import obligo.golden.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class HeapShareTest {
@@ -62,7 +61,7 @@ class HeapShareTest {
     long states = alone.stateBytes(0);
     long subformulas = alone.subformulaBytes();
     alone.charge(HeapShare.STATES, states);
-    long obligations = alone.obligationBytes();
+    long obligations = alone.obligationBytes(/* besideKeys= */ true);
 
     var heap = new ProcessHeap(HEAP, 3);
     List<Budget> budgets =
@@ -89,13 +88,28 @@ class HeapShareTest {
   }
 
   @Test
-  @KnownBug("U9")
   void keysAndObligationsKeepToTheirPartIfTheObligationsComeFirst() {
     Budget alone = Budget.DEFAULT.drawingOn(new ProcessHeap(HEAP, 3).open());
-    long obligations = alone.obligationBytes();
+    long obligations = alone.obligationBytes(/* besideKeys= */ true);
     alone.charge(HeapShare.OBLIGATIONS, obligations);
 
     assertThat(3 * (obligations + alone.stateBytes(0))).isLessThanOrEqualTo(HEAP / 100 * 48);
+  }
+
+  @Test
+  void statesAndObligationsDoNotBorrowTheSameUnusedRoom() {
+    long unused = HEAP / 100;
+    long open = HEAP / 4 - unused;
+    Budget statesFirst = Budget.DEFAULT.alone();
+    statesFirst.charge(HeapShare.INSTANCES, open);
+    statesFirst.charge(HeapShare.STATES, statesFirst.stateBytes(open));
+    Budget obligationsFirst = Budget.DEFAULT.alone();
+    obligationsFirst.charge(HeapShare.INSTANCES, open);
+    obligationsFirst.charge(HeapShare.OBLIGATIONS, HeapShare.OBLIGATIONS.of(HEAP) + unused);
+
+    assertThat(statesFirst.obligationBytes(/* besideKeys= */ true))
+        .isEqualTo(HeapShare.OBLIGATIONS.of(HEAP));
+    assertThat(obligationsFirst.stateBytes(open)).isEqualTo(HeapShare.STATES.of(HEAP));
   }
 
   @Test
@@ -111,7 +125,7 @@ class HeapShareTest {
     long million = 300_000_000;
     long forInstances = budget.instanceBytes(0);
 
-    assertThat(budget.obligationBytes() / 4 * 3).isGreaterThan(million);
+    assertThat(budget.obligationBytes(/* besideKeys= */ false) / 4 * 3).isGreaterThan(million);
 
     budget.charge(HeapShare.OBLIGATIONS, million);
     assertThat(forInstances - budget.instanceBytes(0))

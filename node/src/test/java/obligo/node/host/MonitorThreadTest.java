@@ -1,16 +1,19 @@
 package obligo.node.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import obligo.formats.Format;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
 import obligo.monitor.Fenced;
+import obligo.monitor.HeapShare;
 import obligo.monitor.Monitor;
 import obligo.monitor.MonitorStatus;
 import obligo.monitor.ProcessHeap;
@@ -214,6 +217,39 @@ class MonitorThreadTest {
 
     assertThat(ran).hasValue(2);
     assertThat(inbox.offerPacket(1, ran::incrementAndGet)).isTrue();
+  }
+
+  @Test
+  void eachOfThreeSeatsKeepsAThirdOfTheShareForPackets() {
+    long heap = 100 << 20;
+    byte[] packet = new byte[64 << 10];
+    int offered = 100;
+    var isBusy = new CompletableFuture<Boolean>();
+    var mayGoOn = new CompletableFuture<Boolean>();
+    try (var seat = new MonitorThread(0, String::valueOf, new ProcessHeap(heap, 3))) {
+      seat.gained(0);
+      seat.start(
+          (term, inbox, _) -> {
+            // Its thread runs this once packets can be delivered, and reads none until it ends.
+            inbox.execute(
+                () -> {
+                  isBusy.complete(true);
+                  mayGoOn.join();
+                });
+            return new Probe(term, inbox);
+          });
+      try {
+        assertThat(isBusy).succeedsWithin(Duration.ofMinutes(1));
+        for (int i = 0; i < offered; i++) {
+          seat.deliver(PEER, packet);
+        }
+
+        assertThat((offered - seat.droppedPackets()) * packet.length)
+            .isCloseTo(HeapShare.INBOX.of(heap) / 3, within((long) packet.length));
+      } finally {
+        mayGoOn.complete(true);
+      }
+    }
   }
 
   private void throwAtNextPacket(Probe probe, RuntimeException failure) {

@@ -1,0 +1,109 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
+import obligo.monitor.ProcessHeap;
+import obligo.testbed.load.Scales;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Three nodes fill with obligations, and then with keys and instances, each in its own process of
+ * three seats. Then one process comes to lead them all.
+ */
+class ThreeFullNodesTest {
+  private static final long HEAP = 32 << 20;
+  private static final int ASKER = 0;
+  private static final int[] FULL = {1, 2, 3};
+  private static final int ASK = 2;
+  private static final int DEBT = 3;
+  private static final int DEADLINE = 900;
+
+  private final SmallCluster cluster =
+      new SmallCluster(
+          List.of("asker", "a", "b", "c"),
+          """
+          event ask(k: int, n: int) event debt(k: int, n: int)
+          state on(k) from req to ack
+          rule at_a on q: ask at asker expect always[0,%1$d] not ack(k == q.k) at a
+          rule at_b on q: ask at asker expect always[0,%1$d] not ack(k == q.k) at b
+          rule at_c on q: ask at asker expect always[0,%1$d] not ack(k == q.k) at c
+          rule own on d: debt at others expect always[0,%1$d] not ack(k == d.k) at here
+          """
+              .formatted(DEADLINE),
+          Budget.DEFAULT);
+
+  private long keys;
+
+  @Test
+  void theyFitInItsHeapAndEveryInstanceGetsItsVerdict() {
+    for (int node : FULL) {
+      cluster.failOver(node, Budget.DEFAULT.drawingOn(new ProcessHeap(HEAP, 3).open()));
+    }
+    cluster.idle(20, 0, 1, 2, 3);
+    long empty = weigh();
+    int asked = fill(ASK, ASKER);
+    fill(REQ, FULL);
+    int debts = fill(DEBT, FULL);
+
+    var process = new ProcessHeap(HEAP, 3);
+    List<ProcessHeap.Account> accounts = new ArrayList<>();
+    for (int node : FULL) {
+      accounts.add(process.open());
+      cluster.failOver(node, Budget.DEFAULT.drawingOn(accounts.getLast()));
+    }
+    long shares =
+        Stream.of(HeapShare.INSTANCES, HeapShare.STATES, HeapShare.OBLIGATIONS, HeapShare.HISTORIES)
+            .mapToLong(share -> share.of(HEAP))
+            .sum();
+    for (int round = 0; round < 6; round++) {
+      cluster.idle(100, 0, 1, 2, 3);
+      long charged = accounts.stream().mapToLong(ProcessHeap.Account::heldBytes).sum();
+      assertThat(charged).isLessThan(shares);
+      assertThat(weigh() - empty).isLessThan(shares);
+    }
+
+    cluster.idle(2 * DEADLINE, 0, 1, 2, 3);
+    for (String rule : List.of("at_a", "at_b", "at_c")) {
+      assertThat(cluster.verdictsOf(rule)).hasSize(asked).containsOnly(Verdict.MET);
+    }
+    assertThat(cluster.verdictsOf("own")).hasSize(debts).containsOnly(Verdict.MET);
+  }
+
+  /**
+   * These ledgers send events of a type until each has been refused. Returns how many were saved.
+   */
+  private int fill(int type, int... nodes) {
+    var sending = new HashSet<>(IntStream.of(nodes).boxed().toList());
+    int saved = 0;
+    while (!sending.isEmpty()) {
+      for (int node = ASKER; node <= FULL.length; node++) {
+        List<Event> events = events(type, 200, _ -> keys++);
+        if (sending.contains(node) && cluster.offer(node, events)) {
+          saved += events.size();
+        } else {
+          sending.remove(node);
+          cluster.seal(node, List.of());
+        }
+      }
+      cluster.tick();
+    }
+    return saved;
+  }
+
+  private long weigh() {
+    return IntStream.of(FULL)
+        .mapToLong(node -> Scales.bytesReachedFrom(cluster.monitor(node)))
+        .sum();
+  }
+}
