@@ -25,6 +25,8 @@ public enum HeapShare {
   BACKFILL(2, Holder.NODE, Division.EQUAL),
   /** The matches that a settler has found and not yet sent. */
   PAST_MATCHES(4, Holder.NODE, Division.EQUAL),
+  /** What the replicas of journals keep of their logs, whether they lead or not. */
+  JOURNAL_BUFFERS(5, Holder.NODE, Division.EQUAL),
   /** The pending sets in a replica of the log, with their copies in snapshots and grants. */
   PENDING_SETS(26, Holder.LOG, Division.EQUAL),
   /** What other monitors have asked a hub's routers. It may borrow from instances. */

@@ -10,11 +10,14 @@ class HeapShareTest {
   private static final long HEAP = Budget.DEFAULT.heapBytes();
 
   @Test
-  void allSharesTogetherLeaveATenthOfTheHeapFree() {
+  void allSharesTogetherLeaveATenthOfTheHeapOfWhichJournalsTakeHalf() {
     for (HeapShare.Holder other : List.of(HeapShare.Holder.NODE, HeapShare.Holder.LOG)) {
-      Stream<HeapShare> shares = Stream.of(HeapShare.values()).filter(it -> it.holder != other);
+      Stream<HeapShare> shares =
+          Stream.of(HeapShare.values())
+              .filter(it -> it.holder != other && it != HeapShare.JOURNAL_BUFFERS);
       assertThat(shares.mapToLong(share -> share.of(HEAP)).sum()).isLessThan(HEAP / 10 * 9);
     }
+    assertThat(HeapShare.JOURNAL_BUFFERS.of(HEAP)).isLessThanOrEqualTo(HEAP / 20);
   }
 
   @Test

@@ -22,9 +22,24 @@ public record Settings(
     Duration electionTimeout,
     int segmentBytes) {
 
+  private static final int USUAL_SEGMENT_BYTES = 1 << 20;
+  private static final int LEAST_SEGMENT_BYTES = 256 << 10;
+
+  // What a journal's replica keeps in the heap. Tiny entries take the most: they were measured at
+  // 10 MiB and some 30 sizes of a file, for Ratis's records and cache, our index and sealed files.
+  private static final long FIXED_BUFFER_BYTES = 10 << 20;
+  private static final int SEGMENTS_OF_DECODED_EVENTS = 10;
+  private static final int SEGMENTS_IN_HEAP = 30 + SEGMENTS_OF_DECODED_EVENTS;
+
   public static Settings defaults(String process, Path directory) {
     return new Settings(
-        process, directory, 3_000, Long.MAX_VALUE, 256L << 20, Duration.ofMillis(600), 1 << 20);
+        process,
+        directory,
+        3_000,
+        Long.MAX_VALUE,
+        256L << 20,
+        Duration.ofMillis(600),
+        USUAL_SEGMENT_BYTES);
   }
 
   /**
@@ -33,6 +48,30 @@ public record Settings(
    */
   public int entriesInHeap() {
     return segmentBytes / 32;
+  }
+
+  /** How much heap a journal's leader gives to events that its monitor has yet to read. */
+  public long decodedEventBytes() {
+    return (long) SEGMENTS_OF_DECODED_EVENTS * segmentBytes;
+  }
+
+  /**
+   * With files so small that a replica's buffers fit in that much heap, or else in 20 MiB. This is
+   * for journals alone: a partition cuts its chunks by the size of a file, which its replicas must
+   * agree on.
+   */
+  public Settings withJournalBuffers(long bytes) {
+    return new Settings(
+        process,
+        directory,
+        journalEpochs,
+        verdictBytes,
+        reserveBytes,
+        electionTimeout,
+        Math.clamp(
+            (bytes - FIXED_BUFFER_BYTES) / SEGMENTS_IN_HEAP,
+            LEAST_SEGMENT_BYTES,
+            USUAL_SEGMENT_BYTES));
   }
 
   /** How many of an archive's files are named in one list: 256 by default. */

@@ -38,6 +38,36 @@ class JournalHeapTest {
   }
 
   @Test
+  void aJournalLosesNothingIfItsProcessRestartsWithAnotherHeap() {
+    try (var cluster = Journals.cluster(root, 1)) {
+      long end = 0;
+      for (long buffers : List.of(50L << 20, 20L << 20, 50L << 20)) {
+        cluster.tuning = settings -> settings.withJournalBuffers(buffers);
+        cluster.startAll();
+        // These take more than a small file, and less than a large one.
+        for (long last = end + 5; end < last; end++) {
+          send(cluster, List.of(Batch.sealed(end, events(end, 10_000))));
+        }
+        for (long epoch = 0; epoch < end; epoch++) {
+          assertThat(Journals.view(cluster, 0).read(epoch).events())
+              .isEqualTo(events(epoch, 10_000));
+        }
+        cluster.kill(0);
+      }
+    }
+  }
+
+  @Test
+  void aSmallerHeapKeepsFewerEntries() {
+    Settings usual = Settings.defaults("p", root);
+
+    assertThat(usual.withJournalBuffers(1 << 30)).isEqualTo(usual);
+    assertThat(usual.withJournalBuffers(50 << 20)).isEqualTo(usual);
+    assertThat(usual.withJournalBuffers(20 << 20).entriesInHeap())
+        .isEqualTo(usual.entriesInHeap() / 4);
+  }
+
+  @Test
   void entriesThatCannotBeTrimmedYetLeaveTheHeap() {
     int entries = 1000;
     try (var cluster = Journals.cluster(root, 1).startAll()) {

@@ -18,6 +18,7 @@ import obligo.language.RuleSet;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
 import obligo.monitor.Address;
+import obligo.monitor.HeapShare;
 import obligo.monitor.ProcessHeap;
 import obligo.monitor.Wire;
 import obligo.monitor.metrics.ObligationCounts;
@@ -119,12 +120,16 @@ public final class Host implements AutoCloseable {
     makePrivate(folder);
     FolderClaim.claim(folder, name, cluster.digest());
     replacements.review();
-    Store opened = new Store(storeSettings(folder, deployment), calls);
+    List<Address> seats = cluster.seats().heldBy(name);
+    var heap = new ProcessHeap(Runtime.getRuntime().maxMemory(), seats.size());
+    Settings settings = storeSettings(folder, deployment);
+    if (seats.stream().noneMatch(seat -> cluster.layout().isHub(seat.participant()))) {
+      settings = settings.withJournalBuffers(heap.partOf(HeapShare.JOURNAL_BUFFERS));
+    }
+    Store opened = new Store(settings, calls);
     store = opened;
     var _ = opened.unreadable().thenAccept(this::cannotRead);
     calls.listen(opened::serve);
-    List<Address> seats = cluster.seats().heldBy(name);
-    var heap = new ProcessHeap(Runtime.getRuntime().maxMemory(), seats.size());
     for (Address seat : seats) {
       Wire wire = packets.wire(seat);
       wires.put(seat, wire);

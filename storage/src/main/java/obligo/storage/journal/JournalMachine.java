@@ -17,6 +17,7 @@ import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
 import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.storage.Settings;
 import obligo.storage.disk.Catalog;
 import obligo.storage.disk.Pieces;
@@ -38,15 +39,31 @@ import org.jspecify.annotations.Nullable;
  */
 final class JournalMachine implements Machine {
   private static final int CUTS_IN_RETENTION = 4;
-  private static final long MOST_RECENT_BYTES = 4 << 20;
   private static final int MOST_RECENT_COMMANDS = 256;
   private static final int FEW_EPOCHS = 4;
 
-  /** Batches that this replica has submitted as the leader of a term. */
-  private record Expected(long term, List<Batch> batches) {}
+  /** What a batch, an event or a text takes in the heap beside its content, roughly. */
+  private static final int OBJECT_BYTES = 56;
 
-  /** The batches of a command of this length, which the monitor has yet to be done with. */
-  private record Recent(List<Batch> batches, int bytes) {}
+  /** Batches that this replica has submitted as the leader of a term. */
+  private record Expected(long term, Recent recent) {}
+
+  /** The batches of a command that the monitor has yet to be done with, and the heap they take. */
+  private record Recent(List<Batch> batches, long bytes) {
+    static Recent of(List<Batch> batches) {
+      long bytes = 0;
+      for (Batch batch : batches) {
+        bytes += OBJECT_BYTES;
+        for (Event event : batch.events()) {
+          bytes += OBJECT_BYTES + (long) Long.BYTES * event.words().length;
+          for (String text : event.texts()) {
+            bytes += OBJECT_BYTES + (long) Character.BYTES * text.length();
+          }
+        }
+      }
+      return new Recent(batches, bytes);
+    }
+  }
 
   /** Holds on to the command that it decoded last, whatever other threads read meanwhile. */
   final class Reader {
@@ -65,6 +82,7 @@ final class JournalMachine implements Machine {
   }
 
   private final long retention;
+  private final long mostRecentBytes;
   private final BatchBytes codec;
   private final Commands log;
   private final Runnable onEpochs;
@@ -91,6 +109,7 @@ final class JournalMachine implements Machine {
       Commands log,
       Runnable onEpochs) {
     this.retention = settings.journalEpochs();
+    this.mostRecentBytes = settings.decodedEventBytes();
     this.index = new EpochIndex(settings, log);
     this.codec = codec;
     this.log = log;
@@ -166,8 +185,11 @@ final class JournalMachine implements Machine {
   }
 
   /** Says what the leader is about to submit, so that its monitor need not decode it. */
-  synchronized void expect(long leaderTerm, List<Batch> batches) {
-    expected.add(new Expected(leaderTerm, batches));
+  void expect(long leaderTerm, List<Batch> batches) {
+    var own = new Expected(leaderTerm, Recent.of(batches));
+    synchronized (this) {
+      expected.add(own);
+    }
   }
 
   private synchronized Frontier take(Pieces.Span span, ByteReader in) {
@@ -183,14 +205,14 @@ final class JournalMachine implements Machine {
     Format.JOURNAL.readHeader(in);
     released = Math.max(released, in.readVarint());
     switch (JournalCommand.Kind.read(in)) {
-      case BATCHES -> takeBatches(span, JournalCommand.Reach.read(in), in.remaining());
+      case BATCHES -> takeBatches(span, JournalCommand.Reach.read(in));
       case CHECKPOINT -> takeCheckpointPart(in.readInt(), in.readInt(), in.readBytes());
       case RELEASE -> {}
     }
     return frontier;
   }
 
-  private void takeBatches(Pieces.Span span, JournalCommand.Reach reach, int bytes) {
+  private void takeBatches(Pieces.Span span, JournalCommand.Reach reach) {
     var entry =
         new Entry(
             span, frontier.next().epoch(), reach.through(), reach.after(), bytesSinceBatches, 1);
@@ -198,11 +220,12 @@ final class JournalMachine implements Machine {
     index.add(entry);
     frontier = entry.after();
     if (!expected.isEmpty() && expected.element().term() == term) {
-      while (recentBytes > MOST_RECENT_BYTES || recent.size() >= MOST_RECENT_COMMANDS) {
+      while (recentBytes > mostRecentBytes || recent.size() >= MOST_RECENT_COMMANDS) {
         dropOldestRecent();
       }
-      recent.put(entry, new Recent(expected.remove().batches(), bytes));
-      recentBytes += bytes;
+      Recent own = expected.remove().recent();
+      recent.put(entry, own);
+      recentBytes += own.bytes();
     }
   }
 

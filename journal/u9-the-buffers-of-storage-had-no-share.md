@@ -1,0 +1,16 @@
+# U9: the storage layer's buffers had no share of the heap (partly fixed)
+
+**How it showed.** With tiny entries, each replica of a journal held 30 to 45 MiB whatever the heap. A leader also kept up to 4 MiB of commands for its monitor, counted as they are stored. Decoded, small events take over twenty times that.
+
+**Cause.** The bounds were fixed numbers, and one was in the wrong unit.
+
+**Fix.** Journals have a share of 5%, out of what the other shares leave free. Nearly all that a replica keeps goes with the size of its log's files, so that size follows from its part of the share: 1 MiB at 50 MiB or more,
+and 256 KiB at 20 MiB or less. The events that are kept for the monitor are counted as they are in the heap, and have ten sizes of a file.
+Under a flood of empty epochs, a lone replica was weighed at 38 MiB with files of 1 MiB, and at 16 MiB with files of a fifth of that.
+
+**Tests.** `DecodedEventsTest` shows the events that are kept. `JournalHeapTest` shows that entries go with the share, and that a journal survives a change of heap. No test weighs a replica.
+
+**Cost.** With replicated journals and a heap under 3,000 MiB, a journal has up to four times as many files. A monitor that is over some 150,000 small events behind decodes them from the journal, and sooner in a small heap.
+
+**Still open.** A replica may take 20 MiB however small the heap is, and a leader keeps the last command that it decoded. A partition's bound of 64 MiB for waiting proposals was left as it is. Its leader steps down there,
+and what owners may have in flight does not shrink with the heap, so a lower bound could make every new leader step down in turn.
