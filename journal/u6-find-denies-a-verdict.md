@@ -9,7 +9,7 @@ In each case, not having found a verdict was reported as there being none.
 from the journals when the instance was decided, and searches the log there. It says `unknown` only if that finds nothing either, or once it has taken ten seconds.
 
 **Tests.** `LogSearchTest.onlyASearchOfTheWholeLogSaysThatAnInstanceHasNoVerdict`, and `aVerdictThatWasLoggedLongAfterItsEventIsFound`, which was expected to fail.
-No test has the HTTP call between the two searches, since that takes a log of over ten million verdicts.
+No test has the HTTP call between the two searches, since that takes a log of over ten million verdicts. On a real cluster with 15 million, the first search said `unknown` and `find` said `met`.
 
 **Cost.** In a long log, an instance that is really open is `unknown` too, and `find` can take ten seconds to say so.
 
