@@ -27,8 +27,14 @@ also the events that failed the test. The hub compared none of this with its hea
 [judged in slices](../docs/internals.md#a-window-that-does-not-fit). `HeavyGroupsTest.aRuleThatDoesNotFitByItselfIsJudged` shows it, and `SlicedWindowTest` compares its verdicts with those of a large heap.
 Slicing began at first when the block filled the room. A real hub with 200 MiB died before that, since the arrays of matches doubled together and judging copies them. It now begins at a quarter.
 
-**Still open.** The history of a sliced block takes 16 bytes each time that a literal comes to hold. If that alone is over the share, the rule is stuck as before.
-`aRuleWhoseAtomsChangeTooOftenEvenForSlicesIsJudged` is expected to fail. Bitmaps would only move that limit, and were not tried. Rules of `on start` are not sliced.
+**A rule whose atoms change too often** was stuck even so, since a history kept 16 bytes for each run of each literal in the whole window. Now each operator folds what is settled into its own truth,
+and forgets it. `HeavyGroupsTest.aRuleWhoseAtomsChangeTooOftenEvenForSlicesIsJudged` failed before. `FormulaHistoryTest` holds a history to a timeline of all the answers, after every slice of random formulas. It passed
+with 200,000 seeds, and runs 1,000. Rules of `on start` are now sliced too.
+
+**Still open.** Epochs that wait for a far later one must be kept by anything that reads each epoch once: in `always[0,n] (a implies eventually[n,n] b)`, where each `a` was. They are packed as bits, but one such set at a time is
+unpacked to be judged, and charged at 16 bytes a run. If that is over the share, the rule is stuck as before. By calculation that takes 50 million runs at 3 GiB, which is four months, or some ten days with the
+hundreds of such parts that a formula may have. `aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged` is expected to fail. A second reader for each such part would need no room, and was not tried.
+To refuse such rules would also refuse the sparse ones of the same shape, which fit.
 
 **Cost.** Each match of such a rule is tested when it comes. Rules that take turns are late, and their settlers read the journal again for them. Blocks stop growing at
 2^20 epochs, so windows of many days overlap more. The timing of packets changed, and no format.

@@ -20,9 +20,14 @@ With heaps of 3 GiB, 60 requests about 3.9 million acks had their verdicts in ab
 its backlog was sent: 24 s in the test. Now the askers take turns in `DeferredWatches`. If one has stopped reading while another waits, its unsent matches are dropped as `TOO_LARGE`, and it asks again.
 `countsForAnOwnerThatHasPausedHoldUpNobodyElse` shows both. Owners that ask through one hub are one asker, and still share a queue.
 
-**What is not bounded.** Counts take 16 bytes for each epoch that has a match. The monitor that judges an instance holds all of them, and can only evict instances afterwards.
-`theCountsOfOneObligationStayWithinTheHeap` shows that for a rule that travels whole, and is expected to fail. To add counts up as they come was considered, and not built: an owner asks again from any watermark,
-and checkpoints a residual at any, so a sum over epochs on both sides of one would be counted twice or not at all.
+**The counts where they are judged.** Counts take 16 bytes for each epoch that has a match. The monitor that judged an instance held all of them, and could only evict instances afterwards.
+To add them up as they come would not do: an owner asks again from any watermark, so a sum over epochs on both sides of one would be counted twice or not at all.
+Now the answer that takes them over the limit ends the obligation, and its readers [go on in slices](../docs/internals.md#a-window-that-does-not-fit), as blocks of `on epoch` do.
+`theCountsOfOneObligationStayWithinTheHeap` and the two tests of `SlicedInstancesTest` that weigh a monitor failed before. The first has a heap of 1 MiB, so a search of the journal, which could always
+take 1 MiB, now takes a quarter of a heap that small. With every third answer made to start slices of 5 to 40 epochs, the simulator found no verdict wrong, missing or doubled.
+
+That costs a round trip for each slice, and sliced instances share no obligations. All the open rules of the event wait for the slowest node of any of them, and give a fixed sentence as their evidence.
+Their residuals no longer move on, so one with no deadline keeps the journals from being trimmed until it ends. No format changed.
 
 **Slices.** A settler and a hub used to hold all the counts too. Now a watch that reads the journal sends what it has found whenever that fills its room, and goes on once it has left. It stays deferred,
 so no watermark says which slices have come. If the node restarts, a router therefore gives the obligation back, and its owner drops them. `aSettlerAndAHubPassTheCountsOfOneObligationOnInSlices` and

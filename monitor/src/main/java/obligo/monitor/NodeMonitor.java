@@ -358,6 +358,10 @@ public final class NodeMonitor implements Monitor {
       heed(room.worstHeard());
       isLeft |= progress();
     }
+    if (evaluator.readsInSlices() && local.hasNews()) {
+      local.exchange(); // So the next step reads the slice that has just been asked for.
+      isLeft = true;
+    }
     checkpoints.noteRate(context.alone() ? 0 : settler.eventsAnEpoch());
     isLeft |=
         plans.areReady()

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Finds where a {@link CoreFormula.Count} surely holds, from counts that come once, in the order of
  * their epochs. It keeps only the latest few that together reach the number, in some two bytes
- * each.
+ * each, and of those only the ones with which a window may yet begin.
  */
 final class SlidingCount {
   private static final int BITS_A_BYTE = 7;
@@ -13,6 +13,7 @@ final class SlidingCount {
   private static final int LOW_BITS = (1 << BITS_A_BYTE) - 1;
 
   private final CoreFormula.Count literal;
+  private final long lastStart;
 
   /** The counts after the first, each as two varints: epochs since the one before, and amount. */
   private byte[] later = {};
@@ -26,8 +27,10 @@ final class SlidingCount {
   private long lastEpoch;
   private long sum;
 
-  SlidingCount(CoreFormula.Count literal) {
+  /** No window that begins after {@code lastStart} is wanted. */
+  SlidingCount(CoreFormula.Count literal, long lastStart) {
     this.literal = literal;
+    this.lastStart = lastStart;
   }
 
   /** Takes the count of an epoch, and adds the epochs at which that makes the literal hold. */
@@ -35,12 +38,13 @@ final class SlidingCount {
     if (sum == 0) {
       firstEpoch = epoch;
       firstAmount = amount;
-    } else {
+    } else if (lastEpoch < lastStart) {
       push(epoch - lastEpoch);
       push(amount);
     }
     lastEpoch = epoch;
     sum += amount;
+    // Counts after the first from lastStart on are only in the sum. No wanted window drops those.
     while (start < end
         && (sum - firstAmount >= literal.least()
             || epoch - firstEpoch > literal.to() - literal.from())) {

@@ -42,9 +42,6 @@ public final class Timeline {
   private final Shared shared;
   private boolean remembers = true;
 
-  /** If there is one, the innermost literals are taken from it, and no answer is read. */
-  private @Nullable LiteralHistory history;
-
   public Timeline(Knowledge knowledge) {
     this.knowledge = knowledge;
     this.quietThrough = -1;
@@ -77,13 +74,6 @@ public final class Timeline {
   public static Timeline forgetful(Knowledge knowledge) {
     Timeline timeline = new Timeline(knowledge);
     timeline.remembers = false;
-    return timeline;
-  }
-
-  /** The same, from what a history has read of that formula's answers. */
-  public static Timeline of(LiteralHistory history) {
-    Timeline timeline = forgetful(_ -> new NodeAnswer[0]);
-    timeline.history = history;
     return timeline;
   }
 
@@ -170,9 +160,6 @@ public final class Timeline {
   }
 
   private EpochSet whereCounted(CoreFormula.Count count, Mode mode) {
-    if (history != null) {
-      return history.where(count, mode);
-    }
     EpochSet surely =
         remembers ? shared.counted.computeIfAbsent(count, this::whereMatched) : whereMatched(count);
     if (mode == Mode.SURELY) {
@@ -208,9 +195,6 @@ public final class Timeline {
    * that need working out once: that of endless quiet, and the actual one.
    */
   private EpochSet whereNodes(CoreFormula.Nodes nodes, Mode mode) {
-    if (history != null) {
-      return history.where(nodes, mode);
-    }
     if (quietThrough < 0 || quietThrough >= FOREVER) {
       return countNodes(nodes, mode);
     }

@@ -55,6 +55,11 @@ public final class LocalSource extends ObligationSource implements IncomingOblig
     }
   }
 
+  /** Whether {@link #exchange} has something to hand over or to take. */
+  public boolean hasNews() {
+    return !unadmitted.isEmpty() || !answered.isEmpty();
+  }
+
   /** Hands over what has been asked, and takes what has been answered. */
   public void exchange() {
     if (!unadmitted.isEmpty()) {

@@ -164,11 +164,11 @@ public final class EndlessGroups {
     lastGroupBytes = before - evaluator.bytes();
   }
 
-  private static boolean needsMoreTime(Turn turn) {
+  private boolean needsMoreTime(Turn turn) {
     TriggerInstances group = turn.group;
     return isBeingJudged(group)
         || isDeferred(group)
-        || messagesOf(group) != turn.messages
+        || (messagesOf(group) != turn.messages && !evaluator.hasCaughtUpInSlices(group))
         || (group.originMs > turn.sinceMs + FIRST_ANSWERS_MS && turn.prolonged < MOST_PROLONGED);
   }
 

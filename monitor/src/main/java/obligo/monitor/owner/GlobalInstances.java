@@ -14,6 +14,7 @@ import obligo.model.Evidence;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.EpochSet;
 import obligo.monitor.logic.Timeline;
+import obligo.monitor.logic.Truths;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.RulePlan;
 import obligo.verdicts.pending.EpochInstances;
@@ -129,7 +130,6 @@ abstract sealed class GlobalInstances extends InstanceGroup {
   static final class OnEpoch extends GlobalInstances {
     private final int span;
     private EpochSet undecided = EpochSet.NONE;
-    private @Nullable SlicedWindow slices;
 
     OnEpoch(Plan plan, int number, long first, long last, PendingInstances pending) {
       super(plan, number, first, pending);
@@ -152,56 +152,47 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
 
     @Override
-    @Nullable SlicedWindow slices() {
-      return slices;
-    }
-
-    /** Has it read its window in slices, from the start. It must be closed. */
-    void readInSlices(long bytesASlice) {
-      slices = new SlicedWindow(this, bytesASlice);
-    }
-
-    @Override
     long firstRead() {
       return open == 0 ? FOREVER : Math.clamp(firstOpen() + rule.reach().first(), 0, Epochs.MAX);
     }
 
-    private long firstOpen() {
+    @Override
+    long firstOpen() {
       return undecided.isEmpty() ? Math.max(anchor, pending.next()) : undecided.start(0);
     }
 
     @Override
     void progress(int slot, GroupProgression progression) {
+      SlicedWindow slices = slices();
       if (slices != null) {
-        slices.read(progression);
-        slices.history().forgetBefore(Math.min(firstOpen(), firstRead()));
-      }
-      if (!undecided.isEmpty()) {
-        Timeline timeline =
-            slices == null
-                ? Timeline.forgetful(progression.knowledge())
-                : Timeline.of(slices.history());
+        Truths truths = slices.read(slot, progression);
+        decide(truths.surely(), CoreFormula.Truth.TRUE, progression);
+        decideTheRest(truths.possibly(), slices.through(slot), slot, progression);
+      } else if (!undecided.isEmpty()) {
+        Timeline timeline = Timeline.forgetful(progression.knowledge());
         decide(
             timeline.where(rule.formula(), Timeline.Mode.SURELY),
             CoreFormula.Truth.TRUE,
             progression);
         if (!undecided.isEmpty()) {
-          decide(
-              timeline.where(rule.formula(), Timeline.Mode.POSSIBLY).complement(),
-              CoreFormula.Truth.FALSE,
-              progression);
-          long through =
-              slices == null ? progression.answeredThrough(rule.queries()) : slices.through();
-          long answered = through == FOREVER ? FOREVER : plus(through + 1, -rule.reach().last());
-          decide(EpochSet.of(0, answered), CoreFormula.Truth.UNKNOWN, progression);
-          long lastChance = lastChance(slot, progression.plans());
-          if (lastChance != FOREVER && through >= lastChance) {
-            retireOpen(Reasons.RETIRED);
-          }
+          EpochSet possibly = timeline.where(rule.formula(), Timeline.Mode.POSSIBLY);
+          decideTheRest(possibly, progression.answeredThrough(rule.queries()), slot, progression);
         }
         progression.countWork(timeline.work());
       }
       endOrAwait(slot, progression);
+    }
+
+    /** Those that are met have been decided, and all nodes have answered {@code through}. */
+    private void decideTheRest(
+        EpochSet possibly, long through, int slot, GroupProgression progression) {
+      decide(possibly.complement(), CoreFormula.Truth.FALSE, progression);
+      long answered = through == FOREVER ? FOREVER : plus(through + 1, -rule.reach().last());
+      decide(EpochSet.of(0, answered), CoreFormula.Truth.UNKNOWN, progression);
+      long lastChance = lastChance(slot, progression.plans());
+      if (lastChance != FOREVER && through >= lastChance) {
+        retireOpen(Reasons.RETIRED);
+      }
     }
 
     @Override
@@ -245,12 +236,10 @@ abstract sealed class GlobalInstances extends InstanceGroup {
               record(
                   requireNonNull(pending.epochInstances(epoch)),
                   truth,
-                  truth == CoreFormula.Truth.TRUE ? null : reasonFor(epoch, truth, progression)));
+                  truth == CoreFormula.Truth.TRUE
+                      ? null
+                      : progression.reasonFor(this, 0, epoch, truth)));
       undecided = decided.isEmpty() ? undecided : undecided.without(decided);
-    }
-
-    private String reasonFor(long epoch, CoreFormula.Truth truth, GroupProgression progression) {
-      return slices == null ? progression.reasonFor(this, 0, epoch, truth) : Reasons.SLICED;
     }
 
     private static void forEach(EpochSet epochs, LongConsumer visitor) {

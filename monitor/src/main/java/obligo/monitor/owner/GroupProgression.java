@@ -115,7 +115,9 @@ final class GroupProgression {
 
   /** Rewrites an instance's residual by all that is known, and decides it if it can be. */
   void progressResidual(InstanceGroup group, int slot) {
-    CoreFormula.Truth truth = verdictOf(group, slot);
+    SlicedWindow slices = group.slices();
+    CoreFormula.Truth truth =
+        slices == null ? verdictOf(group, slot) : slices.verdictOf(slot, this);
     if (truth == CoreFormula.Truth.UNKNOWN
         && readsAny(
             group, requireNonNull(group.rules[slot]), each -> each.truth == Status.PAST_GONE)) {
@@ -129,6 +131,14 @@ final class GroupProgression {
       return;
     }
     long lastChance = group.lastChance(slot, plans);
+    if (slices != null) {
+      if (slices.through(slot) >= lastChance) {
+        group.retire(slot, Reasons.RETIRED, this);
+      } else {
+        await(group, requireNonNull(group.rules[slot]).queries(), 0);
+      }
+      return;
+    }
     if (lastChance == FOREVER) {
       return;
     }
@@ -204,6 +214,9 @@ final class GroupProgression {
   }
 
   String reasonFor(InstanceGroup group, int slot, long epoch, CoreFormula.Truth truth) {
+    if (group.slices() != null) {
+      return Reasons.SLICED;
+    }
     return Reasons.of(
         group.plan,
         requireNonNull(group.rules[slot]),

@@ -1,6 +1,5 @@
 package obligo.monitor.owner;
 
-import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.Collection;
@@ -18,7 +17,7 @@ import obligo.monitor.plan.Plans;
  * Keeps the matches of a hub's own instances within their room. A group that does not fit drops its
  * obligations, and asks again later: the journals keep what it reads for as long as it is open. The
  * group with the oldest open instance goes first. Once it has decided what it can, it is no longer
- * that group, so all get their turn. A block that is too large by itself goes on with a {@link
+ * that group, so all get their turn. One that is too large by itself goes on with a {@link
  * SlicedWindow}.
  */
 final class HeavyGroups {
@@ -41,7 +40,7 @@ final class HeavyGroups {
   private final InstanceEvaluator evaluator;
   private final Collection<GlobalInstances> all;
   private final Set<GlobalInstances> putAside = new LinkedHashSet<>();
-  private final Set<GlobalInstances.OnEpoch> sliced = new LinkedHashSet<>();
+  private final Set<GlobalInstances> sliced = new LinkedHashSet<>();
   private long reopenAtMs;
 
   /** {@code all} is a view of the hub's groups. */
@@ -55,12 +54,11 @@ final class HeavyGroups {
   void fitIn(long roomBytes, long nowMs) {
     sliced.removeIf(group -> group.open == 0);
     if (evaluator.matchBytes() > roomBytes / BLOCKS_IN_THE_ROOM) {
-      sliceLargeBlocks(roomBytes);
+      sliceLargeGroups(roomBytes);
     }
     if (heldBytes() > roomBytes) {
       shed(roomBytes / 8 * 7);
     }
-    sliced.forEach(this::askForNextSlice);
     for (GlobalInstances group : putAside) {
       // One that is abandoned asks for nothing, so it need not wait for room in order to end.
       if (!group.isLive && group.isAbandoned(0, plans)) {
@@ -81,7 +79,7 @@ final class HeavyGroups {
 
   /** What the groups that read in slices keep of the earlier ones. */
   long historyBytes() {
-    return sliced.stream().mapToLong(HeavyGroups::historyBytes).sum();
+    return sliced.stream().mapToLong(InstanceGroup::historyBytes).sum();
   }
 
   /** Adds the open instances of the groups that are aside or sliced to their rules' counts. */
@@ -91,25 +89,14 @@ final class HeavyGroups {
         .forEach(group -> group.countWaits(-1, FOREVER, byRule));
   }
 
-  private void sliceLargeBlocks(long roomBytes) {
+  private void sliceLargeGroups(long roomBytes) {
     for (GlobalInstances group : all) {
-      if (group instanceof GlobalInstances.OnEpoch block
-          && block.slices() == null
-          && block.matchBytes() > roomBytes / BLOCKS_IN_THE_ROOM) {
-        evaluator.close(block);
-        block.readInSlices(roomBytes / SLICES_IN_THE_ROOM);
-        sliced.add(block);
-        evaluator.open(block);
+      if (group.slices() == null && group.matchBytes() > roomBytes / BLOCKS_IN_THE_ROOM) {
+        evaluator.close(group);
+        group.readInSlices(() -> roomBytes / SLICES_IN_THE_ROOM);
+        sliced.add(group);
+        evaluator.open(group);
       }
-    }
-  }
-
-  private void askForNextSlice(GlobalInstances group) {
-    SlicedWindow slices = requireNonNull(group.slices());
-    if (slices.isRead()) {
-      evaluator.close(group);
-      slices.advance();
-      evaluator.open(group);
     }
   }
 
@@ -118,12 +105,7 @@ final class HeavyGroups {
   }
 
   private static long bytesOf(GlobalInstances group) {
-    return group.matchBytes() + historyBytes(group);
-  }
-
-  private static long historyBytes(GlobalInstances group) {
-    SlicedWindow slices = group.slices();
-    return slices == null ? 0 : slices.history().bytes();
+    return group.matchBytes() + group.historyBytes();
   }
 
   /**

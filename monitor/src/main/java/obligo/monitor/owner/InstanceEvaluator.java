@@ -62,6 +62,9 @@ public final class InstanceEvaluator {
   /** The groups that have had an obligation replaced, since it was too large. */
   private final Set<InstanceGroup> askedByAtom = new LinkedHashSet<>();
 
+  /** Those that read in slices, but for a hub's own. */
+  private final Set<InstanceGroup> sliced = new LinkedHashSet<>();
+
   private long bytesLentToSubformulas;
   private boolean sendsSubformulas = true;
   private int abandoningSeen;
@@ -98,7 +101,7 @@ public final class InstanceEvaluator {
             policy,
             traffic,
             sent,
-            () -> budget.bytesFor(HeapShare.INSTANCES) / 2,
+            () -> budget.bytesFor(HeapShare.INSTANCES),
             woken::add);
     laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
     spillStore = new SpillStore(laggingNodes, policy);
@@ -145,7 +148,7 @@ public final class InstanceEvaluator {
   /** Progresses the groups that have news, up to so many. Returns whether any are left. */
   public boolean progress(long mostGroups) {
     long originMs = policy.originMs();
-    obligations.wakeReaders(this::askAtomByAtom);
+    obligations.wakeReaders(this::replace);
     woken.drain(mostGroups, this::progressCheap);
     policy.setOrigin(originMs);
     return !woken.isEmpty();
@@ -161,6 +164,11 @@ public final class InstanceEvaluator {
     long againMs = costly.serve(workAStep, workAnEpoch, policy.nowMs(), this::progressCostly);
     policy.setBusy(!costly.isEmpty());
     return againMs;
+  }
+
+  /** Whether some group reads its window in slices, and so asks again after each answer. */
+  public boolean readsInSlices() {
+    return !sliced.isEmpty();
   }
 
   public boolean hasCostlyWork() {
@@ -257,10 +265,11 @@ public final class InstanceEvaluator {
    */
   public Map<String, Long> costlyRules() {
     Map<String, Long> counts = new TreeMap<>(costly.lateRules(lateBeforeMs()));
+    sliced.forEach(group -> group.countWaits(-1, FOREVER, counts));
     for (InstanceGroup group : askedByAtom) {
       for (int slot = 0; slot < group.rules.length; slot++) {
         RulePlan rule = group.rules[slot];
-        if (rule != null && awaitsTesting(group, rule)) {
+        if (rule != null && group.slices() == null && awaitsTesting(group, rule)) {
           group
               .ruleNumbers(slot)
               .forEach(number -> counts.merge(group.plan.written(number).name(), 1L, Long::sum));
@@ -292,6 +301,11 @@ public final class InstanceEvaluator {
   /** Whether a peer must acknowledge obligations before it is asked more. */
   boolean awaitsCredit() {
     return routes.awaitCredit();
+  }
+
+  /** Whether a group asks again only because each slice of the present has an end. */
+  boolean hasCaughtUpInSlices(InstanceGroup group) {
+    return group.slices() != null && group.askedAnchor() + group.askedSpan() >= now;
   }
 
   SentSubformulas sentSubformulas() {
@@ -372,11 +386,10 @@ public final class InstanceEvaluator {
       if (!askedByAtom.isEmpty()) {
         askedByAtom.remove(group);
       }
-      for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
-        obligations.release(each);
-        obligations.forget(each);
+      if (group.slices() != null) {
+        sliced.remove(group);
       }
-      group.dependencies = null;
+      dropDependencies(group);
       group.onClosed();
     }
   }
@@ -410,9 +423,31 @@ public final class InstanceEvaluator {
     finish(group, isWhole);
   }
 
-  private void askAtomByAtom(Dependency tooLarge) {
-    askedByAtom.add(tooLarge.group);
-    requester.askAtomByAtom(tooLarge);
+  private void replace(Dependency tooLarge) {
+    InstanceGroup group = tooLarge.group;
+    if (tooLarge.obligation.isTooLong) {
+      sliced.add(group);
+      group.readInSlices(() -> obligations.bytesForSlices() / sliced.size());
+      askForASlice(group);
+    } else {
+      askedByAtom.add(group);
+      requester.askAtomByAtom(tooLarge);
+    }
+  }
+
+  private void askForASlice(InstanceGroup group) {
+    dropDependencies(group);
+    policy.setUrgent();
+    requester.askFor(List.of(group));
+    wake(group);
+  }
+
+  private void dropDependencies(InstanceGroup group) {
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      obligations.release(each);
+      obligations.forget(each);
+    }
+    group.dependencies = null;
   }
 
   /** Whether a settler has yet to test the events of one of a rule's atoms. */
@@ -491,7 +526,12 @@ public final class InstanceEvaluator {
       close(group);
       return;
     }
-    count(group, group.bytes);
+    count(group, group.bytes + (group.isGlobal() ? 0 : group.historyBytes()));
+    SlicedWindow slices = group.slices();
+    if (slices != null && slices.advance(progression)) {
+      askForASlice(group);
+      return;
+    }
     progression.finish(group, isWhole);
     Map<NodeSet, Long> awaited = spillStore.stuckOn(group, isWhole);
     if (!awaited.isEmpty()) {

@@ -6,6 +6,7 @@ import static obligo.model.Epochs.FOREVER;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import obligo.language.Place;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.Reach;
@@ -35,6 +36,8 @@ abstract class InstanceGroup {
 
   /** By slot, the residuals that are no longer their rule's own formula. Most groups have none. */
   private @Nullable CoreFormula @Nullable [] residuals;
+
+  private @Nullable SlicedWindow slices;
 
   @Nullable Dependency dependencies;
   int open;
@@ -121,19 +124,32 @@ abstract class InstanceGroup {
   }
 
   /** Null unless it asks for a slice of its window at a time. */
-  @Nullable SlicedWindow slices() {
-    return null;
+  final @Nullable SlicedWindow slices() {
+    return slices;
+  }
+
+  /** Has it read its window in slices, from the start. It must ask afresh. */
+  void readInSlices(LongSupplier bytesASlice) {
+    slices = new SlicedWindow(this, bytesASlice);
+  }
+
+  /** What it keeps of the slices that it has read. */
+  final long historyBytes() {
+    return slices == null ? 0 : slices.bytes();
+  }
+
+  /** The first epoch in which it has an open instance, or may yet have one. */
+  long firstOpen() {
+    return anchor;
   }
 
   /** The anchor of its obligations. */
   final long askedAnchor() {
-    SlicedWindow slices = slices();
     return slices == null ? anchor : slices.first();
   }
 
   /** The span of its obligations. */
   final int askedSpan() {
-    SlicedWindow slices = slices();
     return slices == null ? span() : slices.span();
   }
 
@@ -249,6 +265,15 @@ abstract class InstanceGroup {
       residuals[slot] = left;
       bytes += residualBytes(slot);
     }
+  }
+
+  /** Has an open instance start again, from another variant of its rule. */
+  final void restart(int slot, RulePlan rule) {
+    rules[slot] = rule;
+    if (residuals != null) {
+      residuals[slot] = null;
+    }
+    weigh();
   }
 
   /** Takes a dependency out of its list, given the one before it. */

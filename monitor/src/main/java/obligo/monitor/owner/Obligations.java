@@ -43,6 +43,9 @@ final class Obligations {
   /** An obligation for the instances of so many last epochs is never kept waiting. */
   private static final int RECENT_EPOCHS = 64;
 
+  /** One obligation's counts may take this part of the share. Judging them makes several copies. */
+  private static final int LONG_WINDOWS_IN_THE_SHARE = 8;
+
   /** What a group wants of one join at some nodes, from an epoch on, with the digest of its key. */
   record Request(
       InstanceGroup group,
@@ -65,7 +68,7 @@ final class Obligations {
   private final TemplateCache templates;
   private final SubformulaPolicy costs;
   private final Consumer<InstanceGroup> wake;
-  private final LongSupplier mostMatchBytes;
+  private final LongSupplier shareBytes;
   private final FlushPolicy policy;
   private final TrafficListener traffic;
   private final SentSubformulas sent;
@@ -103,7 +106,7 @@ final class Obligations {
       FlushPolicy policy,
       TrafficListener traffic,
       SentSubformulas sent,
-      LongSupplier mostMatchBytes,
+      LongSupplier shareBytes,
       Consumer<InstanceGroup> wake) {
     this.routes = routes;
     this.gaps = gaps;
@@ -113,7 +116,7 @@ final class Obligations {
     this.policy = policy;
     this.traffic = traffic;
     this.sent = sent;
-    this.mostMatchBytes = mostMatchBytes;
+    this.shareBytes = shareBytes;
     this.wake = wake;
   }
 
@@ -158,7 +161,8 @@ final class Obligations {
         digests.high(key, join.keyWidth()),
         digests.low(key, join.keyWidth()),
         isSharable(template)
-            && (group.isGlobal() ? group.slices() == null : sharing.isWorthTrying(join)));
+            && group.slices() == null
+            && (group.isGlobal() || sharing.isWorthTrying(join)));
   }
 
   /** Whether its answer is the same for all instances with one key. */
@@ -253,7 +257,24 @@ final class Obligations {
   /** Counts the matches that an obligation has just had, and says whether there are too many. */
   boolean lacksRoomFor(OwnedObligation asked) {
     recount(asked);
-    return matchBytes > mostMatchBytes.getAsLong();
+    return matchBytes > shareBytes.getAsLong() / 2;
+  }
+
+  /**
+   * The same for one whose matches have no fields. It may be too large by itself. Or the share may
+   * be fuller than eviction lets it stay, and the slices of all its readers would take less.
+   */
+  boolean lacksRoomForCountsOf(OwnedObligation asked) {
+    recount(asked);
+    long share = shareBytes.getAsLong();
+    return asked.matchBytes() > share / LONG_WINDOWS_IN_THE_SHARE
+        || (matchBytes > share + share / 4
+            && asked.matchCount() > (long) SlicedWindow.FEW_MATCHES * asked.readersSoFar);
+  }
+
+  /** What the slices may take between them, of the groups whose obligations were too long. */
+  long bytesForSlices() {
+    return shareBytes.getAsLong() / LONG_WINDOWS_IN_THE_SHARE;
   }
 
   /** Lets go of a dependency, and of its obligation if nothing else reads that. */
@@ -415,6 +436,7 @@ final class Obligations {
             !group.isGlobal());
     asked.setKey(request.high, request.low);
     asked.repeats = repeats;
+    asked.isSlice = group.slices() != null;
     asked.isForOthers = group instanceof SubformulaInstance;
     if (!isSharable(template)) {
       asked.setBindings(group.bindings);

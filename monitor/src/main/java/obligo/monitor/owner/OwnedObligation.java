@@ -57,6 +57,12 @@ final class OwnedObligation extends OutgoingObligation {
   /** Whether it was made for a subformula of another monitor. */
   boolean isForOthers;
 
+  /** Whether it is about one slice of a {@link SlicedWindow}. */
+  boolean isSlice;
+
+  /** Whether it has ended since its counts did not fit. Its readers must go on in slices. */
+  boolean isTooLong;
+
   // How it stands in its table's totals.
   long bytesCounted;
   boolean isCountedAsDeferred;
@@ -191,13 +197,25 @@ final class OwnedObligation extends OutgoingObligation {
       matches.addAll(more);
     }
     // Each reader would get obligations of its own, which must take less than the matches do.
-    if (matchCount() > (long) MatchRoom.FEW * (1 + readersSoFar)
-        && template().bringsFields()
-        && table.lacksRoomFor(this)) {
+    boolean hasTooManyFields =
+        matchCount() > (long) MatchRoom.FEW * (1 + readersSoFar)
+            && template().bringsFields()
+            && table.lacksRoomFor(this);
+    isTooLong = !hasTooManyFields && maySliceToFit() && table.lacksRoomForCountsOf(this);
+    if (hasTooManyFields || isTooLong) {
       matches = null;
       endAsTooLarge();
     }
     table.announce(this);
+  }
+
+  /** Whether slices would be much smaller. {@link HeavyGroups} sees to a hub's own instances. */
+  private boolean maySliceToFit() {
+    return matchCount() > SlicedWindow.FEW_MATCHES
+        && !template().bringsFields()
+        && !isSlice
+        && !join.isGlobal()
+        && last() - keptFrom >= LEAST_PRUNED;
   }
 
   @Override

@@ -26,7 +26,7 @@ final class SleepAudit {
           }
         });
     for (InstanceGroup group : waiting) {
-      if (!group.isGlobal() && isAsleep(group)) {
+      if (!group.isGlobal() && group.slices() == null && isAsleep(group)) {
         audit(group, progression, findings);
       }
     }

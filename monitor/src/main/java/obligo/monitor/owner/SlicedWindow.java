@@ -1,56 +1,80 @@
 package obligo.monitor.owner;
 
+import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 
-import obligo.monitor.logic.LiteralHistory;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.logic.FormulaHistory;
+import obligo.monitor.logic.Truths;
 import obligo.monitor.plan.AtomQuery;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Template;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the window of a block of instances whose matches do not fit in the heap. The block asks for
- * one <b>slice</b> of epochs at a time, and keeps of earlier ones only a {@link LiteralHistory}. An
- * epoch counts once all nodes have answered for it, so the block goes at the pace of the slowest.
+ * Reads the window of a group of instances whose matches do not fit in the heap. The group asks for
+ * one <b>slice</b> of epochs at a time, and keeps of earlier ones only a {@link FormulaHistory} for
+ * each slot. An epoch counts once all nodes have answered for it, so the group goes at the pace of
+ * the slowest. Its residuals stay as they were, so it can start again from those.
  */
 final class SlicedWindow {
-  /** A match in an array that may be half empty, and the copies that judging it makes. */
-  private static final int BYTES_A_MATCH = 64;
+  /** Slices would take little less than so many matches do. */
+  static final int FEW_MATCHES = 2048;
+
+  /** Each turn reads the whole slice, and epochs that have yet to end each bring a turn. */
+  private static final int LONGEST = 1024;
+
+  private static final int LONGEST_OF_THE_PAST = 1 << 16;
 
   /** A slice takes a few epochs to be answered, and shorter ones would never catch up. */
   private static final int SHORTEST = 16;
 
-  /** Each turn reads the whole slice. */
-  private static final int LONGEST = 1024;
+  /** A match in an array that may be half empty, and the copies that judging it makes. */
+  private static final int BYTES_A_MATCH = 64;
 
-  private final GlobalInstances group;
-  private final int epochs;
-  private LiteralHistory history;
+  private final InstanceGroup group;
+  private final LongSupplier bytesASlice;
+  private final long bytesAnEpoch;
+
+  /** By slot. */
+  private final Map<Integer, FormulaHistory> histories = new HashMap<>();
+
   private long first;
+  private int span;
 
   /** All its nodes have closed, and have only gaps from this slice on. So it has no end. */
   private boolean isLast;
 
-  private boolean nextIsLast;
-
   /** A slice's matches take about so many bytes, if each node has one in every epoch. */
-  SlicedWindow(GlobalInstances group, long bytesASlice) {
+  SlicedWindow(InstanceGroup group, LongSupplier bytesASlice) {
     this.group = group;
-    long matches = 1;
-    for (int id : group.rule.queries()) {
-      AtomQuery query = (AtomQuery) group.plan.query(id);
-      NodeSet nodes = query.join().named();
-      matches += query.countsNodes() && nodes != null ? nodes.size() : 1;
-    }
-    epochs = Math.clamp(bytesASlice / BYTES_A_MATCH / matches, SHORTEST, LONGEST);
-    first = group.firstRead();
-    history = new LiteralHistory(group.rule.formula(), first);
+    this.bytesASlice = bytesASlice;
+    long matches =
+        Arrays.stream(group.rules)
+            .filter(Objects::nonNull)
+            .flatMapToInt(rule -> Arrays.stream(rule.queries()))
+            .distinct()
+            .mapToLong(id -> matchesAnEpoch((AtomQuery) group.plan.query(id)))
+            .sum();
+    bytesAnEpoch = BYTES_A_MATCH * Math.max(1, matches);
+    startAgain();
   }
 
-  /** Forgets all that it has read. The group must be closed. */
+  /** Forgets all that it has read. The group must ask afresh. */
   void startAgain() {
-    first = group.firstRead();
-    history = new LiteralHistory(group.rule.formula(), first);
+    turnTo(group.firstRead());
     isLast = false;
+    for (int slot = 0; slot < group.rules.length; slot++) {
+      if (group.rules[slot] != null) {
+        long end = group.anchor + group.span() + 1;
+        histories.put(slot, new FormulaHistory(group.residual(slot), group.firstOpen(), end));
+      }
+    }
   }
 
   /** The first epoch of the slice that is asked for. */
@@ -60,7 +84,7 @@ final class SlicedWindow {
 
   /** How many more it has. */
   int span() {
-    return epochs - 1;
+    return span;
   }
 
   /** What to ask in place of a template of the whole window. */
@@ -68,34 +92,69 @@ final class SlicedWindow {
     return group.plan.intern(template.upTo(isLast ? FOREVER : 0));
   }
 
-  LiteralHistory history() {
-    return history;
+  /** What its histories take of the heap. */
+  long bytes() {
+    return histories.values().stream().mapToLong(FormulaHistory::bytes).sum();
   }
 
-  /** The last epoch that has been read, or {@code FOREVER} once no more can come. */
-  long through() {
-    return history.next() == FOREVER ? FOREVER : history.next() - 1;
+  /** The last epoch that a slot has read, or {@code FOREVER} once no more can come. */
+  long through(int slot) {
+    long next = historyOf(slot).next();
+    return next == FOREVER ? FOREVER : next - 1;
   }
 
-  /** Reads what has been answered since the group's last turn. */
-  void read(GroupProgression progression) {
-    long through = Math.min(progression.answeredThrough(group.rule.queries()), last());
-    progression.countWork(history.read(progression.knowledge(), through));
-    nextIsLast = isRead() && progression.areAllClosedFrom(group, history.next());
+  /** Reads what has been answered since a slot's last turn, and says what is known now. */
+  Truths read(int slot, GroupProgression progression) {
+    FormulaHistory history = historyOf(slot);
+    long answered = progression.answeredThrough(requireNonNull(group.rules[slot]).queries());
+    progression.countWork(history.read(progression.knowledge(), Math.min(answered, last())));
+    history.forgetBefore(group.firstOpen());
+    return history.truths();
   }
 
-  /** Whether the slice has been read to its end, and another follows. */
-  boolean isRead() {
-    return !isLast && history.next() > last();
+  /** The same for a slot that is a single instance. Null if it stays open. */
+  CoreFormula.@Nullable Truth verdictOf(int slot, GroupProgression progression) {
+    Truths truths = read(slot, progression);
+    if (truths.surely().contains(group.anchor)) {
+      return CoreFormula.Truth.TRUE;
+    }
+    if (!truths.possibly().contains(group.anchor)) {
+      return CoreFormula.Truth.FALSE;
+    }
+    return truths.firstUnsettled() > group.anchor ? CoreFormula.Truth.UNKNOWN : null;
   }
 
-  /** Turns to the next slice. The group must ask for it afresh. */
-  void advance() {
-    first = history.next();
-    isLast = nextIsLast;
+  /**
+   * Turns to the next slice, if every open slot has read this one to its end. If it says so, the
+   * group must ask afresh.
+   */
+  boolean advance(GroupProgression progression) {
+    histories.keySet().removeIf(slot -> group.rules[slot] == null);
+    long next = histories.values().stream().mapToLong(FormulaHistory::next).min().orElseThrow();
+    if (isLast || next <= last()) {
+      return false;
+    }
+    turnTo(next);
+    isLast = progression.areAllClosedFrom(group, next);
+    return true;
+  }
+
+  private void turnTo(long epoch) {
+    first = epoch;
+    int longest = Math.clamp(group.anchor - first, LONGEST, LONGEST_OF_THE_PAST);
+    span = Math.clamp(bytesASlice.getAsLong() / bytesAnEpoch, SHORTEST, longest) - 1;
+  }
+
+  private static int matchesAnEpoch(AtomQuery query) {
+    NodeSet nodes = query.join().named();
+    return query.countsNodes() && nodes != null ? nodes.size() : 1;
+  }
+
+  private FormulaHistory historyOf(int slot) {
+    return requireNonNull(histories.get(slot));
   }
 
   private long last() {
-    return isLast ? FOREVER : first + span();
+    return isLast ? FOREVER : first + span;
   }
 }

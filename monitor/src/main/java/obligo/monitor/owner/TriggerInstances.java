@@ -2,6 +2,7 @@ package obligo.monitor.owner;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import obligo.language.Place;
 import obligo.model.Event;
 import obligo.model.Evidence;
@@ -101,14 +102,32 @@ final class TriggerInstances extends InstanceGroup {
     loadedEpoch.owner().spill(this, spillStore.itemsAt(nodes, from));
   }
 
+  /** A slice has only the matches of atoms, so the parts that have travelled come back. */
+  @Override
+  void readInSlices(LongSupplier bytesASlice) {
+    for (int slot = 0; slot < rules.length; slot++) {
+      if (hasTravellingParts(slot)) {
+        restart(slot, wholeRule(slot));
+      }
+    }
+    super.readInSlices(bytesASlice);
+  }
+
   /** Whether some part of an open instance is being judged elsewhere. */
   boolean hasTravellingParts() {
     for (int slot = 0; slot < rules.length; slot++) {
-      if (rules[slot] != null
-          && !rules[slot].equals(plan.rules().get(loadedEpoch.epochInstances.rule(entry, slot)))) {
+      if (hasTravellingParts(slot)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean hasTravellingParts(int slot) {
+    return rules[slot] != null && !rules[slot].equals(wholeRule(slot));
+  }
+
+  private RulePlan wholeRule(int slot) {
+    return plan.rules().get(loadedEpoch.epochInstances.rule(entry, slot));
   }
 }

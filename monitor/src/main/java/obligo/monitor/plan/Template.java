@@ -198,13 +198,16 @@ public final class Template {
     return byNode;
   }
 
-  /** One that asks for the same matches, but all of them from its own epoch to this later one. */
+  /**
+   * One that asks for the same matches, but all of them from its own epoch to this later one. It
+   * goes past any rendezvous.
+   */
   public Template upTo(long newLast) {
     List<Selector> moved =
         Arrays.stream(selectors)
             .map(each -> new Selector(each.index(), 0, newLast, 0, each.fields(), each.byNode()))
             .toList();
-    return new Template(version, moved, 0, filterable, atom);
+    return new Template(version, moved, 0, false, atom);
   }
 
   /** A template that serves both. If either does already, it is returned itself. */

@@ -39,7 +39,9 @@ import org.jspecify.annotations.Nullable;
  * those epochs a proof. It says nothing about a later epoch.
  */
 public final class Settler implements ObligationHandler {
-  private static final long LEAST_BACKFILL_BYTES = 1 << 20;
+  // In a small heap, a search of the journal may take a quarter, within these bounds.
+  private static final long LEAST_BACKFILL_BYTES = 1 << 18;
+  private static final long ENOUGH_BACKFILL_BYTES = 1 << 20;
 
   /** How many old events it may read for each new one that it takes. */
   private static final int PAST_FOR_PRESENT = 2;
@@ -125,11 +127,13 @@ public final class Settler implements ObligationHandler {
   }
 
   private Backfill newBackfill(Plans plans, Tuning tuning, Budget budget) {
+    long leastBytes =
+        Math.clamp(budget.heapBytes() / 4, LEAST_BACKFILL_BYTES, ENOUGH_BACKFILL_BYTES);
     return new Backfill(
         journal,
         plans.digests(),
         tuning.historyEvents() / 4,
-        Math.max(LEAST_BACKFILL_BYTES, budget.bytesFor(HeapShare.BACKFILL) / 2),
+        Math.max(leastBytes, budget.bytesFor(HeapShare.BACKFILL) / 2),
         this::resume,
         deferred::awaitRoom);
   }

@@ -3,6 +3,7 @@ package obligo.testbed.simulator;
 import static java.util.stream.Collectors.joining;
 import static obligo.testbed.simulator.LogHeapTest.copies;
 import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,7 +113,6 @@ class HeavyGroupsTest {
   }
 
   @Test
-  @KnownBug("H3")
   void aRuleWhoseAtomsChangeTooOftenEvenForSlicesIsJudged() {
     int keys = 60;
     String any =
@@ -130,6 +130,25 @@ class HeavyGroupsTest {
     }
     cluster.idle(200);
     assertThat(cluster.verdictsOf("changing")).hasSize(200);
+  }
+
+  /** Every second epoch waits for the one req, so none of them is settled before it comes. */
+  @Test
+  @KnownBug("H3")
+  void aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged() {
+    int window = 140_000;
+    var cluster =
+        new SmallCluster(
+            List.of("a"),
+            "rule waiting on epoch expect always[0,#] (ack at a implies eventually[0,200000] req at a)"
+                .replace("#", Integer.toString(window)),
+            BUDGET);
+    for (int epoch = 0; epoch < window; epoch++) {
+      cluster.seal(0, events(ACK, epoch % 2, _ -> 0));
+    }
+    cluster.seal(0, events(REQ, 1, _ -> 0));
+    cluster.idle(300);
+    assertThat(cluster.verdictsOf("waiting", 0, 1)).containsExactly(Verdict.MET);
   }
 
   private static SmallCluster withARuleThatDoesNotFit() {

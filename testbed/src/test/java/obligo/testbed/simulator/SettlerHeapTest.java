@@ -18,7 +18,6 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
-import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -258,9 +257,8 @@ class SettlerHeapTest {
     assertThat(cluster.monitor(0).status().openInstances()).isZero();
   }
 
-  /** The rule travels whole, and the node that judges it keeps all the counts. */
+  /** The rule travels whole, so its settler judges it. */
   @Test
-  @KnownBug("H4")
   void theCountsOfOneObligationStayWithinTheHeap() {
     int heap = 1 << 20;
     var cluster =
@@ -281,12 +279,13 @@ class SettlerHeapTest {
       cluster.virtual.runFor(1);
       assertThat(Scales.bytesReachedFrom(cluster.monitor(1)) - before).isLessThan(heap);
     }
+    assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
   }
 
   @Test
   void aSettlerAndAHubPassTheCountsOfOneObligationOnInSlices() {
     SmallCluster cluster = askAboutALongDensePast();
-    long most = 2 << 20; // The counts take more than that, and any settler has 1 MiB to search in.
+    long most = 2 << 20; // The counts take more than that.
     long[] before = {weigh(cluster.virtual, BUSY), weigh(cluster.virtual, HUB)};
 
     for (int ms = 0; ms < 20_000 && cluster.verdictsOf("long").isEmpty(); ms += 5) {
@@ -312,12 +311,14 @@ class SettlerHeapTest {
     assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
   }
 
+  /** The asker has room for all the counts, or it would ask for a slice of them at a time. */
   private static SmallCluster askAboutALongDensePast() {
     var cluster =
         new SmallCluster(
             List.of("a", "s"),
             "rule long on r: req at a expect count[-150000,0](ack(k == r.k) at all) == 140000",
             Budget.forHeap(TINY_HEAP_BYTES));
+    cluster.failOver(ASKER, Budget.forHeap(256 << 20));
     for (int epoch = 0; epoch < 140_000; epoch++) {
       cluster.seal(ASKER, List.of());
       cluster.seal(BUSY, SmallCluster.events(ACK, 1, _ -> 1));

@@ -1,0 +1,60 @@
+package obligo.monitor.logic;
+
+import static obligo.model.Epochs.FOREVER;
+import static obligo.model.Epochs.plus;
+
+/**
+ * Judges a formula at some epochs, from answers that it reads once and in the order of their
+ * epochs. Their matches can then be dropped. Each {@link FormulaPart} passes on what is settled and
+ * forgets it, so the size of most histories does not depend on how much they have read.
+ */
+public final class FormulaHistory {
+  private final FormulaPart whole;
+  private final KeptTruths settled = new KeptTruths();
+  private Truths latest;
+  private long next;
+  private long mostRuns;
+
+  /** It judges the epochs from {@code first} up to, but not including, {@code end}. */
+  public FormulaHistory(CoreFormula formula, long first, long end) {
+    whole = FormulaPart.of(formula, first, end);
+    next = Math.clamp(first + Reach.of(formula).first(), 0, FOREVER);
+    latest = whole.read(new FormulaPart.Slice(_ -> new NodeAnswer[0], next, next));
+  }
+
+  /** The first epoch that it has not read, or {@code FOREVER}. */
+  public long next() {
+    return next;
+  }
+
+  /**
+   * Reads the epochs from {@link #next} up to and including this one. All nodes must have answered
+   * for them. Returns its work, in the units of {@link Progression#work}.
+   */
+  public long read(Knowledge answers, long through) {
+    if (through < next || next == FOREVER) {
+      return 0;
+    }
+    var slice = new FormulaPart.Slice(answers, next, plus(through, 1));
+    settled.keep(latest);
+    latest = whole.read(slice);
+    next = slice.end;
+    mostRuns = slice.mostRuns;
+    return slice.work();
+  }
+
+  /** What is known so far of the epochs that it judges. */
+  public Truths truths() {
+    return settled.with(latest);
+  }
+
+  /** Nobody will ask about an epoch before this one. */
+  public void forgetBefore(long epoch) {
+    settled.forgetBefore(epoch);
+  }
+
+  /** What it takes of the heap, with the largest set that reading unpacks. */
+  public long bytes() {
+    return whole.bytes() + settled.bytes() + PackedEpochs.BYTES_A_RUN * mostRuns;
+  }
+}

@@ -1,0 +1,134 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import obligo.model.Batch;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import obligo.testbed.load.Scales;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Instances whose counts do not fit where they are judged, and which so go on in slices. */
+class SlicedInstancesTest {
+  private static final int HEAP_BYTES = 1 << 20;
+  private static final int ASKER = 0;
+  private static final int OTHERS = 10;
+  private static final int PAST = 6_000;
+  private static final int GAP = 100;
+
+  @Test
+  void anOwnerStaysWithinItsHeapWhileItCountsTheNodesOfALongPast() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule all on r: req at n0 expect historically[1,5000] nodes(ack(k == r.k) at others) >= 10
+              and not eventually[0,2000] req(k == 7) at n0
+            """);
+    long before = Scales.bytesReachedFrom(cluster.monitor(ASKER));
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    IntStream.range(0, 2_000).forEach(_ -> sealAll(cluster));
+
+    Set<String> named = new HashSet<>();
+    for (int ms = 0; ms < 30_000 && cluster.verdictsOf("all").isEmpty(); ms += 10) {
+      cluster.virtual.runFor(10);
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(ASKER)) - before).isLessThan(HEAP_BYTES);
+      named.addAll(cluster.monitor(ASKER).status().costly().keySet());
+    }
+    assertThat(cluster.verdictsOf("all")).containsExactly(Verdict.MET);
+    assertThat(named).containsExactly("all");
+    assertThat(cluster.monitor(ASKER).status().costly()).isEmpty();
+  }
+
+  /** One of the 60,000 acks is in an epoch that is a gap, which may hide more. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allTheRulesOfAnEventGetExactVerdicts(boolean restarts) {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule met on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) == 50000
+            rule broken on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) > 50000
+            rule gap on r: req at n0 expect count[-9000,-1](ack(k == r.k) at others) == 60000
+            rule later on r: req at n0 expect eventually req(k == 7) at n1
+            rule never on r: req at n0 expect eventually req(k == 8) at n1
+            """);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    sealAll(cluster);
+    cluster.idle(5);
+    if (restarts) {
+      cluster.restartAll();
+    }
+    cluster.idle(300);
+    assertThat(cluster.verdictsOf("met")).containsExactly(Verdict.MET);
+    assertThat(cluster.verdictsOf("broken")).containsExactly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("gap")).containsExactly(Verdict.UNDECIDED);
+
+    cluster.seal(1, events(REQ, 1, _ -> 7));
+    sealAll(cluster);
+    cluster.idle(10);
+    assertThat(cluster.verdictsOf("later")).containsExactly(Verdict.MET);
+    assertThat(cluster.verdictsOf("never")).isEmpty();
+
+    for (int node = 0; node <= OTHERS; node++) {
+      long next = cluster.nextEpoch(node);
+      cluster.virtual.save(node, new Batch(next, 0, List.of(), Batch.End.MORE, next, false, true));
+    }
+    cluster.idle(20);
+    assertThat(cluster.verdictsOf("never")).containsExactly(Verdict.UNDECIDED);
+  }
+
+  /** Each fits by itself. Subformulas cannot be evicted, and each is about a key of its own. */
+  @Test
+  void manyWindowsThatTravelTogetherStayWithinTheHeap() {
+    int keys = 150;
+    int heap = 4 << 20;
+    var cluster =
+        new SmallCluster(
+            List.of("a", "s"),
+            "rule r on r: req at a expect count[-4000,9](ack(k == r.k) at s) == 4000",
+            Budget.forHeap(heap));
+    for (int epoch = 0; epoch < 4_000; epoch++) {
+      cluster.seal(0, List.of());
+      cluster.seal(1, events(ACK, keys, i -> i));
+    }
+    cluster.idle(100);
+    long before = Scales.bytesReachedFrom(cluster.monitor(1));
+    cluster.seal(0, events(REQ, keys, i -> i));
+    cluster.seal(1, List.of());
+
+    for (int tick = 0; tick < 100; tick++) {
+      cluster.tick();
+      assertThat(Scales.bytesReachedFrom(cluster.monitor(1)) - before).isLessThan(heap);
+    }
+    cluster.idle(100, 0, 1);
+    assertThat(cluster.verdictsOf("r")).hasSize(keys).containsOnly(Verdict.MET);
+  }
+
+  private static SmallCluster afterADensePast(String rules) {
+    List<String> nodes = IntStream.rangeClosed(0, OTHERS).mapToObj(node -> "n" + node).toList();
+    var cluster = new SmallCluster(nodes, rules, Budget.forHeap(HEAP_BYTES));
+    for (int epoch = 0; epoch < PAST; epoch++) {
+      cluster.seal(ASKER, List.of());
+      for (int node = 1; node <= OTHERS; node++) {
+        Batch.End end = epoch == GAP && node == 1 ? Batch.End.GAP : Batch.End.SEAL;
+        cluster.virtual.save(
+            node, new Batch(epoch, 0, events(ACK, 1, _ -> 1), end, epoch, false, false));
+      }
+    }
+    cluster.idle(100);
+    return cluster;
+  }
+
+  private static void sealAll(SmallCluster cluster) {
+    IntStream.rangeClosed(0, OTHERS).forEach(node -> cluster.seal(node, List.of()));
+  }
+}
