@@ -91,14 +91,14 @@ public record Budget(
    * one that the default limits of ingest allow is declared whole.
    */
   int instancesASlice() {
-    return Math.min(mostKeptOfAnEpoch() / 2, 4_000_000);
+    return Math.min(mostOpenOfAnEpoch() / 2, 4_000_000);
   }
 
   /**
-   * The slices of an epoch wait while more of its instances would be in memory. Each takes 4 bytes,
+   * The slices of an epoch wait while more of its instances would be open. Each takes 4 bytes,
    * and as much again while a slice is added.
    */
-  int mostKeptOfAnEpoch() {
+  int mostOpenOfAnEpoch() {
     return Math.clamp(heapBytes() / 64, 1 << 16, 1 << 29);
   }
 

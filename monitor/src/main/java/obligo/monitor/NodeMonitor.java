@@ -482,8 +482,8 @@ public final class NodeMonitor implements Monitor {
   private boolean mayDeclare() {
     return producer.logHasRoom()
         && !producer.awaitsAVersion(policy.nowMs())
-        && producer.pending().keptOfIncomplete() + budget.instancesASlice()
-            <= budget.mostKeptOfAnEpoch()
+        && producer.pending().openOfIncomplete() + budget.instancesASlice()
+            <= budget.mostOpenOfAnEpoch()
         && instanceRoom.hasRoomToDeclare(producer.pending())
         && !producer.congested()
         && (crowded.crowding() != Crowding.FULL || !room.mustWaitForAPeer())

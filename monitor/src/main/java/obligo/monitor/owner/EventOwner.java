@@ -219,6 +219,8 @@ public final class EventOwner {
     int firstEntry = earlier == null ? 0 : earlier.size();
     if (earlier == null) {
       unopened.remove(epoch.epoch()); // Earlier slices are all closed, and their numbers are free.
+    } else {
+      putOffPartlyDecided(earlier);
     }
     long openBefore = pending.openInstances();
     EpochInstances epochInstances = pending.declare(epoch.epoch(), epoch.events(), mostInstances);
@@ -556,6 +558,22 @@ public final class EventOwner {
     }
   }
 
+  /** The next slice renumbers the slots of these groups, so they must be opened anew. */
+  private void putOffPartlyDecided(EpochInstances epochInstances) {
+    LoadedEpoch loadedEpoch = loadedEpochs.get(epochInstances.epoch());
+    var closed = new BitSet();
+    for (TriggerInstances group :
+        loadedEpoch == null ? List.<TriggerInstances>of() : loadedEpoch.all()) {
+      if (group.open < group.rules.length) {
+        closed.set(group.entry);
+        evaluator.close(group);
+      }
+    }
+    if (!closed.isEmpty()) {
+      putOff(epochInstances, closed);
+    }
+  }
+
   private boolean mayOpenMore(long room) {
     return evaluator.bytes() < room && !evaluator.awaitsCredit();
   }
@@ -613,13 +631,7 @@ public final class EventOwner {
     }
     TriggerInstances loaded = start(loadedEpochOf(epochInstances), entry, group.trigger());
     loaded.isCheckpointed = true;
-    for (int slot = 0; slot < group.residuals().length; slot++) {
-      // A restore of the log can open an instance again. That one starts from its rule.
-      CoreFormula residual = group.residuals()[slot];
-      if (loaded.rules[slot] != null && residual != null) {
-        loaded.setResidual(slot, residual);
-      }
-    }
+    loaded.resumeFrom(group.residuals());
     return loaded;
   }
 

@@ -1,7 +1,9 @@
 package obligo.monitor.owner;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.monitor.logic.CoreFormula;
@@ -23,6 +25,25 @@ final class Residuals {
   }
 
   private Residuals() {}
+
+  /** Writes those of a group's open instances by their rules, since slots can be renumbered. */
+  static void save(TriggerInstances group, ByteWriter out) {
+    out.writeVarint(group.open);
+    for (int slot = 0; slot < group.rules.length; slot++) {
+      if (group.rules[slot] != null) {
+        out.writeVarint(group.ruleNumber(slot));
+        save(group.residual(slot), group.plan, out);
+      }
+    }
+  }
+
+  static Map<Integer, CoreFormula> loadByRule(Plan plan, ByteReader in) {
+    Map<Integer, CoreFormula> byRule = new HashMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      byRule.put(in.readInt(), load(plan, in));
+    }
+    return byRule;
+  }
 
   static void save(CoreFormula formula, Plan plan, ByteWriter out) {
     switch (formula) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -20,13 +21,12 @@ import org.jspecify.annotations.Nullable;
  * have their events, so they are kept as the checkpoint's bytes, at a tenth of their size or less.
  *
  * <pre>
- * group = index event count (false | true residual)...
+ * group = index event count (rule residual)...
  * </pre>
  */
 final class StoredGroups {
-  /** A triggering event, its place in its epoch, and by slot the residuals that were open. */
-  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-  record Group(int index, Event trigger, @Nullable CoreFormula[] residuals) {}
+  /** A triggering event, its place in its epoch, and by rule the residuals that were open. */
+  record Group(int index, Event trigger, Map<Integer, CoreFormula> residuals) {}
 
   private final BatchBytes events;
   private final NavigableMap<Long, Int2ObjectMap<byte[]>> byEpochAndEntry = new TreeMap<>();
@@ -38,23 +38,11 @@ final class StoredGroups {
   void write(TriggerInstances group, ByteWriter out) {
     out.writeVarint(group.index());
     events.writeEvent(group.trigger, out);
-    out.writeVarint(group.rules.length);
-    for (int slot = 0; slot < group.rules.length; slot++) {
-      out.writeBool(group.rules[slot] != null);
-      if (group.rules[slot] != null) {
-        Residuals.save(group.residual(slot), group.plan, out);
-      }
-    }
+    Residuals.save(group, out);
   }
 
   Group read(Plan plan, ByteReader in) {
-    int index = in.readInt();
-    Event trigger = events.readEvent(in);
-    @Nullable CoreFormula[] residuals = new CoreFormula[in.readCount()];
-    for (int slot = 0; slot < residuals.length; slot++) {
-      residuals[slot] = in.readBool() ? Residuals.load(plan, in) : null;
-    }
-    return new Group(index, trigger, residuals);
+    return new Group(in.readInt(), events.readEvent(in), Residuals.loadByRule(plan, in));
   }
 
   void add(TriggerInstances group) {

@@ -2,6 +2,7 @@ package obligo.monitor.owner;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import obligo.language.Place;
 import obligo.model.Event;
@@ -69,7 +70,21 @@ final class TriggerInstances extends InstanceGroup {
 
   @Override
   List<Integer> ruleNumbers(int slot) {
-    return List.of(loadedEpoch.epochInstances.rule(entry, slot));
+    return List.of(ruleNumber(slot));
+  }
+
+  int ruleNumber(int slot) {
+    return loadedEpoch.epochInstances.rule(entry, slot);
+  }
+
+  /** An instance that has no residual here, as after a restore of the log, starts from its rule. */
+  void resumeFrom(Map<Integer, CoreFormula> residualsByRule) {
+    for (int slot = 0; slot < rules.length; slot++) {
+      CoreFormula residual = rules[slot] == null ? null : residualsByRule.get(ruleNumber(slot));
+      if (residual != null) {
+        setResidual(slot, residual);
+      }
+    }
   }
 
   /** Whether each of its open instances can read a later epoch than this. */
@@ -82,7 +97,7 @@ final class TriggerInstances extends InstanceGroup {
   void countOpen(long[] byNumber) {
     for (int slot = 0; slot < rules.length; slot++) {
       if (rules[slot] != null) {
-        byNumber[loadedEpoch.epochInstances.rule(entry, slot)]++;
+        byNumber[ruleNumber(slot)]++;
       }
     }
   }
@@ -128,6 +143,6 @@ final class TriggerInstances extends InstanceGroup {
   }
 
   private RulePlan wholeRule(int slot) {
-    return plan.rules().get(loadedEpoch.epochInstances.rule(entry, slot));
+    return plan.rules().get(ruleNumber(slot));
   }
 }

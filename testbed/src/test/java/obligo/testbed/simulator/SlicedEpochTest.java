@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -74,7 +73,6 @@ class SlicedEpochTest {
   }
 
   @Test
-  @KnownBug("H15")
   void norDoesOneForEachEvent() {
     assertAllAreJudged(withAnEndlessInstanceForEachEvent());
   }

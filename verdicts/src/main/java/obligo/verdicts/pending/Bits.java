@@ -13,6 +13,14 @@ public final class Bits {
     return new long[(bits >>> 6) + 2];
   }
 
+  /** The same with all its bits set. */
+  static long[] ones(int bits) {
+    long[] row = row(bits);
+    Arrays.fill(row, 0, bits >>> 6, -1L);
+    row[bits >>> 6] = (1L << bits) - 1;
+    return row;
+  }
+
   static boolean get(long[] row, int bit) {
     return (row[bit >>> 6] >>> bit & 1) != 0;
   }

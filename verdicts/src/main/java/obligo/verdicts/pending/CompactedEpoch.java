@@ -25,7 +25,6 @@ final class CompactedEpoch {
   private final int instances;
   private int openEntries;
   private int openInstances;
-  private int keptInstances;
 
   private CompactedEpoch(byte[] bytes) {
     var in = new ByteReader(bytes);
@@ -40,18 +39,15 @@ final class CompactedEpoch {
     out.writeVarint(entries.instances());
     int last = -1;
     int openEntries = 0;
-    int keptInstances = 0;
     for (int entry = 0; entry < entries.size(); entry++) {
       if (entries.isOpen(entry)) {
         writeEntry(entries, last, entry, out);
         last = entry;
         openEntries++;
-        keptInstances += entries.slots(entry);
       }
     }
     CompactedEpoch compacted = new CompactedEpoch(out.toByteArray());
     compacted.openEntries = openEntries;
-    compacted.keptInstances = keptInstances;
     compacted.openInstances = Bits.count(entries.open());
     return compacted;
   }
@@ -67,7 +63,6 @@ final class CompactedEpoch {
           }
           compacted.openEntries++;
           compacted.openInstances += open;
-          compacted.keptInstances += slots.length;
         });
     if (compacted.openEntries == 0) {
       throw in.bad("an epoch has no open instance");
@@ -86,11 +81,6 @@ final class CompactedEpoch {
 
   int openInstances() {
     return openInstances;
-  }
-
-  /** See {@link EpochInstances#keptInstances}. */
-  int keptInstances() {
-    return keptInstances;
   }
 
   /** A closed entry comes back with no rules, and with the index of the entry before it. */

@@ -44,25 +44,17 @@ public record Entries(
   }
 
   /**
-   * These entries and then those. Each of these keeps its number, but a closed one loses its rules
-   * and takes the index of the entry before it. So the result is the same whether or not they have
-   * been compacted.
+   * The open instances of these entries and then of those. Each of these keeps its number, but
+   * loses the slots that are closed, and a closed one takes the index of the entry before it. So
+   * the result is the same whether or not they have been compacted.
    */
   Entries followedBy(Entries later) {
     int size = size() + later.size();
+    int instances = Bits.count(open) + Bits.count(later.open);
     int[] first = new int[size + 1];
-    for (int entry = 0; entry < size; entry++) {
-      int slots = entry >= size() ? later.slots(entry - size()) : isOpen(entry) ? slots(entry) : 0;
-      first[entry + 1] = first[entry] + slots;
-    }
     var both =
         new Entries(
-            new int[size],
-            new int[first[size]],
-            first,
-            first,
-            Bits.row(first[size]),
-            new long[size]);
+            new int[size], new int[instances], first, first, Bits.ones(instances), new long[size]);
     copyOpenTo(both, 0);
     later.copyOpenTo(both, size());
     return both;
@@ -70,16 +62,15 @@ public record Entries(
 
   private void copyOpenTo(Entries target, int firstEntry) {
     for (int entry = 0, at = firstEntry; entry < size(); entry++, at++) {
-      if (!isOpen(entry)) {
-        target.indices[at] = at == 0 ? -1 : target.indices[at - 1];
-        continue;
+      int end = target.firstRule[at];
+      for (int slot = 0; slot < slots(entry); slot++) {
+        if (Bits.get(open, firstInstance[entry] + slot)) {
+          target.rules[end++] = rules[firstRule[entry] + slot];
+        }
       }
-      target.indices[at] = indices[entry];
-      System.arraycopy(rules, firstRule[entry], target.rules, target.firstRule[at], slots(entry));
-      for (int slot = 0; slot < slots(entry); slot += Long.SIZE) {
-        long bits = Bits.read(open, firstInstance[entry] + slot, firstInstance[entry + 1]);
-        Bits.set(target.open, target.firstInstance[at] + slot, bits);
-      }
+      target.firstRule[at + 1] = end;
+      int before = at == 0 ? -1 : target.indices[at - 1];
+      target.indices[at] = end > target.firstRule[at] ? indices[entry] : before;
     }
   }
 }

@@ -30,7 +30,6 @@ public final class EpochInstances {
   private @Nullable Entries entries;
   private @Nullable CompactedEpoch compacted;
   private int openEntries;
-  private int keptInstances;
 
   /** Doubles whenever it is expanded, so that one in use is not compacted over and over. */
   private long compactAfterEpochs = COMPACT_AFTER_EPOCHS;
@@ -44,16 +43,12 @@ public final class EpochInstances {
   @Nullable Decisions unreported;
 
   private EpochInstances(long key, long epoch, int[] indices, int[] rules, int[] firstInstance) {
-    int instances = firstInstance[indices.length];
-    long[] open = Bits.row(instances);
-    Arrays.fill(open, 0, instances >>> 6, -1L);
-    open[instances >>> 6] = (1L << instances) - 1;
+    long[] open = Bits.ones(firstInstance[indices.length]);
     this.key = key;
     this.epoch = epoch;
     entries =
         new Entries(indices, rules, firstInstance, firstInstance, open, new long[indices.length]);
     openEntries = indices.length;
-    keptInstances = instances;
   }
 
   /** The instances of an epoch so far, with those of its next slice. Neither is changed. */
@@ -68,7 +63,6 @@ public final class EpochInstances {
     this.epoch = epoch;
     this.compacted = compacted;
     openEntries = compacted.openEntries();
-    keptInstances = compacted.keptInstances();
   }
 
   public long epoch() {
@@ -147,11 +141,6 @@ public final class EpochInstances {
     return entries().instances();
   }
 
-  /** The instances of its open entries, open or not. Only the others can leave memory. */
-  int keptInstances() {
-    return keptInstances;
-  }
-
   /** Adds the entries of its epoch's next slice. It must be in no pending set meanwhile. */
   void append(EpochInstances slice) {
     join(this, slice);
@@ -159,12 +148,11 @@ public final class EpochInstances {
 
   private void join(EpochInstances earlier, EpochInstances slice) {
     if (slice.size() > MAX_ENTRIES - earlier.size()
-        || slice.keptInstances > MAX_INSTANCES - earlier.keptInstances) {
+        || slice.instances() > MAX_INSTANCES - earlier.openInstances()) {
       throw new BadInput("One epoch of a node has too many entries or open instances");
     }
     entries = earlier.entries().followedBy(slice.entries());
     openEntries = earlier.openEntries + slice.openEntries;
-    keptInstances = earlier.keptInstances + slice.keptInstances;
   }
 
   int firstInstance(int entry) {
@@ -267,7 +255,6 @@ public final class EpochInstances {
       return false;
     }
     openEntries--;
-    keptInstances -= slots(entry);
     return true;
   }
 

@@ -89,10 +89,10 @@ public final class PendingInstances {
     return restFrom > 0 ? next - 1 : next;
   }
 
-  /** How many instances of that epoch take memory. Its next slice is copied together with them. */
-  public int keptOfIncomplete() {
+  /** How many instances of that epoch are open. Its next slice is copied together with them. */
+  public int openOfIncomplete() {
     EpochInstances earlier = epochInstances(firstIncomplete());
-    return earlier == null ? 0 : earlier.keptInstances();
+    return earlier == null ? 0 : earlier.openInstances();
   }
 
   /**
@@ -107,7 +107,7 @@ public final class PendingInstances {
    * The same, but it stops before an event that would bring it over so many instances, unless that
    * is the first with a rule. The epoch must then be declared again, for its next slice, and the
    * changes must be {@linkplain #cut cut} before that: both ends add a slice to the same entries.
-   * The entries that were open keep their numbers, and their {@link EpochInstances}.
+   * The entries that were open keep their numbers and their {@link EpochInstances}, but lose the slots that are closed.
    */
   public @Nullable EpochInstances declare(long epoch, List<Event> events, int mostInstances) {
     boolean isInOrder = restFrom > 0 ? epoch == next - 1 && changes.isEmpty() : epoch >= next;
@@ -174,10 +174,11 @@ public final class PendingInstances {
     }
   }
 
-  /** Whether this event triggers exactly the entry's rules. */
+  /** Whether this event triggers all the entry's rules. */
   public boolean triggers(EpochInstances epochInstances, int entry, Event event) {
-    return Arrays.equals(
-        epochInstances.rules(entry), triggersAt(epochInstances.epoch()).rulesOf(event));
+    int[] triggered = triggersAt(epochInstances.epoch()).rulesOf(event);
+    return Arrays.stream(epochInstances.rules(entry))
+        .allMatch(rule -> Arrays.binarySearch(triggered, rule) >= 0);
   }
 
   /**
