@@ -6,19 +6,23 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
-import obligo.monitor.plan.RulePlan;
 
 /**
  * The groups whose open instances all have no deadline. No epoch need ever end them, so if they
  * filled an owner's room they would hold up its other rules for good. Instead they leave memory,
- * and come back in turns. Each turn asks again about all that has happened since they began.
+ * and come back in turns. Each turn asks about what has happened since the last, if their {@link
+ * KeptResiduals} have found room, and otherwise since they began.
  *
  * <p>Groups with distant deadlines join them if a successor has no room for all that is open.
  */
 public final class EndlessGroups {
   /** {@code messages} changes whenever the group has to ask again. */
   private record Turn(
-      TriggerInstances group, long sinceMs, long bytes, long messages, int prolonged) {}
+      TriggerInstances group, long sinceMs, long bytes, long messages, long firstRead, int prolonged) {
+    Turn(TriggerInstances group, long sinceMs, long bytes, int prolonged) {
+ this(group, sinceMs, bytes, messagesOf(group), group.firstRead(), prolonged);
+}
+}
 
   /**
    * Many round trips. Silence decides nothing for such a group, so no watermark is due that would
@@ -26,7 +30,7 @@ public final class EndlessGroups {
    */
   private static final int TURN_MS = 10_000;
 
-  /** News that comes later than this in a turn prolongs it, but only so many times. */
+  /** News that comes later than this prolongs a turn whose work would be lost, but only so many times. */
   private static final int FIRST_ANSWERS_MS = 2_000;
 
   private static final int MOST_PROLONGED = 12;
@@ -103,7 +107,7 @@ public final class EndlessGroups {
       TriggerInstances group = turn.group;
       boolean isEndless = group.isLive && takesTurns(group);
       if (isEndless && needsMoreTime(turn)) {
-        turns.add(new Turn(group, nowMs, turn.bytes, messagesOf(group), turn.prolonged + 1));
+        turns.add(new Turn(group, nowMs, turn.bytes, turn.prolonged + 1));
         continue;
       }
       group.hasTurn = false;
@@ -145,7 +149,7 @@ public final class EndlessGroups {
           long bytes = evaluator.bytes() - before;
           group.hasTurn = true;
           turnBytes += bytes;
-          turns.add(new Turn(group, nowMs, bytes, messagesOf(group), 0));
+          turns.add(new Turn(group, nowMs, bytes, 0));
         });
   }
 
@@ -166,23 +170,16 @@ public final class EndlessGroups {
 
   private boolean needsMoreTime(Turn turn) {
     TriggerInstances group = turn.group;
+    boolean hasNews = group.originMs > turn.sinceMs + FIRST_ANSWERS_MS;
+    boolean keepsAGain = group.firstRead() > turn.firstRead && owner.keepsResidualsOf(group);
     return isBeingJudged(group)
         || isDeferred(group)
         || (messagesOf(group) != turn.messages && !evaluator.hasCaughtUpInSlices(group))
-        || (group.originMs > turn.sinceMs + FIRST_ANSWERS_MS && turn.prolonged < MOST_PROLONGED);
+        || (hasNews && !keepsAGain && turn.prolonged < MOST_PROLONGED);
   }
 
-  private static boolean isEndless(TriggerInstances group) {
-    for (RulePlan rule : group.rules) {
-      if (rule != null && rule.reach().bounded()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean takesTurns(TriggerInstances group) {
-    return isEndless(group)
+  boolean takesTurns(TriggerInstances group) {
+    return group.isEndless()
         || (includesDistant && group.lastsBeyond(owner.nextEpoch() + DISTANT_EPOCHS));
   }
 

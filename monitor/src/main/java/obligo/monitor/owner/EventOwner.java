@@ -65,6 +65,8 @@ public final class EventOwner {
     void remove(TriggerInstances gone) {
       if (gone.open > 0 && gone.isCheckpointed) {
         stored.add(gone);
+      } else if (gone.open > 0 && endless.takesTurns(gone) && kept.hasRoomFor(gone)) {
+        kept.add(gone);
       }
       entries[gone.entry] = null;
       if (--size == 0) {
@@ -164,6 +166,7 @@ public final class EventOwner {
   private final NavigableSet<Long> toSweep = new TreeSet<>();
 
   private final StoredGroups stored;
+  private final KeptResiduals kept;
   private final EndlessGroups endless;
   private final LongSupplier roomBytes;
 
@@ -194,6 +197,7 @@ public final class EventOwner {
     this.evaluator = evaluator;
     this.policy = policy;
     this.stored = new StoredGroups(BatchBytes.stored(plans.rulebook().firstSchema()));
+    this.kept = new KeptResiduals(roomBytes);
     this.endless = new EndlessGroups(this, evaluator);
     pending
         .pendingEpochs()
@@ -328,7 +332,7 @@ public final class EventOwner {
    * entries.
    */
   public long spilledBytes() {
-    return spilledBytes + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
+    return spilledBytes + kept.bytes() + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
   }
 
   /** Whether some entries of this epoch are unopened. */
@@ -499,6 +503,11 @@ public final class EventOwner {
     return loadedEpochs.values().stream().filter(each -> !each.plan.bounded()).toList();
   }
 
+  /** Whether a group that left memory now would come back with its residuals. */
+  boolean keepsResidualsOf(TriggerInstances group) {
+    return group.isCheckpointed || kept.hasRoomFor(group);
+  }
+
   /** Opens an entry that has left memory, if it is still open. Returns its work. */
   long openAgain(long epoch, int entry, Consumer<TriggerInstances> then) {
     EpochInstances epochInstances = pending.epochInstances(epoch);
@@ -601,12 +610,20 @@ public final class EventOwner {
         work +=
             openIfStored(epochInstances, entry)
                 ? 1
-                : readFromJournal(epochInstances, entry, read -> evaluator.openNew(List.of(read)));
+                : readFromJournal(epochInstances, entry, this::openRead);
         left = mayOpenMore(room) ? left - 1 : 0;
       }
     }
     inHand = null;
     return work;
+  }
+
+  private void openRead(TriggerInstances group) {
+    if (group.isRewritten()) {
+      evaluator.open(group);
+    } else {
+      evaluator.openNew(List.of(group));
+    }
   }
 
   /** Whether an entry is open, and not in the evaluator. */
@@ -649,8 +666,11 @@ public final class EventOwner {
     }
     List<Event> events = inHand == null || epoch >= journal.next() ? List.of() : inHand.events();
     int index = epochInstances.index(entry);
+    Map<Integer, CoreFormula> residuals = kept.take(epoch, entry, plans.inForceAt(epoch));
     if (index < events.size() && pending.triggers(epochInstances, entry, events.get(index))) {
-      then.accept(start(loadedEpochOf(epochInstances), entry, events.get(index)));
+      TriggerInstances group = start(loadedEpochOf(epochInstances), entry, events.get(index));
+      group.resumeFrom(residuals);
+      then.accept(group);
     } else {
       giveUp(epochInstances, entry);
     }

@@ -128,6 +128,16 @@ final class TriggerInstances extends InstanceGroup {
     super.readInSlices(bytesASlice);
   }
 
+  /** Whether none of its open instances has a deadline. */
+  boolean isEndless() {
+    for (RulePlan rule : rules) {
+      if (rule != null && rule.reach().bounded()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether some part of an open instance is being judged elsewhere. */
   boolean hasTravellingParts() {
     for (int slot = 0; slot < rules.length; slot++) {

@@ -168,9 +168,8 @@ class BackpressureTest {
     assertThat(cluster.verdictsOf("prompt").size()).isEqualTo(RATE * 120);
   }
 
-  /** Each turn fetches every match since the instance began, and the news then prolongs it. */
+  /** No turn may fetch every match since the instance began, or be prolonged by all the news. */
   @Test
-  @KnownBug("U11")
   void instancesThatReadABusyAtomGetTheirTurnsInTime() {
     var cluster =
         new SmallCluster(
