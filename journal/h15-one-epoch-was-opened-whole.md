@@ -20,9 +20,13 @@ A node's records and its pending set have one more number, which changed `verdic
 On real processes with 2,300 MiB, 40,000 events under 2,000 later rules got their 80 million verdicts in about three minutes, on three busy cores. A step over so many rules takes seconds, so `status`
 may show `?` for the node meanwhile.
 
-**What is left.** An event keeps the places of all its rules while one of its instances is open. If instances with no deadline keep more than one place for each 64 bytes of the heap, the next
-slice waits until they are decided or abandoned, and so do the node's later epochs. `SlicedEpochTest.norDoesOneForEachEvent` is expected to fail, and the case after it shows the way out.
-To drop the closed places would renumber those that open groups, checkpoints and the log refer to. That was not tried.
+**Instances with no deadline stopped the slices.** An event kept the places of all its rules while one of its instances was open, so one such instance for each event soon left no room for the next slice.
+Now each slice drops the places of the instances that are decided, at both ends. The owner first takes the groups concerned out of memory, and a checkpoint names residuals by rule, so nothing refers to an old place.
+An epoch whose open instances with no deadline would be too many by themselves has those [postponed](../docs/verdict-records.md#postponed-instances). `SlicedEpochTest.norDoesOneForEachEvent` and
+`norDoMoreOfThemThanAnEpochMayHaveOpen` fail without this.
+
+A group that is partly decided when a slice comes asks its questions again. In an epoch with over 25 million instances with no deadline, at 3 GiB, those wait until its other instances are decided.
+`verdict-records` and `checkpoint` changed.
 
 **Checked again.** 300 random runs met a sliced epoch with restores of the log, takeovers with other heaps, abandoned rules, a silent ledger, and a lost local journal that was sent again or ended as a gap.
 So did 750 seeds of the simulator, with slices of two or three instances. No verdict was wrong, missing or doubled.

@@ -5,7 +5,7 @@
 **Cause.** An owner starts no epoch while its room is full, and counts on later epochs to free it. None need ever end such instances.
 
 **Fix.** Once the room has been full for 2 s, the groups whose open instances all have no deadline leave memory, oldest first. `EndlessGroups` brings them back in turns, in up to half of the room, and each turn asks
-again about all that has happened. A turn lasts 10 s, since no watermark is due that would say when a group has been answered.
+about what has happened meanwhile. A turn lasts 10 s, since no watermark is due that would say when a group has been answered.
 It is prolonged if the group had to ask again, or a settler is still reading its journal for it. With turns of 2 s, seed 512 of `starved` never got one verdict.
 News that keeps coming prolongs it too, for up to two minutes, and none begins that would not fit beside the other groups. Without those two, seed 946 had the same groups evict each other for ever. Ingest counts the node as full until none waits.
 
@@ -19,9 +19,19 @@ which makes that 14 s: `turnsEndSoonAfterAPeerThatAnotherRuleFilledHasRoomAgain`
 **Cost.** An instance that is out of memory gets its verdict in its next turn: within 200 s if they are five times the room and little happens that they read. Before, the oldest were on time and the rest had none.
 Each turn has settlers read their journals from the instance's epoch, so those are not trimmed meanwhile. No format changed.
 
-**What is left.** An open instance takes about ten bytes in the pending set, at its owner and in the log, and only its verdict frees those. A ledger that insists for long enough still fills that room.
-To refuse it for good is no answer, since the events that would end the instances may be in the same batches. `norDoTheyHoweverLongTheirLedgerInsists` shows it, and is expected to fail.
+**Turns grew ever slower.** A turn fetched all the matches since its instance began, so if an atom matched often, ever fewer groups fitted, and its news prolonged each turn to two minutes.
+With a heap of 1 MiB and five matches a second, 74 of 100 decidable instances had their verdict after 200 s, and in a like run one had none after 2,000 s. Now `KeptResiduals` holds a group's residuals while it is out of memory,
+so a turn asks only about what came since the last, and news does not prolong a turn whose progress is kept. All 100 then take 56 s if they become decidable after 50 s, and 120 to 200 s after 500 or 1,500 s.
+`BackpressureTest.instancesThatReadABusyAtomGetTheirTurnsInTime` fails without this. The residuals may take an eighth of the room, at 4 bytes for each group where neighbours are alike.
+A group that finds no room there, or whose rule keeps reading the whole past, is as slow as before.
 
-So is `instancesThatReadABusyAtomGetTheirTurnsInTime`. A turn fetches all the matches since its instance began, so if an atom matches often, ever fewer groups fit. And its news prolongs each turn to two minutes.
-With a heap of 1 MiB and five matches a second, 74 of 100 decidable instances had their verdict after 200 s. In a like run one still had none after 2,000 s. With turns of at most 20 s it was 98 after 200 s, but turns that were too short
-are what left seed 946 without verdicts. A cure must keep a group's progress from one turn to the next.
+**Their few bytes filled the pending set.** An open instance takes about ten bytes at its owner and in the log, and only its verdict frees those. A ledger that insisted for long enough filled that room, and no rule of its node was judged any more.
+To refuse it for good is no answer: the events that would end the instances, and those that other nodes wait for, come in the same batches or behind them. Now the owner [postpones](../docs/verdict-records.md#postponed-instances)
+the instances with no deadline while that room is short, and declares them from its journal once it is not. `BackpressureTest.norDoTheyHoweverLongTheirLedgerInsists` fails without this.
+`PostponementTest` adds a small log, restarts, a close and an abandoned rule, and `ExactlyOnceTest` sends such records through lost packets, new leases and snapshots.
+
+That costs capacity: instances with no deadline used to be judged until the room was full, and now wait from about half of it. In a partition with many nodes, one node's wait sooner: from a seventh of the log's room if they are 50.
+A postponed instance also waits for those of its epoch that have a deadline. A record and a pending set say what is postponed, which changed `verdict-records`.
+
+**What is left.** A postponed instance gets no verdict until earlier ones are decided or abandoned, even if its own events prove one. `PostponementTest.oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen` shows that, and is expected to fail.
+To give exactly one verdict, the log must know which instances are open, and that can be any subset of them. So no bounded heap will do. A cure must keep pending sets on disk, which was not tried.

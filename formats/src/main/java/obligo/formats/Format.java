@@ -29,13 +29,13 @@ public enum Format {
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
    * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 5),
+  VERDICT_RECORDS(Scope.STORED, 'R', 6),
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 3),
 
   /** What a monitor saves for its successor. */
-  CHECKPOINT(Scope.STORED, 'C', 9),
+  CHECKPOINT(Scope.STORED, 'C', 10),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),

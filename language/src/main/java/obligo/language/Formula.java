@@ -2,6 +2,7 @@ package obligo.language;
 
 import java.util.List;
 import java.util.stream.Stream;
+import obligo.model.Epochs;
 import obligo.model.EventType;
 
 /**
@@ -27,6 +28,28 @@ public sealed interface Formula {
       case Until(var hold, _, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
       case Unless(var hold, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
       case Since(var hold, _, var goal) -> Stream.concat(hold.atoms(), goal.atoms());
+    };
+  }
+
+  /** Whether each window that looks ahead has an end, as it is written. */
+  default boolean hasDeadline() {
+    return switch (this) {
+      case Atom _, Nodes _ -> true;
+      case Count count -> count.window().to() < Epochs.FOREVER;
+      case Not(var operand) -> operand.hasDeadline();
+      case And(var operands) -> operands.stream().allMatch(Formula::hasDeadline);
+      case Or(var operands) -> operands.stream().allMatch(Formula::hasDeadline);
+      case Implies(var premise, var conclusion) ->
+          premise.hasDeadline() && conclusion.hasDeadline();
+      case Eventually(var window, var operand) ->
+          window.to() < Epochs.FOREVER && operand.hasDeadline();
+      case Always(var window, var operand) -> window.to() < Epochs.FOREVER && operand.hasDeadline();
+      case Once(_, var operand) -> operand.hasDeadline();
+      case Historically(_, var operand) -> operand.hasDeadline();
+      case Until(var hold, var window, var goal) ->
+          window.to() < Epochs.FOREVER && hold.hasDeadline() && goal.hasDeadline();
+      case Unless _ -> false;
+      case Since(var hold, _, var goal) -> hold.hasDeadline() && goal.hasDeadline();
     };
   }
 

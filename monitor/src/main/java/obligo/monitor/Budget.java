@@ -95,11 +95,16 @@ public record Budget(
   }
 
   /**
-   * The slices of an epoch wait while more of its instances would be open. Each takes 4 bytes,
-   * and as much again while a slice is added.
+   * The slices of an epoch wait while more of its instances would be open. Each takes 4 bytes, and
+   * as much again while a slice is added.
    */
-  int mostOpenOfAnEpoch() {
+  private int mostOpenOfAnEpoch() {
     return Math.clamp(heapBytes() / 64, 1 << 16, 1 << 29);
+  }
+
+  /** Whether an epoch that has so many instances open may have its next slice declared. */
+  boolean hasRoomForASlice(long openInstances) {
+    return openInstances + instancesASlice() <= mostOpenOfAnEpoch();
   }
 
   /** What one of so many nodes of a partition may have in flight. */

@@ -65,6 +65,12 @@ final class InstanceRoom {
     return !hasEvicted && heldBytes() < limitBytes();
   }
 
+  /** Whether the pending set has borrowed half of the room. */
+  boolean isHalfBorrowed(PendingInstances pending) {
+    weigh(pending);
+    return borrowedBytes > limitBytes() / 2;
+  }
+
   /** Whether ingest should stop. */
   boolean isFull() {
     return endlessAreWaiting || isNearlyUsed();
@@ -124,7 +130,8 @@ final class InstanceRoom {
 
   private void weigh(PendingInstances pending) {
     long share = budget.bytesFor(HeapShare.SPILLED_INSTANCES);
-    if (evaluator.bytes() + pending.bytes() + spilledBytes - share > limitBytes()) {
+    if (Math.max(evaluator.bytes(), limitBytes() / 2) + pending.bytes() + spilledBytes - share
+        > limitBytes()) {
       pending.compactIfOver(Math.max(share, pending.bytes()) / COMPACTED_PART);
     }
     borrowedBytes = Math.max(0, pending.bytes() + spilledBytes - share);

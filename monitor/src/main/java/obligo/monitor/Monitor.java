@@ -43,6 +43,13 @@ public interface Monitor {
   }
 
   /**
+   * Whether instances with no deadline wait in its journal, for want of room in its pending set.
+   */
+  default boolean postponesInstances() {
+    return false;
+  }
+
+  /**
    * A running count of the work done so far: roughly one unit for each event, obligation, match and
    * instance that was handled. It depends only on what the monitor was given, so the simulator can
    * turn it into processor time and still repeat a run exactly.

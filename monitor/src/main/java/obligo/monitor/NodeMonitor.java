@@ -44,6 +44,7 @@ import obligo.monitor.settler.Settler;
 import obligo.monitor.time.FlushPolicy;
 import obligo.monitor.transport.Transport;
 import obligo.verdicts.VerdictProducer;
+import obligo.verdicts.pending.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,7 @@ public final class NodeMonitor implements Monitor {
   private final Routes routes;
   private final InstanceEvaluator evaluator;
   private final InstanceRoom instanceRoom;
+  private final Postponement postponement;
   private final FailureWindow failures;
   private final Checkpoints checkpoints;
   private final RecentBacklog backlog = new RecentBacklog();
@@ -128,6 +130,7 @@ public final class NodeMonitor implements Monitor {
     room = new ObligationRoom(sessions, budget, holdings);
     crowded = room.worstHeard();
     instanceRoom = new InstanceRoom(budget, evaluator, settler::stateBytes);
+    postponement = new Postponement(producer, instanceRoom, budget);
     failures = new FailureWindow(budget.failuresInFlight(layout.nodesOf(hub).length));
     checkpoints = new Checkpoints(tuning, policy, producer);
     loggedInstances = context.alone() ? new LoggedInstances(producer) : null;
@@ -276,6 +279,11 @@ public final class NodeMonitor implements Monitor {
   }
 
   @Override
+  public boolean postponesInstances() {
+    return owner != null && !producer.pending().postponed().isEmpty();
+  }
+
+  @Override
   public MonitorStatus status() {
     return owner == null
         ? Reports.recovering()
@@ -303,7 +311,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private EventOwner recover() {
-    if (nextEpoch() < journal.first()) {
+    if (producer.pending().firstUndeclared() < journal.first()) {
       throw CannotResume.withoutThePast();
     }
     plans.follow(producer.rulebook());
@@ -345,6 +353,7 @@ public final class NodeMonitor implements Monitor {
     isLeft |= settler.readPast(budget.eventsAStep());
     isLeft |= repeat(this::askAgain);
     isLeft |= repeat(() -> mayAskAboutThePast() ? catchUp(owner) : 0);
+    isLeft |= repeat(() -> postponement.resumeSome(owner, settler.through(), policy.nowMs()));
     isLeft |= repeat(() -> beginTurn(owner.endless()));
     isLeft |= progress();
     progressCostly();
@@ -452,11 +461,12 @@ public final class NodeMonitor implements Monitor {
     }
     if (work == 0 && mayDeclare) {
       Batch epoch = settled.take(next);
-      if (producer.pending().restFrom() > 0) {
+      Selection selection = postponement.selection(owner, epoch, policy.nowMs());
+      if (producer.pending().restFrom() > 0 || !producer.pending().changes().mayAdd(selection)) {
         producer.writeNews(policy.nowMs());
       }
       policy.setOriginOf(epoch.epoch());
-      long instances = owner.declare(epoch, end, budget.instancesASlice());
+      long instances = owner.declare(epoch, end, budget.instancesASlice(), selection);
       routes.measure(epoch.epoch(), settler.eventsAnEpoch());
       routes.backpressure().countEpoch();
       // One that is behind for want of room gains nothing by being left alone.
@@ -482,8 +492,7 @@ public final class NodeMonitor implements Monitor {
   private boolean mayDeclare() {
     return producer.logHasRoom()
         && !producer.awaitsAVersion(policy.nowMs())
-        && producer.pending().openOfIncomplete() + budget.instancesASlice()
-            <= budget.mostOpenOfAnEpoch()
+        && budget.hasRoomForASlice(producer.pending().openInstances(nextEpoch()))
         && instanceRoom.hasRoomToDeclare(producer.pending())
         && !producer.congested()
         && (crowded.crowding() != Crowding.FULL || !room.mustWaitForAPeer())

@@ -41,7 +41,7 @@ final class Reports {
             .toList();
     return new MonitorStatus(
         true,
-        producer.pending().firstIncomplete() - 1,
+        producer.pending().firstUndeclared() - 1,
         producer.loggedThrough(),
         producer.unloggedMs(nowMs),
         producer.pending().openInstances(),

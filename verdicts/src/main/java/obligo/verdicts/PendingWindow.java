@@ -24,9 +24,15 @@ final class PendingWindow {
   private long size = FIRST_BYTES;
   private long writtenThrough;
   private long askAtMs;
+  private boolean isHeard;
 
   boolean isOpen(long declared) {
     return declared - start < size;
+  }
+
+  /** Long.MAX_VALUE until the log has said anything. */
+  long bytesLeft(long declared) {
+    return isHeard ? size - (declared - start) : Long.MAX_VALUE;
   }
 
   /** Whether the log's last word was that it has no room at all. */
@@ -60,6 +66,7 @@ final class PendingWindow {
     if (offset >= acknowledgedOffset) {
       acknowledgedOffset = offset;
       size = bytes;
+      isHeard = true;
       while (!unacknowledged.isEmpty() && unacknowledged.getFirst().offset <= offset) {
         start = unacknowledged.removeFirst().declared;
       }

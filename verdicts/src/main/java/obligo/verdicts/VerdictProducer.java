@@ -252,6 +252,11 @@ public final class VerdictProducer {
     return window.isOpen(pending().declaredBytes());
   }
 
+  /** What the pending set may still grow by, if the log has said so. Otherwise Long.MAX_VALUE. */
+  public long roomAtTheLog() {
+    return window.bytesLeft(pending().declaredBytes());
+  }
+
   /** Whether it last said that it has none until instances are decided. */
   public boolean logIsFull() {
     return window.isShut();
@@ -337,7 +342,7 @@ public final class VerdictProducer {
     byte[] blob = in.readBool() ? in.readBytes() : null;
     in.expectEnd();
     checkpoint = blob;
-    lease = new Lease(pending, new RecordCodec(pending), pending.firstIncomplete());
+    lease = new Lease(pending, new RecordCodec(pending), pending.firstUndeclared());
   }
 
   private void write(Lease held, long nowMs) {
@@ -348,7 +353,7 @@ public final class VerdictProducer {
     pause.noteActivity(nowMs);
     long declared = held.pending.declaredBytes();
     wantsPromptAck |= window.isHalfUsed(declared);
-    long end = outbox.add(out.toByteArray(), held.pending.firstIncomplete(), nowMs);
+    long end = outbox.add(out.toByteArray(), held.pending.firstUndeclared(), nowMs);
     window.written(end, declared, nowMs);
   }
 }

@@ -11,12 +11,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import obligo.language.Rulebook;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.verdicts.Log.Instance;
 import obligo.verdicts.Log.Outcome;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.pending.Selection;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -31,13 +33,19 @@ class ExactlyOnceTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyInstanceGetsItsVerdictOnce(int seed) {
-    new World(seed, Integer.MAX_VALUE).run();
+    new World(seed, Integer.MAX_VALUE, /* postpones= */ false).run();
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void soDoThoseOfEpochsThatAreDeclaredInSlices(int seed) {
-    new World(seed, 20 + 5 * (seed % 20)).run();
+    new World(seed, 20 + 5 * (seed % 20), /* postpones= */ false).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soDoThoseWithNoDeadlineThatArePostponed(int seed) {
+    new World(seed, seed % 2 == 0 ? Integer.MAX_VALUE : 20 + seed, /* postpones= */ true).run();
   }
 
   private record Running(int owner, int replica, VerdictProducer producer) {}
@@ -45,6 +53,7 @@ class ExactlyOnceTest {
   private static final class World implements VerdictLogServer.Listener {
     private final int seed;
     private final int instancesASlice;
+    private final boolean postpones;
     private final Random random;
     private final Rulebook rulebook;
     private final Log log;
@@ -61,7 +70,8 @@ class ExactlyOnceTest {
     private long nowMs;
     private boolean faulty = true;
 
-    World(int seed, int instancesASlice) {
+    World(int seed, int instancesASlice, boolean postpones) {
+      this.postpones = postpones;
       this.instancesASlice = instancesASlice;
       this.seed = seed;
       random = new Random(seed);
@@ -166,10 +176,18 @@ class ExactlyOnceTest {
         return;
       }
       if (producer.leased() && random.nextInt(4) == 0) {
-        if (producer.pending().restFrom() > 0) {
+        PendingInstances pending = producer.pending();
+        if (postpones && pending.mayResume() && random.nextBoolean()) {
+          producer.writeNews(nowMs);
+          long epoch = pending.postponed().first();
+          pending.resume(events(monitor.owner, epoch), epoch, instancesASlice);
+        }
+        Selection selection =
+            pending.selectionFor(postpones && !pending.isHub() && random.nextInt(3) > 0);
+        if (pending.restFrom() > 0 || !pending.changes().mayAdd(selection)) {
           producer.writeNews(nowMs);
         }
-        declare(monitor.owner, producer.pending(), instancesASlice);
+        declare(monitor.owner, pending, instancesASlice, selection);
         decideSome(monitor.owner, producer.pending());
       }
       if (random.nextInt(5) == 0 || nowMs >= producer.retryAtMs()) {
@@ -180,22 +198,22 @@ class ExactlyOnceTest {
       }
     }
 
-    private void declare(int owner, PendingInstances pending, int mostInstances) {
+    private void declare(
+        int owner, PendingInstances pending, int mostInstances, Selection selection) {
       if (owner == Samples.HUB && (random.nextInt(5) == 0 || pending.next() > 3)) {
         pending.declareStart();
       }
-      declareNext(owner, pending, mostInstances);
-    }
-
-    private void declareNext(int owner, PendingInstances pending, int mostInstances) {
       long epoch = pending.firstIncomplete();
       if (epoch < EPOCHS && owner == Samples.HUB) {
         pending.declareGlobal(epoch);
       } else if (epoch < EPOCHS) {
-        var ledger = new Random(seed * 1_000_003L + epoch * 7919 + owner);
-        pending.declare(
-            epoch, Samples.events(ledger, ledger.nextInt(epoch == 7 ? 700 : 8)), mostInstances);
+        pending.declare(epoch, events(owner, epoch), mostInstances, selection);
       }
+    }
+
+    private List<Event> events(int owner, long epoch) {
+      var ledger = new Random(seed * 1_000_003L + epoch * 7919 + owner);
+      return Samples.events(ledger, ledger.nextInt(epoch == 7 ? 700 : 8));
     }
 
     private void decideSome(int owner, PendingInstances pending) {
@@ -215,7 +233,7 @@ class ExactlyOnceTest {
     private boolean finished(Running monitor) {
       VerdictProducer producer = monitor.producer;
       return producer.leased()
-          && producer.pending().firstIncomplete() == EPOCHS
+          && producer.pending().firstUndeclared() == EPOCHS
           && producer.pending().openInstances() == 0
           && producer.pending().openEntries() == 0
           && producer.logged(producer.newsStamp());
@@ -226,7 +244,7 @@ class ExactlyOnceTest {
       for (int owner = 0; owner <= Samples.HUB; owner++) {
         var pending = new PendingInstances(Samples.LAYOUT, owner, rulebook);
         while (pending.next() < EPOCHS) {
-          declare(owner, pending, Integer.MAX_VALUE);
+          declare(owner, pending, Integer.MAX_VALUE, new Selection.All());
         }
         for (EpochInstances epochInstances : pending.pendingEpochs()) {
           for (int entry = 0; entry < epochInstances.size(); entry++) {

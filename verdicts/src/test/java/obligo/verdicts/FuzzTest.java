@@ -14,11 +14,13 @@ import java.util.stream.IntStream;
 import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.PendingSnapshot;
 import obligo.verdicts.pending.Report;
+import obligo.verdicts.pending.Selection;
 import obligo.verdicts.records.RecordCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,7 +132,10 @@ class FuzzTest {
     Report again = pending.cut().getFirst();
 
     assertThatThrownBy(() -> pending.check(again)).hasMessageContaining("declares an epoch again");
-    assertThatThrownBy(() -> pending.check(new Report(1, 0, 0, List.of(), again.decided(), null)))
+    assertThatThrownBy(
+            () ->
+                pending.check(
+                    new Report(1, 0, 0, new Selection.All(), List.of(), again.decided(), null)))
         .hasMessageContaining("decides what is not open");
   }
 
@@ -143,6 +148,21 @@ class FuzzTest {
     Report slice = owner.cut().getFirst();
 
     assertThatThrownBy(() -> owner.check(slice)).hasMessageContaining("declares an epoch again");
+  }
+
+  @Test
+  void thePendingSetResumesAnEpochOnlyOnceWhateverTheCodecSays() {
+    var rules =
+        Rulebook.of(Samples.compile("rule r on h: hold at all expect eventually ping at b"));
+    var owner = new PendingInstances(Samples.LAYOUT, 0, rules);
+    List<Event> events = List.of(Samples.hold(new Random(1)));
+    owner.declare(0, events, 1, new Selection.Postponed());
+    owner.cut();
+    EpochInstances resumed = Objects.requireNonNull(owner.resume(events, 0, 1));
+    Report again = owner.cut().getFirst();
+    owner.decide(resumed, 0, 0, Verdict.MET, null);
+
+    assertThatThrownBy(() -> owner.check(again)).hasMessageContaining("resumes what it cannot");
   }
 
   private static void work(Random random, PendingInstances pending) {

@@ -18,11 +18,16 @@ import java.util.TreeMap;
 public final class EndlessGroups {
   /** {@code messages} changes whenever the group has to ask again. */
   private record Turn(
-      TriggerInstances group, long sinceMs, long bytes, long messages, long firstRead, int prolonged) {
+      TriggerInstances group,
+      long sinceMs,
+      long bytes,
+      long messages,
+      long firstRead,
+      int prolonged) {
     Turn(TriggerInstances group, long sinceMs, long bytes, int prolonged) {
- this(group, sinceMs, bytes, messagesOf(group), group.firstRead(), prolonged);
-}
-}
+      this(group, sinceMs, bytes, messagesOf(group), group.firstRead(), prolonged);
+    }
+  }
 
   /**
    * Many round trips. Silence decides nothing for such a group, so no watermark is due that would
@@ -30,7 +35,10 @@ public final class EndlessGroups {
    */
   private static final int TURN_MS = 10_000;
 
-  /** News that comes later than this prolongs a turn whose work would be lost, but only so many times. */
+  /**
+   * News that comes later than this prolongs a turn whose work would be lost, but only so many
+   * times.
+   */
   private static final int FIRST_ANSWERS_MS = 2_000;
 
   private static final int MOST_PROLONGED = 12;
@@ -64,6 +72,14 @@ public final class EndlessGroups {
   /** Whether any are out of memory. */
   public boolean areWaiting() {
     return !waiting.isEmpty();
+  }
+
+  /** How many are in memory. It visits every group that may be one. */
+  public long countInMemory() {
+    return owner.loadedEpochsWithNoDeadline().stream()
+        .flatMap(loadedEpoch -> loadedEpoch.all().stream())
+        .filter(TriggerInstances::isEndless)
+        .count();
   }
 
   /** What those that are having a turn took when it began. */
@@ -153,6 +169,11 @@ public final class EndlessGroups {
         });
   }
 
+  /** Has these entries wait for their first turn. {@code endEntry} is left out. */
+  void add(long epoch, int firstEntry, int endEntry) {
+    waiting.computeIfAbsent(epoch, _ -> new BitSet()).set(firstEntry, endEntry);
+  }
+
   NavigableMap<Long, ?> epochs() {
     return waiting;
   }
@@ -162,7 +183,7 @@ public final class EndlessGroups {
   }
 
   private void takeOut(TriggerInstances group) {
-    waiting.computeIfAbsent(group.anchor, _ -> new BitSet()).set(group.entry);
+    add(group.anchor, group.entry, group.entry + 1);
     long before = evaluator.bytes();
     evaluator.close(group);
     lastGroupBytes = before - evaluator.bytes();

@@ -35,6 +35,7 @@ import obligo.monitor.plan.RulePlan;
 import obligo.monitor.time.FlushPolicy;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
+import obligo.verdicts.pending.Selection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -218,20 +219,15 @@ public final class EventOwner {
    * groups as there is room for. It passes over the empty epochs after it that are before {@code
    * end}. Returns how many instances it has started.
    */
-  public long declare(Batch epoch, long end, int mostInstances) {
-    EpochInstances earlier = pending.epochInstances(epoch.epoch());
-    int firstEntry = earlier == null ? 0 : earlier.size();
-    if (earlier == null) {
-      unopened.remove(epoch.epoch()); // Earlier slices are all closed, and their numbers are free.
-    } else {
-      putOffPartlyDecided(earlier);
-    }
+  public long declare(Batch epoch, long end, int mostInstances, Selection selection) {
+    int firstEntry = prepareForEntries(epoch.epoch());
     long openBefore = pending.openInstances();
-    EpochInstances epochInstances = pending.declare(epoch.epoch(), epoch.events(), mostInstances);
+    EpochInstances epochInstances =
+        pending.declare(epoch.epoch(), epoch.events(), mostInstances, selection);
     long started = pending.openInstances() - openBefore;
     long through = pending.restFrom() > 0 ? epoch.epoch() : Math.min(epoch.through(), end - 1);
     if (through > epoch.epoch()) {
-      pending.declare(through, List.of());
+      pending.declare(through, List.of(), mostInstances, selection);
     }
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
     evaluator.advanceTo(epoch.epoch());
@@ -240,6 +236,38 @@ public final class EventOwner {
     }
     evaluator.advanceTo(through);
     return started;
+  }
+
+  /**
+   * Declares the instances with no deadline of the first postponed epoch, or a slice of them. They
+   * wait for a turn, so they take no room from new epochs. Returns its work.
+   */
+  public long resume(int mostInstances) {
+    long epoch = pending.postponed().first();
+    if (epoch < journal.first()) {
+      throw CannotResume.withoutThePast();
+    }
+    // A local journal that was lost may have been closed before it had these epochs again.
+    Batch batch = epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
+    int firstEntry = prepareForEntries(epoch);
+    EpochInstances epochInstances = pending.resume(batch.events(), batch.through(), mostInstances);
+    earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
+    if (epochInstances != null) {
+      endless.add(epoch, firstEntry, epochInstances.size());
+      sweepIfAbandoned(epoch);
+    }
+    return 1L + batch.events().size();
+  }
+
+  /** Returns the number that the first new entry of an epoch will have. */
+  private int prepareForEntries(long epoch) {
+    EpochInstances earlier = pending.epochInstances(epoch);
+    if (earlier == null) {
+      unopened.remove(epoch); // Earlier entries are all closed, and their numbers are free.
+      return 0;
+    }
+    putOffPartlyDecided(earlier);
+    return earlier.size();
   }
 
   /**
@@ -421,9 +449,9 @@ public final class EventOwner {
    */
   public long save(ByteWriter out, boolean isClosed) {
     long lowWatermark =
-        isClosed && pending.firstIncomplete() >= journal.next()
+        isClosed && pending.firstUndeclared() >= journal.next()
             ? FOREVER
-            : plans.firstReadFrom(pending.firstIncomplete());
+            : plans.firstReadFrom(pending.firstUndeclared());
     SavedInstances saved = requireNonNull(saving);
     lowWatermark = Math.min(lowWatermark, saved.finish(out));
     saving = null;
@@ -541,6 +569,7 @@ public final class EventOwner {
     }
     var started = new TriggerInstances(loadedEpoch, entry, trigger, rules);
 
+    loadedEpoch.grow();
     loadedEpoch.entries[entry] = started;
     loadedEpoch.size++;
     return started;
@@ -548,7 +577,6 @@ public final class EventOwner {
 
   private void openNew(EpochInstances epochInstances, int firstEntry, Batch epoch) {
     LoadedEpoch loadedEpoch = loadedEpochOf(epochInstances);
-    loadedEpoch.grow();
     long room = roomBytes.getAsLong();
     List<TriggerInstances> bunch = new ArrayList<>(BUNCH);
     int entry = firstEntry;
@@ -629,7 +657,8 @@ public final class EventOwner {
   /** Whether an entry is open, and not in the evaluator. */
   private boolean isOutside(EpochInstances epochInstances, int entry) {
     LoadedEpoch known = loadedEpochs.get(epochInstances.epoch());
-    return epochInstances.isOpen(entry) && (known == null || known.entries[entry] == null);
+    return epochInstances.isOpen(entry)
+        && (known == null || entry >= known.entries.length || known.entries[entry] == null);
   }
 
   private boolean openIfStored(EpochInstances epochInstances, int entry) {

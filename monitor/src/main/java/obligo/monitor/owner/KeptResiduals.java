@@ -77,7 +77,8 @@ final class KeptResiduals {
   /** Forgets an entry's residuals, and returns them by rule. Empty if it has none. */
   Map<Integer, CoreFormula> take(long epoch, int entry, Plan plan) {
     OfEpoch ofEpoch = byEpoch.get(epoch);
-    Shared kept = ofEpoch == null || entry >= ofEpoch.byEntry.length ? null : ofEpoch.byEntry[entry];
+    Shared kept =
+        ofEpoch == null || entry >= ofEpoch.byEntry.length ? null : ofEpoch.byEntry[entry];
     if (ofEpoch == null || kept == null) {
       return Map.of();
     }

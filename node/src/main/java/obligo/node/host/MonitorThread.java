@@ -53,6 +53,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
           + " the journal until some are decided. End a silent ledger's epochs as a gap, abandon the rule"
           + " that keeps so many open, or restart the log's processes with a larger -Xmx";
 
+  private static final String POSTPONES =
+      "it has had no room for more instances with no deadline, so those wait in the journal until"
+          + " earlier ones are decided. Rules with a deadline go on. To make room, abandon the rule that"
+          + " keeps so many open, or restart its processes and the log's with a larger -Xmx";
+
   private record Running(Monitor monitor, Inbox inbox) {}
 
   /** Why a monitor could not work, under which lead, and when. */
@@ -76,6 +81,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
   private volatile boolean logIsFull;
+  private volatile boolean postpones;
   private volatile boolean hasBegun;
   private volatile boolean hasLease;
   private volatile boolean isCatchingUp;
@@ -190,7 +196,8 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return Optional.ofNullable(refusal)
         .filter(last -> last.change() == changes && nowMs() - last.atMs() < 3 * MAX_PAUSE_MS)
         .map(Refusal::reason)
-        .or(() -> logIsFull ? Optional.of(LOG_IS_FULL) : Optional.empty());
+        .or(() -> logIsFull ? Optional.of(LOG_IS_FULL) : Optional.empty())
+        .or(() -> postpones ? Optional.of(POSTPONES) : Optional.empty());
   }
 
   long failures() {
@@ -297,6 +304,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
       logIsFull = false;
+      postpones = false;
       inbox.close();
     }
   }
@@ -312,6 +320,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());
       logIsFull = monitor.logIsFull();
+      postpones = monitor.postponesInstances();
     }
     inbox.runBurst(dueMs - nowMs());
     long restMs = Math.min(dueMs, startMs + BETWEEN_STEPS_MS) - nowMs();

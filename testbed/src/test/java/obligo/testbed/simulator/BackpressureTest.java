@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -131,7 +130,6 @@ class BackpressureTest {
 
   /** Here they are so many that their entries in the pending set alone fill the room. */
   @Test
-  @KnownBug("U11")
   void norDoTheyHoweverLongTheirLedgerInsists() {
     var cluster =
         new SmallCluster(

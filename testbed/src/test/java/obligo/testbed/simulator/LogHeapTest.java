@@ -53,7 +53,7 @@ class LogHeapTest {
     var cluster =
         new SmallCluster(
             List.of("a"),
-            prompt + "rule endless on r: req at a expect eventually ack(k == r.k) at here",
+            prompt + "rule slow on r: req at a expect eventually[0,864000] ack(k == r.k) at here",
             Budget.forHeap(1 << 18));
     cluster.failOver(0, Budget.DEFAULT);
     int epochs = 500;
@@ -68,11 +68,11 @@ class LogHeapTest {
     cluster.idle(20, 0);
     assertThat(cluster.monitor(0).logIsFull()).isTrue();
 
-    long start = cluster.change(prompt, "endless");
+    long start = cluster.change(prompt, "slow");
     cluster.idle(100, 0);
     assertThat(cluster.monitor(0).logIsFull()).isFalse();
     assertThat(cluster.verdictsOf("prompt")).hasSize(10 * epochs).containsOnly(Verdict.MET);
-    assertThat(cluster.verdictsOf("endless")).hasSize(10 * (int) start);
+    assertThat(cluster.verdictsOf("slow")).hasSize(10 * (int) start);
   }
 
   @Test

@@ -78,6 +78,21 @@ class SlicedEpochTest {
   }
 
   @Test
+  void norDoMoreOfThemThanAnEpochMayHaveOpen() {
+    SmallCluster cluster =
+        withALargeEpoch(
+            QUIET + "\n" + copies(20, "open", "on r: req at a expect eventually req at s"));
+    answer(cluster);
+    cluster.idle(300, 0, 1);
+    assertAllAreJudged(cluster);
+
+    cluster.restartAll();
+    cluster.seal(1, events(REQ, 1, _ -> 0));
+    cluster.idle(300, 0, 1);
+    assertThat(cluster.verdictsOf("open19")).hasSize(EVENTS).containsOnly(Verdict.MET);
+  }
+
+  @Test
   void theSlicesGoOnOnceThoseAreAbandoned() {
     SmallCluster cluster = withAnEndlessInstanceForEachEvent();
     assertThat(cluster.change(LATER + QUIET, "open")).isPositive();

@@ -17,7 +17,6 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import obligo.formats.EvidenceTexts;
 import obligo.language.Rulebook;
-import obligo.model.BadInput;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
@@ -50,6 +49,7 @@ public final class PendingInstances {
   /** Millions of failures may wait for one record, and most give the same few reasons. */
   private final Map<String, String> reasons = new HashMap<>();
 
+  private final PostponedEpochs postponed = new PostponedEpochs();
   private final PendingWeight weight = new PendingWeight();
   private long declaredBytes;
   private Rulebook rulebook;
@@ -89,9 +89,14 @@ public final class PendingInstances {
     return restFrom > 0 ? next - 1 : next;
   }
 
-  /** How many instances of that epoch are open. Its next slice is copied together with them. */
-  public int openOfIncomplete() {
-    EpochInstances earlier = epochInstances(firstIncomplete());
+  /** The first epoch that may have instances which are not declared. */
+  public long firstUndeclared() {
+    return Math.min(firstIncomplete(), postponed.first());
+  }
+
+  /** How many instances of an epoch are open. Its next slice is copied together with them. */
+  public int openInstances(long epoch) {
+    EpochInstances earlier = epochInstances(epoch);
     return earlier == null ? 0 : earlier.openInstances();
   }
 
@@ -107,30 +112,96 @@ public final class PendingInstances {
    * The same, but it stops before an event that would bring it over so many instances, unless that
    * is the first with a rule. The epoch must then be declared again, for its next slice, and the
    * changes must be {@linkplain #cut cut} before that: both ends add a slice to the same entries.
-   * The entries that were open keep their numbers and their {@link EpochInstances}, but lose the slots that are closed.
+   * The entries that were open keep their numbers and their {@link EpochInstances}, but lose the
+   * slots that are closed.
    */
   public @Nullable EpochInstances declare(long epoch, List<Event> events, int mostInstances) {
+    return declare(epoch, events, mostInstances, new Selection.All());
+  }
+
+  /** The same with what {@link #selectionFor} gave. The changes must allow that, or be cut. */
+  public @Nullable EpochInstances declare(
+      long epoch, List<Event> events, int mostInstances, Selection selection) {
     boolean isInOrder = restFrom > 0 ? epoch == next - 1 && changes.isEmpty() : epoch >= next;
-    if (!isInOrder || (isHub() && !events.isEmpty())) {
+    if (!isInOrder
+        || (isHub() && !events.isEmpty())
+        || !changes.mayAdd(selection)
+        || !fitsNextEpoch(selection)) {
       throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
     }
-    int from = Math.min(restFrom, events.size());
+    if (selection instanceof Selection.Postponed) {
+      postponed.add(firstIncomplete(), epoch + 1);
+    }
+    var floors = new IntArrayList();
+    restFrom = collect(epoch, events, restFrom, mostInstances, selection, floors);
+    next = epoch + 1;
+    return announce(nextEpochInstances, epoch, floors, selection);
+  }
+
+  /** The rules to declare next. The later slices of an epoch have those of its first. */
+  public Selection selectionFor(boolean wouldPostpone) {
+    boolean postpones = restFrom > 0 ? postponed.contains(next - 1) : wouldPostpone;
+    return postpones ? new Selection.Postponed() : new Selection.All();
+  }
+
+  public PostponedEpochs postponed() {
+    return postponed;
+  }
+
+  /**
+   * Whether there is a postponed epoch that can be {@linkplain #resume resumed}. Its instances with
+   * a deadline must be decided first, since the others come in new entries.
+   */
+  public boolean mayResume() {
+    return postponed.first() < firstIncomplete()
+        && (postponed.restFrom() > 0 || epochInstances(postponed.first()) == null);
+  }
+
+  /**
+   * Declares the instances with no deadline of the first postponed epoch, or its next slice of
+   * them. The changes must have been cut. The epochs after it, up to {@code through}, hold no
+   * events.
+   */
+  public @Nullable EpochInstances resume(List<Event> events, long through, int mostInstances) {
+    long epoch = postponed.first();
+    if (!mayResume() || !changes.isEmpty() || through < epoch) {
+      throw new IllegalStateException("Epoch " + epoch + " cannot be resumed at " + next);
+    }
+    long end = Math.min(through + 1, Math.min(postponed.endOfFirstRun(), firstIncomplete()));
+    var whole = new Selection.Resumed(epoch, end, 0);
+    var floors = new IntArrayList();
+    int rest = collect(epoch, events, postponed.restFrom(), mostInstances, whole, floors);
+    Selection.Resumed resumed = rest == 0 ? whole : new Selection.Resumed(epoch, epoch, rest);
+    postponed.follow(resumed);
+    return announce(nextEpochInstances, epoch, floors, resumed);
+  }
+
+  /**
+   * Gathers the entries of a slice that begins with this event, and adds their classes to {@code
+   * floors}. Returns the event with which the rest begins, or 0.
+   */
+  private int collect(
+      long epoch,
+      List<Event> events,
+      int first,
+      int mostInstances,
+      Selection selection,
+      IntArrayList floors) {
+    int from = Math.min(first, events.size());
     List<Event> rest = from == 0 ? events : events.subList(from, events.size());
     Triggers triggers = triggersAt(epoch);
     int[] places = triggers.placesWithRules(rest);
     int[] classIds = triggers.classIdsOf(rest, places);
     triggers.prefetch(places.length);
-    IntList floors = new IntArrayList(places.length + classIds.length);
-    restFrom = 0;
+    floors.ensureCapacity(places.length + classIds.length);
     for (int i = 0; i < places.length; i++) {
       int type = rest.get(places[i]).type();
-      int count = triggers.find(type, classIds, i * triggers.mostDimensions());
+      int count = selection.find(triggers, type, classIds, i * triggers.mostDimensions());
       if (count == 0) {
         continue;
       }
       if (count > mostInstances - nextEpochInstances.instances() && !nextEpochInstances.isEmpty()) {
-        restFrom = from + places[i];
-        break;
+        return from + places[i];
       }
       nextEpochInstances.add(from + places[i], triggers.found(), 0, count);
       floors.add(type);
@@ -138,8 +209,11 @@ public final class PendingInstances {
         floors.add(triggers.floor(dimension));
       }
     }
-    next = epoch + 1;
-    return announce(nextEpochInstances, epoch, floors);
+    return 0;
+  }
+
+  boolean fitsNextEpoch(Selection selection) {
+    return selection.equals(selectionFor(!isHub() && selection instanceof Selection.Postponed));
   }
 
   /**
@@ -150,7 +224,7 @@ public final class PendingInstances {
       throw new IllegalArgumentException("Epoch " + epoch + " cannot be declared at " + next);
     }
     next = epoch + 1;
-    return announce(global(epoch), epoch, IntList.of());
+    return announce(global(epoch), epoch, IntList.of(), new Selection.All());
   }
 
   /**
@@ -163,14 +237,14 @@ public final class PendingInstances {
       return null;
     }
     started++;
-    return announce(global(-started), -started, IntList.of());
+    return announce(global(-started), -started, IntList.of(), new Selection.All());
   }
 
   /** Declares that a hub has no instances in the epochs from {@link #next} up to this one. */
   public void skipTo(long epoch) {
     if (epoch > next) {
       next = epoch;
-      changes.advanced();
+      changes.advanced(new Selection.All());
     }
   }
 
@@ -345,45 +419,18 @@ public final class PendingInstances {
    * does not rely on the codec: it is the last guard of "exactly one verdict".
    */
   public void check(Report report) {
-    boolean reopens =
-        report.next() == next
-            && report.restFrom() > 0
-            && (restFrom == 0 || report.restFrom() < restFrom);
-    require(report.next() >= next && report.started() >= started && !reopens, "goes back in time");
-    Map<Long, EpochInstances> fresh = new HashMap<>();
-    for (Report.Declaration declaration : report.declared()) {
-      long key = declaration.epochInstances().key();
-      boolean isNew =
-          key < 0 ? -key > started && -key <= report.started() : hasNewEvents(declaration, report);
-      require(
-          isNew && fresh.put(key, declaration.epochInstances()) == null, "declares an epoch again");
-    }
-    long last = Long.MIN_VALUE;
-    for (Decisions decisions : report.decided()) {
-      long key = decisions.epochInstances.key();
-      boolean known =
-          decisions.epochInstances.equals(fresh.getOrDefault(key, pendingByKey.get(key)));
-      require(key > last && known && decisions.areSound(), "decides what is not open");
-      last = key;
-    }
-  }
-
-  /** Whether its events lie between what was declared before the report and what is after it. */
-  private boolean hasNewEvents(Report.Declaration declaration, Report report) {
-    EpochInstances all = declaration.epochInstances();
-    long epoch = all.key();
-    return epoch >= firstIncomplete()
-        && epoch < report.next()
-        && (epoch >= next || all.index(declaration.firstEntry()) >= restFrom)
-        && (epoch < report.next() - 1
-            || report.restFrom() == 0
-            || all.index(all.size() - 1) < report.restFrom());
+    new ReportCheck(this).check(report);
   }
 
   /** Follows a report that has passed {@link #check}, and gives out its verdicts. */
   public void follow(Report report, VerdictSink sink) {
     List<EpochInstances> declared = new ArrayList<>();
     report.declared().forEach(declaration -> declared.add(declaration.epochInstances()));
+    switch (report.selection()) {
+      case Selection.All _ -> {}
+      case Selection.Postponed _ -> postponed.add(firstIncomplete(), report.next());
+      case Selection.Resumed resumed -> postponed.follow(resumed);
+    }
     adopt(report.next(), report.restFrom(), report.started(), declared);
     for (Decisions decisions : report.decided()) {
       EpochInstances epochInstances = decisions.epochInstances;
@@ -430,8 +477,8 @@ public final class PendingInstances {
   }
 
   private @Nullable EpochInstances announce(
-      EpochInstances.Builder builder, long key, IntList classIds) {
-    changes.advanced();
+      EpochInstances.Builder builder, long key, IntList classIds, Selection selection) {
+    changes.advanced(selection);
     compactOldEpochs();
     if (builder.isEmpty()) {
       return null;
@@ -476,12 +523,6 @@ public final class PendingInstances {
       pendingEpochs.remove(epochInstances.key());
       pendingByKey.remove(epochInstances.key());
       epochInstances.countIn(null);
-    }
-  }
-
-  private static void require(boolean holds, String fault) {
-    if (!holds) {
-      throw new BadInput("A record " + fault);
     }
   }
 }

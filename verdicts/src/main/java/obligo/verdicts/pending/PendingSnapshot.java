@@ -11,7 +11,7 @@ import obligo.model.Epochs;
  * bytes, so a transfer that one leader began can be finished by the next.
  *
  * <pre>
- * snapshot = next rest-from started count (key length {@link CompactedEpoch epoch})...
+ * snapshot = next rest-from started {@link PostponedEpochs postponed} count (key length {@link CompactedEpoch epoch})...
  * </pre>
  */
 public final class PendingSnapshot {
@@ -25,6 +25,7 @@ public final class PendingSnapshot {
           out.writeVarint(pending.next());
           out.writeVarint(pending.restFrom());
           out.writeVarint(pending.started());
+          pending.postponed().write(out);
           out.writeVarint(pending.pendingEpochs().size());
         });
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
@@ -39,6 +40,7 @@ public final class PendingSnapshot {
     long next = in.readAtMost(Epochs.FOREVER);
     int restFrom = (int) in.readAtMost(next == 0 ? 0 : Integer.MAX_VALUE);
     int started = (int) in.readAtMost(pending.rulebook().version());
+    pending.postponed().read(in, next);
     List<EpochInstances> pendingEpochs = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
       long key = in.readAtMost(next + started - 1) - started;

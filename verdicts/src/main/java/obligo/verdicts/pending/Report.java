@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param next the first epoch of which nothing is declared
  * @param restFrom see {@link PendingInstances#restFrom}
  * @param started how many versions have had their rules of {@code on start} declared, by now
+ * @param selection the rules that its epochs are declared with
  * @param declared new pending epochs, by ascending key. The first may instead be a later slice
  * @param decided by ascending key, for old pending epochs and new ones
  */
@@ -17,6 +18,7 @@ public record Report(
     long next,
     int restFrom,
     int started,
+    Selection selection,
     List<Declaration> declared,
     List<Decisions> decided,
     byte @Nullable [] checkpoint) {

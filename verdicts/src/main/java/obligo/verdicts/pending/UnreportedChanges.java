@@ -14,12 +14,19 @@ public final class UnreportedChanges {
   private final List<Decisions> decided = new ArrayList<>();
   private byte @Nullable [] checkpoint;
   private boolean advanced;
+  private Selection selection = new Selection.All();
 
   public boolean isEmpty() {
     return !advanced && decided.isEmpty() && checkpoint == null;
   }
 
-  void advanced() {
+  /** Whether epochs with this selection may join them in one record. */
+  public boolean mayAdd(Selection next) {
+    return !advanced || next.equals(selection);
+  }
+
+  void advanced(Selection with) {
+    selection = with;
     advanced = true;
   }
 
@@ -45,7 +52,7 @@ public final class UnreportedChanges {
   List<Report> cut(long next, int restFrom, int started) {
     declared.sort(Comparator.comparingLong(declaration -> declaration.epochInstances().key()));
     decided.sort(Comparator.comparingLong(decisions -> decisions.epochInstances.key()));
-    var cutter = new Cutter(started);
+    var cutter = new Cutter(started, selection);
     for (Report.Declaration declaration : declared) {
       cutter.makeRoom(
           declaration.epochInstances().size(), Math.max(0, declaration.epochInstances().key()), 0);
@@ -62,6 +69,7 @@ public final class UnreportedChanges {
     decided.clear();
     checkpoint = null;
     advanced = false;
+    selection = new Selection.All();
     return cutter.reports;
   }
 
@@ -70,9 +78,11 @@ public final class UnreportedChanges {
     final List<Report.Declaration> declared = new ArrayList<>();
     final List<Decisions> decided = new ArrayList<>();
     private final int started;
+    private Selection selection;
     private int weight;
 
-    Cutter(int started) {
+    Cutter(int started, Selection selection) {
+      this.selection = selection;
       this.started = started;
     }
 
@@ -86,10 +96,19 @@ public final class UnreportedChanges {
     void finish(long next, int restFrom, byte @Nullable [] checkpoint) {
       reports.add(
           new Report(
-              next, restFrom, started, List.copyOf(declared), List.copyOf(decided), checkpoint));
+              next,
+              restFrom,
+              started,
+              selection,
+              List.copyOf(declared),
+              List.copyOf(decided),
+              checkpoint));
       declared.clear();
       decided.clear();
       weight = 0;
+      if (selection instanceof Selection.Resumed) {
+        selection = new Selection.All(); // Or the next report would resume the same epoch again.
+      }
     }
   }
 }

@@ -10,6 +10,7 @@ import obligo.verdicts.coding.Coder;
 import obligo.verdicts.coding.SymbolModel;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.Report;
+import obligo.verdicts.pending.Selection;
 import obligo.verdicts.triggers.PredicateClasses;
 import obligo.verdicts.triggers.Triggers;
 
@@ -85,7 +86,7 @@ public final class EntryCodec {
     }
   }
 
-  EpochInstances.Builder read(Coder coder) {
+  EpochInstances.Builder read(Coder coder, Selection selection) {
     if (triggers.types() == 0) {
       throw new BadInput("it has an event, but none is declared");
     }
@@ -97,19 +98,19 @@ public final class EntryCodec {
       if (coder.flag(inDictionary, 0, false)) {
         dictionary.addEntry(builder, index, dictionary.code(coder, 0));
       } else {
-        readClassIds(coder, index);
+        readClassIds(coder, index, selection);
       }
     }
     return builder;
   }
 
-  private void readClassIds(Coder coder, int index) {
+  private void readClassIds(Coder coder, int index, Selection selection) {
     int type = coder.symbol(types, 0, symbolModels.length, 0);
     int[] classIds = new int[symbolModels[type].length];
     for (int dimension = 0; dimension < classIds.length; dimension++) {
       classIds[dimension] = classId(coder, type, dimension, 0);
     }
-    int count = triggers.find(type, classIds, 0);
+    int count = selection.find(triggers, type, classIds, 0);
     if (count == 0) {
       throw new BadInput("it has an event that triggers no rule");
     }

@@ -18,6 +18,7 @@ import obligo.verdicts.pending.Entries;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import obligo.verdicts.pending.Report;
+import obligo.verdicts.pending.Selection;
 import obligo.verdicts.triggers.Triggers;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * order.
  *
  * <pre>
- * record   = epochs-declared version started rest-from count declared... count decided...
- *            checkpoint check
+ * record   = epochs-declared version started rest-from selection count declared...
+ *            count decided... checkpoint check
+ * selection = 0 | 1 | 2 epoch epochs rest-from                 all, postponed or resumed
  * declared = epoch {@link EntryCodec entries}                  a hub's entry is implied
  * decided  = epoch {@link DecisionCodec decisions} {@link FailureCodec failures}
  * </pre>
@@ -58,7 +60,9 @@ public final class RecordCodec {
     OLDEST_DECIDED,
     DECIDED_STEP,
     CHECKPOINT,
-    REST_FROM
+    REST_FROM,
+    SELECTION,
+    RESUMED
   }
 
   private final PendingInstances pending;
@@ -92,8 +96,9 @@ public final class RecordCodec {
 
   public byte[] encode(Report report) {
     Coder coder = Coder.writer();
-    long from = firstIncomplete();
+    long incomplete = firstIncomplete();
     head(coder, report.next(), report.restFrom(), report.started());
+    long from = firstDeclarable(selection(coder, report.selection()), incomplete);
     count(coder, Count.DECLARED, MAX_EPOCHS, report.declared().size());
     for (Report.Declaration declaration : report.declared()) {
       long key = declaredKey(coder, from, declaration.epochInstances().key());
@@ -120,14 +125,16 @@ public final class RecordCodec {
    */
   public Report decode(byte[] record) {
     Coder coder = Coder.reader(record);
-    long from = firstIncomplete();
+    long incomplete = firstIncomplete();
     int started = head(coder, next, 0, 0);
+    Selection selection = selection(coder, new Selection.All());
+    long from = firstDeclarable(selection, incomplete);
     List<Report.Declaration> declared = new ArrayList<>();
     Map<Long, EpochInstances> fresh = new HashMap<>();
     for (long left = count(coder, Count.DECLARED, MAX_EPOCHS, 0); left > 0; left--) {
       long key = declaredKey(coder, from, 0);
       from = Math.max(from, key + 1);
-      declared.add(pending.declarationOf(readEpoch(coder, key)));
+      declared.add(pending.declarationOf(readEpoch(coder, key, selection)));
       fresh.put(key, declared.getLast().epochInstances());
     }
     List<Decisions> decided = new ArrayList<>();
@@ -141,7 +148,8 @@ public final class RecordCodec {
       decided.add(new Decisions(epochInstances));
       code(coder, decided.getLast());
     }
-    var report = new Report(next, restFrom, started, declared, decided, checkpoint(coder, null));
+    var report =
+        new Report(next, restFrom, started, selection, declared, decided, checkpoint(coder, null));
     if (coder.raw(CHECK_BITS, 0) != check(report)) {
       throw new BadInput("it fails its check");
     }
@@ -201,6 +209,30 @@ public final class RecordCodec {
     return coded;
   }
 
+  private Selection selection(Coder coder, Selection given) {
+    var resumed = given instanceof Selection.Resumed some ? some : new Selection.Resumed(0, 0, 0);
+    int kind = pending.isHub() ? 0 : (int) count(coder, Count.SELECTION, 2, kindOf(given));
+    if (kind < 2) {
+      return kind == 0 ? new Selection.All() : new Selection.Postponed();
+    }
+    long epoch = count(coder, Count.RESUMED, next, resumed.epoch());
+    long epochs = count(coder, Count.RESUMED, next - epoch, resumed.next() - epoch);
+    long rest = count(coder, Count.RESUMED, Integer.MAX_VALUE, resumed.restFrom());
+    return new Selection.Resumed(epoch, epoch + epochs, (int) rest);
+  }
+
+  private static int kindOf(Selection selection) {
+    return switch (selection) {
+      case Selection.All _ -> 0;
+      case Selection.Postponed _ -> 1;
+      case Selection.Resumed _ -> 2;
+    };
+  }
+
+  private static long firstDeclarable(Selection selection, long firstIncomplete) {
+    return selection instanceof Selection.Resumed resumed ? resumed.epoch() : firstIncomplete;
+  }
+
   /** The keys of the versions' starts come first, and then the epochs that are possible. */
   private long declaredKey(Coder coder, long from, long key) {
     long step =
@@ -219,10 +251,10 @@ public final class RecordCodec {
         : before + 1 + count(coder, Count.DECIDED_STEP, next - 2 - before, key - before - 1);
   }
 
-  private EpochInstances readEpoch(Coder coder, long key) {
+  private EpochInstances readEpoch(Coder coder, long key, Selection selection) {
     long epoch = pending.epochOf(key);
     EpochInstances.Builder builder =
-        pending.isHub() ? pending.global(key) : entryCodecAt(epoch).read(coder);
+        pending.isHub() ? pending.global(key) : entryCodecAt(epoch).read(coder, selection);
     if (builder.isEmpty() || (key < 0 && !pending.isHub())) {
       throw new BadInput("it declares an epoch that no rule asks for");
     }
@@ -264,7 +296,10 @@ public final class RecordCodec {
 
   private long check(Report report) {
     long hash = mix(versionId + report.next(), Arrays.hashCode(report.checkpoint()));
-    hash = mix(hash, report.restFrom());
+    hash = mix(mix(hash, report.restFrom()), kindOf(report.selection()));
+    if (report.selection() instanceof Selection.Resumed resumed) {
+      hash = mix(mix(hash, resumed.next()), resumed.restFrom());
+    }
     for (Report.Declaration declaration : report.declared()) {
       EpochInstances epochInstances = declaration.epochInstances();
       hash = mix(hash, epochInstances.key());

@@ -2,6 +2,7 @@ package obligo.verdicts.triggers;
 
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ public final class TriggerCache {
 
   private final List<TriggerIndex> indexes;
   private final int[] priors;
+  private final BitSet withNoDeadline = new BitSet();
   private @Nullable Long rulesHash;
 
   private TriggerCache(RuleSet ruleSet) {
@@ -30,6 +32,7 @@ public final class TriggerCache {
             .limit(ruleSet.schema().types().size())
             .toList();
     for (int rule = 0; rule < ruleSet.rules().size(); rule++) {
+      withNoDeadline.set(rule, !ruleSet.rules().get(rule).formula().hasDeadline());
       if (ruleSet.rules().get(rule).trigger() instanceof Trigger.OnEvent trigger) {
         byType.get(trigger.type().id()).put(rule, trigger);
       }
@@ -62,6 +65,14 @@ public final class TriggerCache {
   /** The {@linkplain RulePrior#packed packed} prior of each rule. */
   public int[] priors() {
     return priors;
+  }
+
+  public boolean hasDeadline(int rule) {
+    return !withNoDeadline.get(rule);
+  }
+
+  public int countWithNoDeadline() {
+    return withNoDeadline.cardinality();
   }
 
   /** The index of each type of event, at the place of its id. */

@@ -1,0 +1,157 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import obligo.golden.KnownBug;
+import obligo.model.Batch;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Instances with no deadline that would fill a pending set wait in the journal, and only they. */
+class PostponementTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int RATE = 20;
+  private static final int EPOCHS = 900;
+  private static final Budget SMALL = Budget.forHeap(512 << 10);
+  private static final String PROMPT =
+      "rule prompt on r: req at a expect always[0,2] not ack(k == r.k) at here\n";
+  private static final String LONG =
+      "rule long on r: req at a expect eventually ack(k == r.k) at b";
+
+  enum SmallHeap {
+    NODE,
+    LOG,
+    BOTH
+  }
+
+  /** These ask no peer, since one that they fill stops the owner until their turns have shrunk. */
+  @ParameterizedTest
+  @EnumSource
+  void theOtherRulesKeepUp(SmallHeap heap) {
+    SmallCluster cluster = overfilled(heap, LONG.replace("at b", "at here"));
+
+    for (int epoch = EPOCHS; epoch < EPOCHS + 200; epoch++) {
+      request(cluster);
+      cluster.idle(1, B);
+      assertThat(cluster.verdictsOf("prompt", epoch - 7, epoch - 6)).hasSize(RATE);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void successorsJudgeThemOnceTheEarlierOnesAreDecided(SmallHeap heap) {
+    SmallCluster cluster = overfilled(heap);
+    cluster.idle(700, A, B); // Time for checkpoints, which must not release the postponed epochs.
+    cluster.restartAll();
+
+    cluster.seal(B, events(ACK, RATE * EPOCHS, i -> i));
+    cluster.idle(5, A, B);
+    cluster.restartAll();
+    cluster.idle(1_500, A, B);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * EPOCHS).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("prompt")).hasSize(RATE * EPOCHS).containsOnly(Verdict.MET);
+    assertThat(cluster.monitor(A).postponesInstances()).isFalse();
+  }
+
+  @Test
+  void itEndsOnceThereIsRoomThoughTheLedgerGoesOn() {
+    SmallCluster cluster = overfilled(SmallHeap.BOTH);
+
+    cluster.seal(B, events(ACK, RATE * (EPOCHS + 1), i -> i));
+    request(cluster);
+    for (int epoch = 0; epoch < 600; epoch++) {
+      long first = RATE * cluster.nextEpoch(A);
+      request(cluster);
+      cluster.seal(B, events(ACK, RATE, i -> first + i));
+      cluster.tick();
+    }
+
+    assertThat(cluster.monitor(A).postponesInstances()).isFalse();
+  }
+
+  @Test
+  void aSuccessorThatHasYetToHearOfTheLogsRoomPostponesNothing() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"), PROMPT.replace("[0,2]", "[0,20]") + LONG, Budget.DEFAULT);
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      request(cluster);
+      cluster.idle(1, B);
+    }
+    cluster.idle(10, B);
+    cluster.failOver(A, Budget.DEFAULT);
+    cluster.idle(10, B);
+
+    request(cluster);
+    cluster.idle(2, B);
+
+    assertThat(cluster.monitor(A).postponesInstances()).isFalse();
+  }
+
+  @Test
+  void theyCanBeAbandoned() {
+    SmallCluster cluster = overfilled(SmallHeap.BOTH);
+
+    cluster.change(PROMPT, "long");
+    cluster.idle(300, A, B);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * EPOCHS).containsOnly(Verdict.UNDECIDED);
+    assertThat(cluster.hasRoom(A, events(REQ, 1, _ -> -1))).isTrue();
+  }
+
+  @Test
+  void aCloseLosesNone() {
+    SmallCluster cluster = overfilled(SmallHeap.BOTH);
+
+    cluster.virtual.save(A, new Batch(EPOCHS, 0, List.of(), Batch.End.MORE, EPOCHS, false, true));
+    cluster.idle(100, B);
+    assertThat(cluster.monitor(A).status().progressedThrough()).isLessThan(EPOCHS - 1);
+    cluster.seal(B, events(ACK, RATE * EPOCHS, i -> i));
+    cluster.idle(1_500, B);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * EPOCHS).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  @KnownBug("U11")
+  void oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen() {
+    SmallCluster cluster = overfilled(SmallHeap.BOTH);
+
+    cluster.seal(B, events(ACK, 1, _ -> RATE * EPOCHS - 1));
+    cluster.idle(3_000, A, B);
+
+    assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
+  }
+
+  private static SmallCluster overfilled(SmallHeap heap) {
+    return overfilled(heap, LONG);
+  }
+
+  private static SmallCluster overfilled(SmallHeap heap, String endless) {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"), PROMPT + endless, heap == SmallHeap.NODE ? Budget.DEFAULT : SMALL);
+    cluster.failOver(A, heap == SmallHeap.LOG ? Budget.DEFAULT : SMALL);
+    cluster.failOver(B, Budget.DEFAULT);
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      request(cluster);
+      cluster.idle(1, B);
+    }
+    assertThat(cluster.monitor(A).postponesInstances()).isTrue();
+    return cluster;
+  }
+
+  private static void request(SmallCluster cluster) {
+    long first = RATE * cluster.nextEpoch(A);
+    cluster.seal(A, events(REQ, RATE, i -> first + i));
+  }
+}
