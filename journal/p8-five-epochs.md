@@ -33,12 +33,12 @@ Four nodes and the log on four cores, with 800 events a second from the moment t
 - `/healthz` waited 5 s for the lead, and a hand-back takes a little longer. So the load came just before the new monitor did.
 - A stand-in handed back in the midst of catching up, and its successor began that work again.
 
-**Fix.** `HeadStart` counts from the opening of the gate, lasts 6 s, applies only if seat 0 could win, and ends when any leader is heard. `SettlingIn` waits up to 10 s for the lead, and only then begins its 5 s.
+**Fix.** `HeadStart` counts from the opening of the gate, lasts 6 s, applies only if seat 0 could win, and ends when any leader is heard or seat 0 stops answering. `SettlingIn` waits up to 10 s for the lead, and only then begins its 5 s.
 `Succession` leaves the lead with a stand-in whose monitor says that it is catching up, for the first minute of its term. The gate and the votes are as they were.
 
 **Tests.** `HeadStartTest`, `SettlingInTest`, `SuccessionTest` and `HubRecoveryTest.theHubAndItsNodesSayThatTheyAreCatchingUpOnlyWhileTheyAre`. They check the decisions, in virtual time.
 
-**Cost.** If seat 0 answers at a start and is then lost before anybody has led, its group waits 6 s, where it waited up to 1.8. A process whose lead stays with a stand-in gives 503 on `/healthz` for 10 s, where it gave it for 5.
+**Cost.** If seat 0 answers at a start but does not get elected, its group waits 6 s, where it waited up to 1.8. A process whose lead stays with a stand-in gives 503 on `/healthz` for 10 s, where it gave it for 5.
 A stand-in that is behind only because its process leads two nodes may keep the lead for 55 s longer.
 
 ## Still open

@@ -16,21 +16,21 @@ final class HeadStart {
   private final Gate gate;
   private final long lengthNanos;
   private OptionalLong beganNanos = OptionalLong.empty();
-  private volatile boolean hasHadALeader;
+  private volatile boolean hasEnded;
 
   HeadStart(Gate gate, Duration electionTimeout) {
     this.gate = gate;
     this.lengthNanos = LENGTH_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
   }
 
-  /** The first election is over, and a failover must not wait. */
-  void noteLeader() {
-    hasHadALeader = true;
+  /** The first election is over, and a failover must not wait. Or seat 0 has gone again. */
+  void end() {
+    hasEnded = true;
   }
 
   /** Whether a replica whose log ends there must still leave the election to seat 0. */
   synchronized boolean holdsBack(TermIndex last, long nowNanos) {
-    if (hasHadALeader || !gate.couldWin(0, last)) {
+    if (hasEnded || !gate.couldWin(0, last)) {
       return false;
     }
     if (beganNanos.isEmpty()) {

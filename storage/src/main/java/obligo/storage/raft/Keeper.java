@@ -144,6 +144,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
       measureRoom();
       absences.review(running.status());
       askAround(running);
+      reviewHeadStart(running);
       succession.review(running, isRoomy());
       cut(running, purger);
       Optional<Snapshot> fetched = fetchIfBehind(running);
@@ -184,6 +185,17 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
           LOG.warn("{} goes on without seat {}, on the operator's word", peers, seat);
           gate.heard(seat, Standing.NOTHING);
         }
+      }
+    }
+  }
+
+  private void reviewHeadStart(Member running) {
+    if (running.headStart().holdsBack(running.lastEntry(), System.nanoTime())) {
+      try {
+        var _ = Standing.ask(peers, 0);
+      } catch (IOException e) {
+        LOG.debug("{} no longer leaves the election to seat 0", peers, e);
+        running.headStart().end();
       }
     }
   }

@@ -107,6 +107,10 @@ public final class Member implements AutoCloseable {
     return gate;
   }
 
+  HeadStart headStart() {
+    return headStart;
+  }
+
   Machine machine() {
     return machine;
   }
@@ -192,7 +196,7 @@ public final class Member implements AutoCloseable {
   /** A leader that waits for our disk is not silent. */
   void noteAppending(boolean begins) {
     noteHeard();
-    headStart.noteLeader();
+    headStart.end();
     appending = begins;
   }
 

@@ -33,7 +33,7 @@ class HeadStartTest {
     gate.heard(2, at(LAST));
     assertThat(headStart.holdsBack(LAST, seconds(0))).isTrue();
 
-    headStart.noteLeader();
+    headStart.end();
 
     assertThat(headStart.holdsBack(LAST, seconds(1))).isFalse();
   }
