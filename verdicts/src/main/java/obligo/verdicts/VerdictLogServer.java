@@ -149,9 +149,16 @@ public final class VerdictLogServer {
     int sender = layout.partitionOf(owner);
     boolean fromOtherHub = layout.isHub(owner) && sender != partition;
     switch (Message.parse(message)) {
-      case Message.ChangeRequest change when fromOtherHub && sender == 0 -> move(partition, change);
-      case Message.ChangeStatus theirs when fromOtherHub && partition == 0 ->
-          coordinator.receive(sender, theirs, nowMs);
+      case Message.ChangeRequest change when fromOtherHub && sender == 0 -> {
+        if (change instanceof Message.Finish finish) {
+          noteVersionElsewhere(finish.version());
+        }
+        move(partition, change);
+      }
+      case Message.ChangeStatus theirs when fromOtherHub && partition == 0 -> {
+        noteVersionElsewhere(theirs.version());
+        coordinator.receive(sender, theirs, nowMs);
+      }
       case Message.VersionQuery _ when fromOtherHub && sender == 0 -> pollIfIdle();
       case Message.Compare compare when fromOtherHub -> {
         if (hasRoom()) {
@@ -266,8 +273,19 @@ public final class VerdictLogServer {
 
   /** Partition 0 speaks for all, so it waits until it has compared, and no change is half made. */
   private void answer(int hub, Message.Compare compare) {
+    noteVersionElsewhere(compare.version());
     if (status != null && (partition != 0 || (cold == null && !status.isOpen()))) {
       comparison.answer(layout.partitionOf(hub), compare, status, lastMs);
+    }
+  }
+
+  /**
+   * Partition 0 has each version first, and any other is in the attempt that made a version until
+   * it has that. One that lacks a version otherwise has lost it.
+   */
+  private void noteVersionElsewhere(int version) {
+    if (status != null && version > status.version() && (partition == 0 || !status.isOpen())) {
+      checkAgain(version);
     }
   }
 
@@ -410,7 +428,7 @@ public final class VerdictLogServer {
       default -> {
         if (message instanceof Message.Fenced(long fencingToken, String reason)
             && reason.equals(OwnerState.RESTORED)) {
-          checkAgain(owner, fencingToken);
+          noteAheadOfTheLog(owner, fencingToken);
         }
         asked.remove(owner);
         listener.send(owner, replica, message.toBytes(), true);
@@ -418,11 +436,17 @@ public final class VerdictLogServer {
     }
   }
 
-  /** A partition that is put back with its memory has no cold start, but its owners are ahead. */
-  private void checkAgain(int owner, long fencingToken) {
+  private void noteAheadOfTheLog(int owner, long fencingToken) {
     Long before = aheadOfTheLog.put(owner, fencingToken);
-    if (cold == null && (before == null || before != fencingToken)) {
-      start(new ColdStart(HashCommon.mix(fencingToken + lastMs), () -> {}));
+    if (before == null || before != fencingToken) {
+      checkAgain(fencingToken);
+    }
+  }
+
+  /** A partition that is put back with its memory has no cold start, but others are ahead of it. */
+  private void checkAgain(long salt) {
+    if (cold == null) {
+      start(new ColdStart(HashCommon.mix(salt + lastMs), () -> {}));
       audit.beginAgain();
       dueMs = Math.min(dueMs, lastMs);
     }

@@ -92,10 +92,6 @@ final class VersionComparison {
       conflict =
           "partitions %d and %d of the verdict log differ in version %d of the rules%s"
               .formatted(partition, other, common, ADVICE);
-    } else if (other == 0 && common < answer.asked().version()) {
-      conflict =
-          "partition %d of the verdict log has version %d of the rules, and partition 0 has gone on without it%s"
-              .formatted(partition, common + 1, ADVICE);
     } else if (answer.status().version() == common) {
       awaited.clear(other);
     } else if (next != null && common == newest()) {

@@ -209,9 +209,8 @@ class RestoreTest {
     assertAll(cluster, BROKEN, start);
   }
 
-  /** The other partition takes the restored one's old versions for another history, and stops. */
+  /** The other partition must not take the restored one's old versions for another history. */
   @Test
-  @KnownBug("U10")
   void noOtherHubStopsIfAllNodesRestartThen() {
     var cluster = started(paidWithin(2));
     Copy copy = cluster.copy(0);
@@ -225,6 +224,24 @@ class RestoreTest {
     nodes.forEach(cluster::restart);
 
     assertThatCode(() -> cluster.trade(10)).doesNotThrowAnyException();
+    assertAll(cluster, BROKEN, start);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aVersionThatOnePartitionBringsBackFromANewerCopyReachesTheOther(int partition) {
+    var cluster = started(paidWithin(2));
+    Copy[] log = cluster.copyTheLog();
+    long start = cluster.change(paidWithin(1));
+    cluster.rest();
+    Copy newer = cluster.copy(partition);
+    cluster.restore(log);
+    cluster.rest();
+
+    cluster.restore(newer);
+    cluster.rest();
+    cluster.trade(70);
+
     assertAll(cluster, BROKEN, start);
   }
 
