@@ -175,6 +175,10 @@ final class Connection {
     if (header.generation() > generation) {
       restart(header.generation(), true, nowMs);
     }
+    if (header.acknowledged() > stream.written()) {
+      abandon(nowMs); // This monitor was put back with its memory, and the peer has read on.
+      return;
+    }
     boolean advanced = stream.acknowledge(header.acknowledged());
     if (advanced || !stream.awaitsAcknowledgement()) {
       probeAfterMs = FIRST_PROBE_MS;

@@ -204,6 +204,22 @@ class TransportTest {
   }
 
   @Test
+  void theyAlsoBeginAfreshIfOneIsPutBackWithItsMemoryAndSoKeepsItsToken() {
+    var network = new Network(0);
+    network.ends[0].send(1, 5);
+    network.ends[1].send(0, 5);
+    settle(network);
+
+    network.ends[0] = new End(network, 0);
+    network.ends[0].transport.open(1, network.nowMs);
+    network.ends[0].send(1, 10);
+    settle(network);
+
+    network.assertAllHasArrived(0, 1);
+    network.assertAllHasArrived(1, 0);
+  }
+
+  @Test
   void aReceiverThatTakesNothingStopsItsSenderAndLosesNothing() {
     var network = new Network(0);
     End sender = network.ends[0];
