@@ -19,13 +19,7 @@ that had been changed since the copy. A hub now makes them again whenever one of
 
 A node that restarts is not ahead, since it remembers nothing. So a hub also compares versions before it gives any node a lease (`HeldRequests`), while its other nodes go on.
 
-**What is left.** Owners that need no new lease, because they were put back with the partition, judge by its old rules until another of its nodes reaches it. So does its hub, with its rules of `on epoch`:
-`RestoreTest.andTheRulesOfItsOwnHubGetTheLaterVersionToo` shows that, and is expected to fail. If they have passed the later version's start by then, the partition stops, and tells the operator.
-The restored processes cannot tell this from a pause, since their clocks and random numbers come back with them. To be sure, a partition would have to ask the others before every record that it takes,
-or every few epochs, so that any one partition's absence would stop all verdicts. The docs say to stop the replicas first.
-
-The comparison before a lease has brought a false alarm. If partition 0 is put back so and all nodes restart, another hub can stop and say that the histories differ. Its monitor is started again by itself,
-and in the simulator then gives the right verdicts. `RestoreTest.noOtherHubStopsIfAllNodesRestartThen` is expected to fail. The comparison stays, since without it those nodes gave wrong verdicts.
+That left the hub's own rules of `on epoch`, and the nodes that were put back with it. [A horizon](u10-a-restored-partition-judged-by-old-rules.md) now holds those back.
 
 **Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, `PartitionTest.verdictsThatALeaderLeftUnconfirmed...`, `RestoreTest.soDoesOneThatIsPutBackWithItsMemory` and the one after it.
 

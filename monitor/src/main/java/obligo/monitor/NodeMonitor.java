@@ -235,9 +235,11 @@ public final class NodeMonitor implements Monitor {
     }
     boolean workIsLeft = owner != null && work(owner);
     room.follow();
+    var everyReplica = new Address(hub, Address.EVERY_REPLICA);
+    Consumer<byte[]> toAnyHub = message -> transport.sendLogMessage(everyReplica, message, nowMs);
+    producer.warnOfALeap(toAnyHub);
     if (producer.retryAtMs() <= nowMs && producer.seeksHub(nowMs)) {
-      var everyReplica = new Address(hub, Address.EVERY_REPLICA);
-      producer.drain(nowMs, message -> transport.sendLogMessage(everyReplica, message, nowMs));
+      producer.drain(nowMs, toAnyHub);
     } else if (producer.retryAtMs() <= nowMs) {
       transport.sendBy(hub, nowMs);
     }

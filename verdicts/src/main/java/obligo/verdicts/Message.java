@@ -109,6 +109,20 @@ sealed interface Message {
   /** The state machine cannot adopt a version, since it has logged epochs that belong to it. */
   record CannotAdopt(int version) implements Message {}
 
+  /** An owner has declared the epochs before this one, and will want them logged. */
+  record Reach(long end) implements FromOwner {}
+
+  /**
+   * The version after this one will not have its notice before this epoch. A hub asks its state
+   * machine to promise so, and then tells the other hubs.
+   *
+   * @param wanted how far the sender asks the receiver to promise, or 0
+   */
+  record Promise(Known version, long epoch, long wanted) implements Message {}
+
+  /** Every partition has made that promise, so the epochs before this one may be logged. */
+  record Advance(Known version, long epoch) implements Message {}
+
   /** Asks an owner which versions it has, or another hub to ask its owners if they are idle. */
   record VersionQuery() implements Message {}
 
@@ -279,6 +293,18 @@ sealed interface Message {
         writeVersion(out, version);
       }
       case CannotAdopt(int version) -> write(out, 27, version);
+      case Reach(long end) -> write(out, 29, end);
+      case Promise(Known version, long epoch, long wanted) -> {
+        write(out, 30);
+        version.write(out);
+        out.writeVarint(epoch);
+        out.writeVarint(wanted);
+      }
+      case Advance(Known version, long epoch) -> {
+        write(out, 31);
+        version.write(out);
+        out.writeVarint(epoch);
+      }
     }
   }
 
@@ -366,6 +392,9 @@ sealed interface Message {
       case 26 -> new Adopt(readVersion(in));
       case 27 -> new CannotAdopt(in.readInt());
       case 28 -> new Superseded(readToken(in), readToken(in));
+      case 29 -> new Reach(readEpoch(in));
+      case 30 -> new Promise(Known.read(in), readEpoch(in), readEpoch(in));
+      case 31 -> new Advance(Known.read(in), readEpoch(in));
       default -> throw in.bad("no message about verdicts is of this kind");
     };
   }

@@ -23,6 +23,10 @@ final class OwnerState {
   private static final int MAX_RECORD_BYTES = 1 << 29;
   private static final int MAX_NONCES = 64;
   private static final int RANDOM_STEP_BITS = 36;
+
+  /** A log that is put back with its memory may not know it, so even a usual step is random. */
+  private static final int USUAL_STEP_BITS = 20;
+
   private static final String SUCCEEDED = "a later monitor has taken the lease";
   static final String RESTORED =
       "it follows what the log has lost, so the log was restored from an older copy while this"
@@ -56,7 +60,7 @@ final class OwnerState {
   /** The size that {@link #partial} must reach before it is worth reading again. */
   private int awaited;
 
-  /** Whether the first record in {@link #partial} waits for a change of rules to be settled. */
+  /** Whether the first record in {@link #partial} waits for a change of rules or the horizon. */
   private boolean held;
 
   /** {@code windows} says how much a pending set may grow now. */
@@ -161,7 +165,11 @@ final class OwnerState {
    * monitors with one token would read each other's streams.
    */
   static long randomStep(long nonce) {
-    return 1 + (HashCommon.mix(nonce) >>> (Long.SIZE - RANDOM_STEP_BITS));
+    return randomStep(nonce, RANDOM_STEP_BITS);
+  }
+
+  private static long randomStep(long nonce, int bits) {
+    return 1 + (HashCommon.mix(nonce) >>> (Long.SIZE - bits));
   }
 
   /** Ends the lease of a monitor that the log does not know, or that is ahead of it. */
@@ -239,8 +247,9 @@ final class OwnerState {
     nonces.add(request.nonce());
     term = request.term();
     replica = newReplica;
-    long step = revoked.equals(RESTORED) ? randomStep(request.nonce()) : 1;
-    fencingToken = Math.max(fencingToken + step, leastToken);
+    int bits = revoked.equals(RESTORED) ? RANDOM_STEP_BITS : USUAL_STEP_BITS;
+    long last = Math.max(fencingToken, leastToken);
+    fencingToken = last == 0 ? 1 : last + randomStep(request.nonce(), bits);
     restartStream("");
   }
 

@@ -20,8 +20,16 @@ final class RuleVersionLog {
   private int attempt;
   private long limit = FOREVER;
 
-  RuleVersionLog(Rulebook first) {
+  /** No later version will have its notice before this epoch. */
+  private long promised;
+
+  /** The lowest of all partitions' promises: see {@link Horizon}. */
+  private long horizon;
+
+  /** A log's only partition has no horizon, since a restore of it undoes its later versions. */
+  RuleVersionLog(Rulebook first, int partitions) {
     rulebook = first;
+    horizon = partitions == 1 ? FOREVER : 0;
   }
 
   Rulebook rulebook() {
@@ -32,12 +40,27 @@ final class RuleVersionLog {
     return versions;
   }
 
-  /**
-   * No owner may declare this epoch until the attempt is over, since the new version may be in
-   * force by then.
-   */
+  /** No owner may declare this epoch yet, since another version may be in force by then. */
   long limit() {
-    return limit;
+    long earliestNotice = rulebook.versions().getLast().start() + 1;
+    return Math.min(limit, Math.max(horizon, earliestNotice));
+  }
+
+  Message.Promise promise() {
+    return new Message.Promise(Message.Known.in(rulebook), promised, 0);
+  }
+
+  /** Promises as much as is asked, but no more than the attempt that is open can keep. */
+  void promise(Message.Promise asked) {
+    if (isNewest(asked.version())) {
+      promised = Math.max(promised, Math.min(asked.epoch(), limit));
+    }
+  }
+
+  void advance(Message.Advance advance) {
+    if (isNewest(advance.version())) {
+      horizon = Math.max(horizon, advance.epoch());
+    }
   }
 
   boolean has(Message.Known known) {
@@ -79,7 +102,7 @@ final class RuleVersionLog {
       case Message.Prepare(int number, int version, int margin) -> {
         if (number > attempt && version == rulebook.version()) {
           attempt = number;
-          limit = Math.min(furthest + margin, FOREVER - 1);
+          limit = Math.min(Math.max(furthest + margin, promised), FOREVER - 1);
         }
       }
       case Message.Finish(int number, int version) -> {
@@ -104,6 +127,8 @@ final class RuleVersionLog {
   void save(ByteWriter out) {
     out.writeVarint(attempt);
     out.writeVarint(limit);
+    out.writeVarint(promised);
+    out.writeVarint(horizon);
     out.writeVarint(versions.size());
     versions.forEach(version -> out.writeBytes(version.toBytes()));
   }
@@ -112,6 +137,8 @@ final class RuleVersionLog {
   void load(ByteReader in) {
     attempt = in.readInt();
     limit = in.readAtMost(FOREVER);
+    promised = in.readAtMost(FOREVER);
+    horizon = in.readAtMost(FOREVER);
     for (int left = in.readCount(); left > 0; left--) {
       if (!(Message.parse(in.readBytes()) instanceof Message.Version version)) {
         throw in.bad("a version cannot be read");
@@ -132,6 +159,10 @@ final class RuleVersionLog {
       throw new BadInput("Version " + version.number() + " is out of order");
     }
     return book.extend(version.notice(), version.start(), version.text());
+  }
+
+  private boolean isNewest(Message.Known version) {
+    return version.equals(Message.Known.in(rulebook));
   }
 
   private void add(Message.Version version) {

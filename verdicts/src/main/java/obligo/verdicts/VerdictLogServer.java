@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
@@ -67,6 +68,7 @@ public final class VerdictLogServer {
   private final VersionDistributor distributor;
   private final RuleChangeCoordinator coordinator;
   private final VersionComparison comparison;
+  private final Horizon horizon;
   private final LeaseAudit audit;
   private Message.@Nullable ChangeStatus status;
 
@@ -109,6 +111,7 @@ public final class VerdictLogServer {
     distributor = new VersionDistributor(versions, listener);
     coordinator = new RuleChangeCoordinator(layout.partitions(), epochMs, versions, this::move);
     comparison = new VersionComparison(partition, versions, this::move);
+    horizon = new Horizon(layout, partition, epochMs, this::proposeAtOnce, listener);
     audit = new LeaseAudit(layout.nodesOf(layout.hub(partition)), listener);
     new Envelope(0, 0, new Message.ListLeases()).write(command);
   }
@@ -160,6 +163,11 @@ public final class VerdictLogServer {
         coordinator.receive(sender, theirs, nowMs);
       }
       case Message.VersionQuery _ when fromOtherHub && sender == 0 -> pollIfIdle();
+      case Message.Promise theirs when fromOtherHub -> {
+        noteVersionElsewhere(theirs.version().version());
+        horizon.receive(sender, replica, theirs);
+      }
+      case Message.Reach(long end) -> horizon.reach(end, nowMs);
       case Message.Compare compare when fromOtherHub -> {
         if (hasRoom()) {
           gather(new Envelope(owner, replica, compare));
@@ -240,13 +248,14 @@ public final class VerdictLogServer {
     if (polled != null && (distributor.haveAllAnswered() || nowMs >= polledAtMs + POLL_MS)) {
       endPoll(polled);
     }
+    long horizonMs = horizon.step(nowMs);
     if (nowMs >= dueMs) {
       propose();
     }
     long restoreMs = status == null ? Long.MAX_VALUE : checkForRestore(status, nowMs);
     long nextMs = Math.min(distributor.step(nowMs), coordinator.step(nowMs));
     long pollEndsMs = polled == null ? Long.MAX_VALUE : polledAtMs + POLL_MS;
-    return Math.min(Math.min(nextMs, restoreMs), Math.min(dueMs, pollEndsMs));
+    return LongStream.of(nextMs, restoreMs, horizonMs, dueMs, pollEndsMs).min().orElseThrow();
   }
 
   /** Returns when to call again. */
@@ -301,6 +310,12 @@ public final class VerdictLogServer {
     if (command.size() >= FULL_COMMAND_BYTES) {
       propose();
     }
+  }
+
+  /** These are few and small, and all partitions may be waiting, so they need no room. */
+  private void proposeAtOnce(Message message) {
+    gather(new Envelope(layout.hub(partition), 0, message));
+    dueMs = Math.min(dueMs, lastMs);
   }
 
   private void move(int to, Message change) {
@@ -406,6 +421,7 @@ public final class VerdictLogServer {
         }
       }
       case Message.Compare compare -> answer(owner, compare);
+      case Message.Promise own -> horizon.stand(own, lastMs);
       case Message.CannotAdopt(int version) -> comparison.cannotAdopt(version);
       case Message.LeaseStands _ -> audit.passed(owner);
       case Message.Grant grant -> {

@@ -23,6 +23,9 @@ public final class VerdictProducer {
   /** A lease that has been granted, with all of its pending set. */
   private record Lease(PendingInstances pending, RecordCodec codec, long firstEpoch) {}
 
+  /** An owner that has declared so many epochs since its last record has leapt. */
+  private static final int LEAP_EPOCHS = 20;
+
   private final Layout layout;
   private final int owner;
   private final long term;
@@ -39,6 +42,8 @@ public final class VerdictProducer {
   private long requestAtMs;
   private long fencingToken;
   private long laterToken;
+  private long toldReach;
+  private boolean hasWarned;
   private ByteRope image = new ByteRope();
   private @Nullable Lease lease;
   private byte @Nullable [] checkpoint;
@@ -136,10 +141,26 @@ public final class VerdictProducer {
         wantsPromptAck = false;
         toHub.accept(new Message.AckRequest().toBytes());
       }
+      if (outbox.dueMs() <= nowMs) {
+        hasWarned = false;
+        tellReach(lease, toHub);
+      }
       outbox.send(fencingToken, nowMs, toHub);
     } else if (nowMs >= requestAtMs) {
       requestAtMs = nowMs + Outbox.RESEND_MS;
       toHub.accept(new Message.Request(term, nonce, rulesHash, known(), image.size()).toBytes());
+    }
+  }
+
+  /**
+   * Warns the hub of a first epoch, or of a leap, for which the {@link Horizon} cannot be ready. It
+   * then moves while the record is not yet due.
+   */
+  public void warnOfALeap(Consumer<byte[]> toHub) {
+    long usual = toldReach == 0 ? 0 : toldReach + LEAP_EPOCHS;
+    if (lease != null && !hasWarned && !stopped() && lease.pending.next() > usual) {
+      hasWarned = true;
+      tellReach(lease, toHub);
     }
   }
 
@@ -290,6 +311,13 @@ public final class VerdictProducer {
   /** The newest checkpoint that was committed when the lease was granted. */
   public Optional<byte[]> checkpoint() {
     return Optional.ofNullable(checkpoint);
+  }
+
+  private void tellReach(Lease held, Consumer<byte[]> toHub) {
+    toldReach = held.pending.next();
+    if (layout.partitions() > 1 && toldReach > 0) {
+      toHub.accept(new Message.Reach(toldReach).toBytes());
+    }
   }
 
   private Message.Known known() {

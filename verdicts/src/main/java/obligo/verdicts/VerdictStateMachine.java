@@ -52,7 +52,7 @@ public final class VerdictStateMachine {
     this.layout = layout;
     this.partition = partition;
     this.first = first;
-    versionLog = new RuleVersionLog(first);
+    versionLog = new RuleVersionLog(first, layout.partitions());
     rulesHash = RuleSetHash.of(layout, first);
   }
 
@@ -110,7 +110,7 @@ public final class VerdictStateMachine {
       throw new BadInput(mismatch("this process"));
     }
     SortedMap<Integer, OwnerState> loaded = new TreeMap<>();
-    var amended = new RuleVersionLog(first);
+    var amended = new RuleVersionLog(first, layout.partitions());
     ByteReader common = readPart(in);
     amended.load(common);
     long least = common.readVarint();
@@ -148,6 +148,7 @@ public final class VerdictStateMachine {
       case Message.ListLeases _ -> {
         ownerStates.values().forEach(each -> reply.accept(each.holder()));
         sendStatus(0, reply);
+        sendPromise(reply);
       }
       case Message.ChangeRequest change -> {
         int known = versionLog.versions().size();
@@ -160,6 +161,17 @@ public final class VerdictStateMachine {
           reply.accept(new Envelope(owner, replica, new Message.CannotAdopt(version.number())));
         }
         followVersions(known, sink, onRejected, reply);
+      }
+      case Message.Promise asked -> {
+        Message.Promise before = versionLog.promise();
+        versionLog.promise(asked);
+        if (!versionLog.promise().equals(before)) {
+          sendPromise(reply);
+        }
+      }
+      case Message.Advance advance -> {
+        versionLog.advance(advance);
+        ownerStates.values().forEach(each -> each.resume(sink, onRejected, reply));
       }
       // Its way through the log proves that the hub which answers it still leads.
       case Message.Compare _ -> reply.accept(envelope);
@@ -212,6 +224,9 @@ public final class VerdictStateMachine {
   private void followVersions(
       int known, VerdictSink sink, Consumer<String> onRejected, Consumer<Envelope> reply) {
     sendStatus(known, reply);
+    if (versionLog.versions().size() > known) {
+      sendPromise(reply);
+    }
     ownerStates.values().forEach(each -> each.resume(sink, onRejected, reply));
   }
 
@@ -226,6 +241,12 @@ public final class VerdictStateMachine {
         .skip(known)
         .forEach(each -> reply.accept(new Envelope(hub, 0, each)));
     reply.accept(new Envelope(hub, 0, versionLog.status()));
+  }
+
+  private void sendPromise(Consumer<Envelope> reply) {
+    if (layout.partitions() > 1) {
+      reply.accept(new Envelope(layout.hub(partition), 0, versionLog.promise()));
+    }
   }
 
   private OwnerState newOwnerState(int owner, RuleVersionLog of) {

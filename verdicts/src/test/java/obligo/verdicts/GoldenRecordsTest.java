@@ -115,7 +115,10 @@ class GoldenRecordsTest {
             new Message.Comparison(compare, status, known, null),
             new Message.Comparison(compare, status, known, version),
             new Message.Adopt(version),
-            new Message.CannotAdopt(1));
+            new Message.CannotAdopt(1),
+            new Message.Reach(1),
+            new Message.Promise(known, 2, 3),
+            new Message.Advance(known, 2));
     var out = new ByteWriter();
     messages.forEach(message -> out.writeBytes(Message.parse(message.toBytes()).toBytes()));
 

@@ -37,7 +37,7 @@ class LeaseTest {
     assertThat(log.serve(0, first).deposed()).isTrue();
     assertThat(first.logged(stamp)).isFalse();
     assertThat(log.verdicts).isEmpty();
-    assertThat(second.fencingToken()).isEqualTo(2);
+    assertThat(second.fencingToken()).isGreaterThan(first.fencingToken());
     assertThat(second.pending().openInstances()).isEqualTo(1);
   }
 

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import obligo.backtest.MemoryPartition;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
 import obligo.testbed.simulator.RestorableCluster.Copy;
@@ -17,8 +20,10 @@ class RandomRestoresTest {
   private static final int STEPS = 40;
   private static final int PARTICIPANTS = 5;
 
-  private final RestorableCluster cluster = new RestorableCluster(rules(2));
   private final List<Copy[]> copies = new ArrayList<>();
+  private IntFunction<String> rules = RandomRestoresTest::paidWithin;
+  private RestorableCluster cluster = new RestorableCluster(rules.apply(2));
+  private BiConsumer<MemoryPartition, byte[]> how = MemoryPartition::restore;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("restores.seeds", 25));
@@ -34,7 +39,7 @@ class RandomRestoresTest {
     }
     cluster.rest();
     cluster.rest();
-    cluster.change(rules(5));
+    cluster.change(rules.apply(5));
     cluster.trade(70);
     cluster.rest();
 
@@ -42,21 +47,43 @@ class RandomRestoresTest {
     assertThat(cluster.virtual.rulebook(1).id()).isEqualTo(book.id());
     assertThat(cluster.claimsThatAllIsLogged()).isTrue();
     for (long epoch = 0; epoch < cluster.epoch() - 2; epoch++) {
-      String text = book.inForceAt(epoch).ruleSet().sources().getFirst().text();
-      Verdict right = text.contains("[0,1]") ? Verdict.BROKEN : Verdict.MET;
       for (int till = 0; till < 2; till++) {
         assertThat(cluster.verdicts("paid", till, epoch, epoch + 1))
             .as("seed %d, till %d, epoch %d", seed, till, epoch)
-            .containsExactly(right);
+            .containsExactly(rightAt(epoch, book));
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory(int seed) {
+    rules =
+        deadline ->
+            paidWithin(deadline)
+                + " rule t on epoch expect %s at bank".formatted(deadline == 1 ? "refund" : "paid");
+    cluster = new RestorableCluster(rules.apply(2));
+    how = MemoryPartition::restoreWithMemory;
+
+    everySaleGetsOneVerdictUnderTheVersionThatTheLogEndsWith(seed);
+
+    Rulebook book = cluster.virtual.rulebook(0);
+    assertThat(cluster.logged())
+        .filteredOn(each -> each.rule().equals("t"))
+        .hasSize((int) cluster.epoch())
+        .allMatch(each -> each.verdict() == rightAt(each.epoch(), book));
+  }
+
+  private static Verdict rightAt(long epoch, Rulebook book) {
+    String text = book.inForceAt(epoch).ruleSet().sources().getFirst().text();
+    return text.contains("[0,1]") ? Verdict.BROKEN : Verdict.MET;
   }
 
   private void act(Random random) {
     switch (random.nextInt(10)) {
       case 0, 1 -> copies.add(cluster.copyTheLog());
       case 2, 3 -> {
-        var _ = cluster.propose(rules(random.nextBoolean() ? 1 : 2 + random.nextInt(3)));
+        var _ = cluster.propose(rules.apply(random.nextBoolean() ? 1 : 2 + random.nextInt(3)));
       }
       case 4, 5 -> restore(random);
       case 6 -> cluster.restart(random.nextInt(PARTICIPANTS));
@@ -75,11 +102,11 @@ class RandomRestoresTest {
       // Later copies would be of another history.
       copies.subList(1 + random.nextInt(copies.size()), copies.size()).clear();
       Copy[] log = copies.getLast();
-      cluster.restore(random.nextBoolean() ? log : new Copy[] {log[random.nextInt(2)]});
+      cluster.restore(how, random.nextBoolean() ? log : new Copy[] {log[random.nextInt(2)]});
     }
   }
 
-  private static String rules(int deadline) {
+  private static String paidWithin(int deadline) {
     return "rule paid on s: sale at tills expect eventually[0,%d] paid(id == s.id) at bank"
         .formatted(deadline);
   }

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import obligo.backtest.MemoryPartition;
-import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
@@ -247,7 +246,6 @@ class RestoreTest {
 
   /** The rule "t" belongs to the hub of partition 1, whose only node is away. */
   @Test
-  @KnownBug("U10")
   void andTheRulesOfItsOwnHubGetTheLaterVersionToo() {
     var cluster = started("rule t on epoch expect paid at bank");
     Copy copy = cluster.copy(1);
@@ -262,7 +260,53 @@ class RestoreTest {
 
     assertThat(cluster.logged())
         .filteredOn(each -> each.epoch() >= start)
-        .noneMatch(each -> each.verdict() == MET);
+        .hasSize((int) (cluster.epoch() - start))
+        .allMatch(each -> each.verdict() == BROKEN);
+  }
+
+  /**
+   * A till that sleeps from the copy to the restore is as one that is put back with its partition.
+   * The copy is made in mid-trade, and the change once all is idle.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soDoTheNodesThatArePutBackWithItThoughNoOtherPartitionAnswers(int partition) {
+    String rule = "rule paid on s: sale at tills expect %s(id == s.id) at here";
+    var cluster = started(rule.formatted("sale"));
+    cluster.trade(20);
+    Copy copy = cluster.copy(partition);
+    List<Integer> nodes = partition == 0 ? List.of(0, BANK) : List.of(1);
+    nodes.forEach(node -> cluster.virtual.leader(node).orElseThrow().pause(25_000));
+    cluster.rest();
+    long start = cluster.change(rule.formatted("refund"));
+    cluster.trade(100);
+
+    cluster.stopHub(1 - partition);
+    cluster.restore(MemoryPartition::restoreWithMemory, copy);
+    cluster.rest();
+    assertThat(cluster.verdicts("paid", partition, start, cluster.epoch())).isEmpty();
+
+    cluster.restartHub(1 - partition);
+    assertAll(cluster, BROKEN, start);
+    assertThat(cluster.verdicts("paid", partition, 0, start))
+        .hasSize((int) start)
+        .containsOnly(MET);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aPartitionOutlastsAFailoverOfAnotherAndWaitsOutALongerAbsence(int partition) {
+    var cluster = started("rule paid on s: sale at tills expect sale(id == s.id) at here");
+    cluster.trade(9);
+
+    cluster.stopHub(1 - partition);
+    cluster.trade(40);
+    assertThat(cluster.verdicts("paid", partition, 0, cluster.epoch() - 5))
+        .hasSize((int) cluster.epoch() - 5);
+
+    cluster.trade(200);
+    cluster.restartHub(1 - partition);
+    assertAll(cluster, MET, 0);
   }
 
   @ParameterizedTest

@@ -1,0 +1,41 @@
+# U10: a partition that was put back with its memory judged by old rules
+
+**How it showed.** A partition was copied, the rules were changed, and the copy was put back with the memory of its machines. Its hub's rules of `on epoch`, and the nodes
+that were put back with it, were then judged by the old rules in epochs of the new. [The earlier fixes](u10-one-leader-two-histories.md) all waited for a sign of the restore, and these owners give none.
+
+**Cause.** Such a partition cannot tell two histories apart by anything that it has: one in which the others are silent, and one in which they have since made a change. Its clock and its random numbers come back with it.
+So it must hear from the others before it logs an epoch that a change could have claimed. Three things cannot all hold: that it is never wrong, that it goes on without them for good, and that a change can start at once.
+
+**Fix.** The first is kept. A partition logs only up to its [horizon](../docs/verdict-records.md#the-horizon), which every partition has promised that no further version will claim. Promises are in epochs, and not in time, so those in a copy stay true.
+They are renewed once a second, four to five seconds ahead. That is the margin which a change under load had anyway.
+
+| other way | why not |
+| --- | --- |
+| a promise of partition 0 alone, or of a majority | wrong if those are put back too. With the usual two partitions a majority is both |
+| go on after a timeout | wrong if the restored machines are cut off for that long, as they may well be |
+| no lead, so that an idle change starts at once | every epoch's record would wait for a round trip and two commits, and each failover would stop all partitions |
+| learn the version from peers' messages | nothing for a rule that reads only the restored nodes |
+
+Four more faults came to light.
+
+- **A false alarm.** A restored partition 0 answered a comparison from its old versions, and the asker stopped for a difference of histories. A partition that is shown a version which it should have now compares before it answers.
+  If the histories do differ, it is now partition 0 that stops and says so, and the asker waits.
+- **A newer copy.** If the whole log was put back, and then one partition from a newer copy, its version did not reach the other. The same comparison mends that.
+- **A fencing token was given twice,** since only a cold start made the next ones random. Peers took a new monitor for an undone one, and 22 of 300 random runs ended with verdicts missing or wrong, or with a hub stopped. Every lease but an owner's first now takes a random step.
+  A new token meets a given undone one with a chance of one in a million, or far less after a cold start.
+- **A stream went back.** A monitor that gets back its memory keeps its token, and its peer read its next messages as the sequel of the undone ones. It now begins afresh when the peer acknowledges more than it has written.
+
+**What is not shown.** No real machine was put back with its memory. The simulator stands in with a hub that does not start cold, and with nodes that sleep from the copy to the restore. A monitor that has written as many
+messages to a peer as in the undone history, before it hears from that peer, would not notice that their stream went back. That takes a link on which fewer than 48 were undone.
+
+**Tests.** In `RestoreTest`: `andTheRulesOfItsOwnHubGetTheLaterVersionToo` and the two after it, `noOtherHubStopsIfAllNodesRestartThen`, and `aVersionThatOnePartitionBringsBackFromANewerCopyReachesTheOther`.
+`RandomRestoresTest.soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory`, and `TransportTest.theyAlsoBeginAfreshIfOneIsPutBackWithItsMemoryAndSoKeepsItsToken`.
+
+**Cost.** With one partition, only the tokens. With several:
+
+- **Availability.** If any partition has no leader, or is cut off, for over four seconds, no partition logs verdicts of new epochs until it is back. So a site that is cut off no longer goes on by itself. Ledgers are served meanwhile.
+  While ledgers send faster than real time, that comes sooner: after 40 to 50 epochs of the default length.
+- A change on an idle cluster starts up to five seconds' worth of epochs later, unless the ledgers have yet to begin.
+- A record that goes past the horizon waits for a round trip between hubs and two commits. That is the case for the first epochs and after a leap, where the owner warns its hub ahead of the record.
+- About four more bytes with each record, a few packets a second between any two hubs, and two more commits a second. After a failover, a participant's token takes three or four bytes and not one.
+- `verdict-records` changed.
