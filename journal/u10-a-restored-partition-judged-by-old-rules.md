@@ -25,6 +25,9 @@ Four more faults came to light.
   A new token meets a given undone one with a chance of one in a million, or far less after a cold start.
 - **A stream went back.** A monitor that gets back its memory keeps its token, and its peer read its next messages as the sequel of the undone ones. It now begins afresh when the peer acknowledges more than it has written.
 
+The new timing made `RecoveryTest` fail by one verdict of just over 500 ms, long after its fault, though no record was held. Its half-busy hubs are at that edge anyway: before this fix, 5 of 13 seeds had such a verdict.
+A hub now proposes a record at once unless it has proposed in the last 12 ms. That took about 6 ms from the worst delay, and left 1 of 9 seeds with such a verdict. It can double the entries of a partition whose records come in bursts.
+
 **What is not shown.** No real machine was put back with its memory. The simulator stands in with a hub that does not start cold, and with nodes that sleep from the copy to the restore. A monitor that has written as many
 messages to a peer as in the undone history, before it hears from that peer, would not notice that their stream went back. That takes a link on which fewer than 48 were undone.
 

@@ -35,6 +35,7 @@ public final class VerdictLogServer {
     void leased(int owner, int replica, long fencingToken);
   }
 
+  /** The least time between commands. To wait so long for each could cost a busy hub a step. */
   private static final int GATHER_MS = 12;
 
   /** A partition that has had no record for so long is idle, and needs no margin. */
@@ -98,6 +99,7 @@ public final class VerdictLogServer {
   private long dueMs = Long.MIN_VALUE;
   private long uncommittedBytes;
   private long lastMs;
+  private long proposedMs = Long.MIN_VALUE;
   private long lastRecordMs = Long.MIN_VALUE;
   private Message.@Nullable Prepare polled;
   private long polledAtMs = Long.MIN_VALUE;
@@ -306,7 +308,7 @@ public final class VerdictLogServer {
     envelope.write(command);
     // Idle owners wait for each step of a change of rules in turn.
     boolean isUrgent = envelope.message() instanceof Message.ChangeRequest;
-    dueMs = Math.min(dueMs, lastMs + (isUrgent ? 0 : GATHER_MS));
+    dueMs = Math.min(dueMs, isUrgent ? lastMs : Math.max(lastMs, proposedMs + GATHER_MS));
     if (command.size() >= FULL_COMMAND_BYTES) {
       propose();
     }
@@ -393,6 +395,7 @@ public final class VerdictLogServer {
   private void propose() {
     byte[] bytes = command.toByteArray();
     command.clear();
+    proposedMs = lastMs;
     dueMs = Long.MAX_VALUE;
     uncommittedBytes += bytes.length;
     int length = bytes.length;
