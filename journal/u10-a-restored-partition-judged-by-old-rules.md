@@ -40,5 +40,5 @@ messages to a peer as in the undone history, before it hears from that peer, wou
   While ledgers send faster than real time, that comes sooner: after 40 to 50 epochs of the default length.
 - A change on an idle cluster starts up to five seconds' worth of epochs later, unless the ledgers have yet to begin.
 - A record that goes past the horizon waits for a round trip between hubs and two commits. That is the case for the first epochs and after a leap, where the owner warns its hub ahead of the record.
-- About four more bytes with each record, a few packets a second between any two hubs, and two more commits a second. After a failover, a participant's token takes three or four bytes and not one.
+- About four more bytes with each record, a packet a second from each hub to each other, and two more commits a second. After a failover, a participant's token takes three or four bytes and not one.
 - `verdict-records` changed.

@@ -66,7 +66,8 @@ final class Horizon {
     long ahead = Math.min(Math.floorDiv(end + leadEpochs, renewEpochs) * renewEpochs, FOREVER);
     if (ahead > wanted) {
       wanted = ahead;
-      ask(nowMs);
+      // With time in hand it saves packets, since the others follow its promise unasked.
+      ask(nowMs, /* othersToo= */ end + renewEpochs > proposed);
     }
   }
 
@@ -85,7 +86,7 @@ final class Horizon {
       }
     }
     if (isNewVersion) {
-      ask(nowMs);
+      ask(nowMs, /* othersToo= */ true);
     }
     advance();
   }
@@ -93,8 +94,9 @@ final class Horizon {
   void receive(int other, int replica, Promise theirs) {
     replicas[other] = replica;
     boolean isSame = theirs.version().equals(version);
-    if (isSame && theirs.wanted() > promised[partition]) {
-      toTheLog.accept(new Promise(theirs.version(), theirs.wanted(), 0));
+    long asked = Math.max(theirs.epoch(), theirs.wanted());
+    if (isSame && asked > promised[partition]) {
+      toTheLog.accept(new Promise(theirs.version(), asked, 0));
     } else if (theirs.wanted() > 0) {
       tell(other, 0);
     }
@@ -112,19 +114,19 @@ final class Horizon {
           replicas[other] = UNKNOWN;
         }
       }
-      ask(nowMs);
+      ask(nowMs, /* othersToo= */ true);
     }
     return dueMs;
   }
 
-  private void ask(long nowMs) {
+  private void ask(long nowMs, boolean othersToo) {
     dueMs = Long.MAX_VALUE;
     for (int each = 0; version != null && each < promised.length; each++) {
       if (promised[each] < wanted) {
         dueMs = nowMs + REPEAT_MS;
         if (each == partition) {
           toTheLog.accept(new Promise(version, wanted, 0));
-        } else {
+        } else if (othersToo) {
           tell(each, wanted);
         }
       }
