@@ -26,6 +26,7 @@ The past of states and obligations also no longer borrow the same unused room of
 
 `HeapShareTest.keysAndObligationsKeepToTheirPartIfTheObligationsComeFirst` and `statesAndObligationsDoNotBorrowTheSameUnusedRoom` failed before that. So did `ThreeFullNodesTest`, which fills three nodes and
 moves them to one process: their monitors weighed 64% of its heap, where their shares are 61%, and now weigh 54%.
+That was before askers withheld what a peer has no credit for, which alone now keeps this case within the shares too.
 
 That costs room. With three seats and a declared state, however few its keys, a settler has 6% of the heap for obligations, where it had up to 13.5%. At 3 GiB that is 184 MiB, and owners are told to stop
 at 480,000 obligations and not at 1.09 million. Rules with no state, and journals with no replicas, lose nothing.
