@@ -29,11 +29,14 @@ it waits for the first probe, so all its verdicts can be a second late.
 
 **A peer that was paused** is not waited for, since it may be dead, and was sent all that was asked meanwhile when it returned. A hub passed on all that it had taken, too. Credit only slowed the opening of instances.
 Now `Asker` sends no more than its credit, and keeps the rest as `Withheld`. Such an obligation has no message number, so no watermark covers it, and a router's holds wait for it.
-That alone only put the flood off: a full peer still granted 64 at a time, and each of its answers brought 64 more. So one that is an eighth over its room now grants nothing.
+That alone only put the flood off: a full peer still granted 64 at a time, and each of its answers brought 64 more. So one that is an eighth over its room now grants nodes nothing.
 Subformulas that need other nodes do not count for that, or two settlers could stop each other for good.
-`BacklogTest.theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused` and `norDoesAHubWithWhatItTookMeanwhile` fail without this.
+`BacklogTest.theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused` fails without this, and `noWatermarkCoversWhatAHubWithholds` checks the verdicts.
 
-What a hub passes on, and what is asked again after a restart, now takes a round trip for each grant. While a node grants its hub nothing, even the small flows through that hub wait. No encoding changed: a credit of 1, which was never sent, means none.
+What a hub passes on, and what is asked again after a restart, now takes a round trip for each grant. No encoding changed: a credit of 1, which was never sent, means none.
+
+**Still open: a hub is slowed, and never stopped.** To grant a hub nothing held up the owners that ask little through it, which `ObligationRoomTest` forbids, even if that began only at three times the room.
+The hub would have to withhold by owner, and its watermarks cover all owners' messages in one order. `BacklogTest.norDoesAHubWithWhatItTookMeanwhile` is expected to fail.
 
 **Credit made bursts late.** It was raised only fourfold or not at all, so at a hub where others held a fifth of the room it never grew: a burst of 50,000 took 2 s where it had taken 0.3.
 Now it is raised whenever the asker is running out, and that burst takes 0.43 s. `CreditTest.aBurstThatFitsInAHubIsOnTimeThoughOthersHoldMuchThere` fails without this.

@@ -311,7 +311,8 @@ public final class Session {
 
   private int nextCredit() {
     long room = all.grants().roomFor(this);
-    if (room == 0 && all.grants().isOverfull()) {
+    // To stop a hub would also stop the owners that ask little through it.
+    if (room == 0 && peerIsNode() && all.grants().isOverfull()) {
       return Credit.STOP;
     }
     int credit = Integer.highestOneBit(Math.clamp(room, Credit.LEAST, Integer.MAX_VALUE));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -21,8 +22,13 @@ class BacklogTest {
   private static final int OWNERS = 16;
   private static final int RATE = 20;
   private static final int HEAP_BYTES = 8 << 20;
+  private static final int SMALL_HEAP_BYTES = 2 << 20;
+  private static final int THIN_RATE = 5;
+  private static final int PAUSED_EPOCHS = 60;
   private static final List<String> NODES =
       IntStream.rangeClosed(0, OWNERS).mapToObj(node -> "n" + node).toList();
+
+  private record Relayed(long heaviest, List<Verdict> verdicts) {}
 
   private final SmallCluster cluster =
       new SmallCluster(
@@ -96,19 +102,33 @@ class BacklogTest {
     assertThat(heaviestWhileLedgersInsist(100)).isLessThan(HEAP_BYTES / 2);
   }
 
-  /** Each flow is too thin to go direct, and only the settler has a small heap. */
   @Test
+  @KnownBug("H6")
   void norDoesAHubWithWhatItTookMeanwhile() {
+    assertThat(relayWhileItIsPaused().heaviest).isLessThan(SMALL_HEAP_BYTES / 2);
+  }
+
+  @Test
+  void noWatermarkCoversWhatAHubWithholds() {
+    Relayed relayed = relayWhileItIsPaused();
+
+    assertThat(relayed.verdicts)
+        .hasSize(PAUSED_EPOCHS * OWNERS * THIN_RATE)
+        .filteredOn(Verdict.BROKEN::equals)
+        .hasSize(PAUSED_EPOCHS);
+  }
+
+  /** Each flow is too thin to go direct, and only the settler has a small heap. */
+  private static Relayed relayWhileItIsPaused() {
     int[] owners = IntStream.rangeClosed(1, OWNERS).toArray();
-    int rate = 5;
-    int epochs = 60;
-    int heap = 2 << 20;
+    int rate = THIN_RATE;
+    int epochs = PAUSED_EPOCHS;
     var relayed =
         new SmallCluster(
             NODES,
             "rule long on r: req at others expect always[0,100] not ack(k == r.k) at n0",
             Budget.DEFAULT);
-    relayed.failOver(SETTLER, Budget.forHeap(heap));
+    relayed.failOver(SETTLER, Budget.forHeap(SMALL_HEAP_BYTES));
     relayed.seal(1, events(REQ, 1, _ -> -1));
     relayed.seal(SETTLER, events(ACK, 1, _ -> -1)); // Its answer brings the hub its credit.
     relayed.idle(20, IntStream.rangeClosed(0, OWNERS).toArray());
@@ -127,12 +147,7 @@ class BacklogTest {
       relayed.idle(10, IntStream.rangeClosed(0, OWNERS).toArray());
       heaviest = Math.max(heaviest, Scales.bytesReachedFrom(relayed.monitor(SETTLER)));
     }
-
-    assertThat(heaviest).isLessThan(heap / 2);
-    assertThat(relayed.verdictsOf("long", 1, Long.MAX_VALUE))
-        .hasSize(epochs * OWNERS * rate)
-        .filteredOn(Verdict.BROKEN::equals)
-        .hasSize(epochs);
+    return new Relayed(heaviest, relayed.verdictsOf("long", 1, Long.MAX_VALUE));
   }
 
   private List<Event> requestsOf(int owner) {
