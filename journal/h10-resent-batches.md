@@ -11,6 +11,6 @@ and once for the empty ones that follow them. A request keeps the command that i
 
 An earlier fix refused a request with 409 once it had gone back over four million events. That was stricter than the contract, and is gone.
 
-**Tests.** `ResendWorkTest` counts the commands that are decoded and the epochs that are read. `AdmissionTest` compares whole requests with a naive journal.
+**Tests.** `ResendWorkTest` counts the commands that are decoded and the epochs that are read. `AdmissionTest` compares whole requests with a naive journal, and checks that no later batch makes up for a wrong one.
 
 **Cost.** If several batches of a request are wrong, the refusal may name a later one than the first. A request still costs one reading of each saved epoch that it repeats a part of.

@@ -81,6 +81,7 @@ class AdmissionTest {
     int resendsAccepted = 0;
     for (int seed = 0; seed < 3_000; seed++) {
       Random random = new Random(seed);
+      Random sequels = new Random(~seed);
       List<Batch> sent = new ArrayList<>();
       List<Batch> saved = new ArrayList<>();
       for (int request = 0; request < 30; request++) {
@@ -98,7 +99,9 @@ class AdmissionTest {
               .as("seed %d: %s after %s", seed, batches, sent)
               .isEqualTo(fits);
         }
-        if (fits) {
+        if (!fits) {
+          assertNothingLaterMakesUpFor(batches, before, saved, naive.next(), sequels);
+        } else {
           resendsAccepted += batches.equals(admission.admitted()) ? 0 : 1;
           sent.addAll(batches);
           saved.addAll(admission.admitted());
@@ -144,6 +147,19 @@ class AdmissionTest {
     assertThat(admits(admission, saved)).isTrue();
 
     assertThat(read).containsExactly(0L);
+  }
+
+  /** What is repeated is compared last, when the batches after it have been taken already. */
+  private static void assertNothingLaterMakesUpFor(
+      List<Batch> wrong, Frontier before, List<Batch> saved, Position reached, Random random)
+      throws IOException {
+    List<Batch> request = new ArrayList<>(wrong);
+    for (Position at = reached; request.size() < wrong.size() + 3; at = request.getLast().next()) {
+      request.add(nearby(at, random));
+      assertThat(admits(new Admission(before, new InList(0, saved)), request))
+          .as("%s after %s", request, saved)
+          .isFalse();
+    }
   }
 
   private static void assertSameEpochs(int seed, List<Batch> saved, NaiveJournal naive) {
