@@ -13,3 +13,5 @@ So crashes, damage and followers that fetch a snapshot are handled as they were 
 
 **Cost.** The formats `snapshot`, `verdict-log` and `replication` have new versions. A read of an old chunk first reads a list of about 6 KB for each level.
 A list that is lost on all three replicas takes the chunks beneath it out of reach.
+A replica whose retention has waited for a damaged list keeps more until its next snapshot. If the others have dropped a damaged file among those, it cannot read it, and until then does not say that it is gone.
+If a replica installs a snapshot of another history than its own snapshot's, as after a restore of only the other two, its own chunks may stay on the disk until retention passes them. Nothing names or reads them.
