@@ -9,9 +9,10 @@ In each case, not having found a verdict was reported as there being none.
 from the journals when the instance was decided, and searches the log there. It says `unknown` only if that finds nothing either, or once it has taken ten seconds.
 
 **Tests.** `LogSearchTest.onlyASearchOfTheWholeLogSaysThatAnInstanceHasNoVerdict`, and `aVerdictThatWasLoggedLongAfterItsEventIsFound`, which was expected to fail.
-No test has the HTTP call between the two searches, since that takes a log of over ten million verdicts. On a real cluster with 15 million, the first search said `unknown` and `find` said `met`.
+`FindLateVerdictTest` has the HTTP call between the two searches, with a stub for the log. On a real cluster with 15 million, the first search said `unknown` and `find` said `met`.
 
-**Cost.** In a long log, an instance that is really open is `unknown` too, and `find` can take ten seconds to say so.
+**Cost.** In a long log, an instance that is really open is `unknown` too, and `find` can take ten seconds to say so. Meanwhile it has one of the partition's four places for explanations.
 
 **What is left.** A verdict that `explain` does not find stays `unknown`: one whose story the journals no longer have, or one that was logged far from the epoch that decided it. An index by node and epoch
 would not bound that search, since a chunk may hold verdicts of any earlier epoch. It would take an entry for each instance.
+`LogSearchTest.aVerdictThatWasLoggedLongAfterItWasDecidedIsFound` shows it, and is expected to fail.

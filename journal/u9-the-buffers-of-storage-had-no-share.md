@@ -14,3 +14,4 @@ Under a flood of empty epochs, a lone replica was weighed at 38 MiB with files o
 
 **Still open.** A replica may take 20 MiB however small the heap is, and a leader keeps the last command that it decoded. A partition's bound of 64 MiB for waiting proposals was left as it is. Its leader steps down there,
 and what owners may have in flight does not shrink with the heap, so a lower bound could make every new leader step down in turn.
+`DecodedEventsTest.theyKeepToThatPartOfATinyShareToo` shows that the buffers stop shrinking, and is expected to fail.

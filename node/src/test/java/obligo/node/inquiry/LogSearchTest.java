@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import obligo.formats.VerdictBlock;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.storage.LogPartition;
 import obligo.storage.StoredBlock;
@@ -84,6 +85,15 @@ class LogSearchTest {
     assertThat(nearTheEvent.verdict()).isEqualTo("unknown");
     assertThat(found.instances()).containsExactly(new Findings.Instance("late", "met", null));
     assertThat(reads).isLessThan(1500);
+  }
+
+  /** As when a node was away for long, while the others went on logging. */
+  @Test
+  @KnownBug("U6")
+  void aVerdictThatWasLoggedLongAfterItWasDecidedIsFound() {
+    var sources = new LateReply(log, 2);
+
+    assertThat(sources.explainedVerdict("late")).isPresent();
   }
 
   @Test

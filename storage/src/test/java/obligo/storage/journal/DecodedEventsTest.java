@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import obligo.formats.BatchBytes;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.storage.Journals;
 import obligo.storage.Settings;
 import obligo.storage.disk.Pieces;
 import obligo.storage.disk.Snapshot;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +33,19 @@ class DecodedEventsTest {
   @ParameterizedTest
   @ValueSource(longs = {20 << 20, 50 << 20})
   void theEventsKeptForAMonitorThatIsBehindTakeAPartOfTheBuffers(long buffers) throws IOException {
+    assertThat(keptBytes(buffers)).isBetween(buffers / 20, buffers / 4);
+  }
+
+  /** That is a replica's part of a heap of 256 MiB. The rest of its buffers go with its files. */
+  @Test
+  @KnownBug("U9")
+  void theyKeepToThatPartOfATinyShareToo() throws IOException {
+    long buffers = 4 << 20;
+
+    assertThat(keptBytes(buffers)).isLessThanOrEqualTo(buffers / 4);
+  }
+
+  private long keptBytes(long buffers) throws IOException {
     Settings settings = Settings.defaults("p", Path.of("")).withJournalBuffers(buffers);
     var machine = new JournalMachine(0, settings, CODEC, Snapshot.NONE, this::read, () -> {});
     List<Event> events = Collections.nCopies(EVENTS, new Event(0, new long[] {1}, Event.NO_TEXTS));
@@ -46,8 +61,7 @@ class DecodedEventsTest {
       assertThat(machine.batchesOf(epoch).getFirst().events()).hasSize(EVENTS);
     }
 
-    long keptBytes = (long) (EPOCHS - commandsRead) * EVENTS * EVENT_BYTES;
-    assertThat(keptBytes).isBetween(buffers / 20, buffers / 4);
+    return (long) (EPOCHS - commandsRead) * EVENTS * EVENT_BYTES;
   }
 
   private List<Pieces.Command> read(Pieces.Span span) {
