@@ -36,6 +36,20 @@ Four nodes and the log on four cores, with 800 events a second from the moment t
 **Fix.** `HeadStart` counts from the opening of the gate, lasts 6 s, applies only if seat 0 could win, and ends when any leader is heard or seat 0 stops answering. `SettlingIn` waits up to 10 s for the lead, and only then begins its 5 s.
 `Succession` leaves the lead with a stand-in whose monitor says that it is catching up, for the first minute of its term. The gate and the votes are as they were.
 
+The failed seeds were run again on four cores. Seat 0 won all 98 first elections of 13 starts. These are the longest waits while all was healthy, where 5 s are allowed.
+
+| run | before | after |
+| --- | --- | --- |
+| `partition` 447932 | 6.9 s | 1.5 s |
+| `hubs` 241602 | 6.9 s | 2.9 s |
+| `disk` 637818 | 5.8 s | 1.2 s |
+| `crash` 200063 | 6.9 s | 3.0 s |
+| `storm-routers` 172997 | 6.8 s | 2.5 s |
+| `log-outage` with local journals, 5151 | 7.6 s | 3.9 s |
+| `relapse` 457188 | 7.6 s | **5.8 s**, while catching up after a first seat of the log had come back in fits. The head start was then made to end when seat 0 stops answering, and the next run took 3.6 s, though it struck another process |
+| `amend-rivals` 615593 | 9.9 s | **6.3 s** |
+| `storm` 847428 | 11.6 s | **15.4 s** |
+
 **Tests.** `HeadStartTest`, `SettlingInTest`, `SuccessionTest` and `HubRecoveryTest.theHubAndItsNodesSayThatTheyAreCatchingUpOnlyWhileTheyAre`. They check the decisions, in virtual time.
 
 **Cost.** If seat 0 answers at a start but does not get elected, its group waits 6 s, where it waited up to 1.8. A process whose lead stays with a stand-in gives 503 on `/healthz` for 10 s, where it gave it for 5.
@@ -47,16 +61,16 @@ All these runs had four cores, which the drivers shared.
 
 | case | delay | cause |
 | --- | --- | --- |
-| the fault check's `calm --timed --nodes 5 --rate 400 --crowded`, seed 688040 | 33 verdicts late, by up to 0.21 s. Without the fix, 242 by up to 0.52 s | Eight new JVMs load and compile their code, with the cores 88% busy. Saving the first batches alone takes up to 350 ms. Only a deployment with a busy node rehearses |
+| the fault check's `calm --timed --nodes 5 --rate 400 --crowded`, seed 688040 | 33 verdicts late, by up to 0.21 s. Without the wait for `/healthz`, 242 by up to 0.52 s. A later run had 48, by up to 0.3 s, with no hand-back | Eight new JVMs load and compile their code, with the cores 88% busy. Saving the first batches alone takes up to 350 ms. Only a deployment with a busy node rehearses |
 | Meridian on 5 nodes at 2,000 events a second | up to 690 ms in the first 2 s, and under 450 from then on | The same. It takes 3.2 to 3.5 cores in those seconds, and 1.8 later |
 | `orders` and `grid` on 12 nodes at 1,200 events a second | up to 2.4 s at first, and about 600 ms after 10 s | Fifteen JVMs take 3.6 cores, however few the events. These workloads have no smaller size, so none was measured with cores to spare |
 | a look-back of a day, over 8.6 million events | 3 to 6 s, for that rule alone | That is more than `history_events`, and the journal has no index. The settler uses a whole core, and we infer that it passes over the whole day again and again for new keys. That would begin where a window holds over 4 million events of one type: 46 a second, for a day |
 | a node's one monitor thread is full | without bound | It begins at about 100,000 events a second on irregular workloads |
-| the fault check's `storm-routers`, seed 172997 | up to 6.8 s after two of three storms, where 5 are allowed. It was 5.5 s at `97b008b` | The cores are 88 to 95% busy with a backlog of half a minute. After one storm, only the node whose lead had just been handed back to seat 0 was late. After the other, both hubs had just been handed back, and every node was |
+| the fault check's `amend-rivals` 615593 and `storm` 847428 | 6.3 and 7.7 s after a cold start with no hand-back, and 15 s after the storm, where 5 are allowed | Twelve and fourteen processes fill the cores. In `amend-rivals` all four regions were late alike. After the storm, the slowest node had a backlog of 70 s, and the next had just been handed back |
 
 So a cold start seems to need about half a core for each process, or a rehearsal. Rehearsing everywhere would cost each process 15 s of a core at its first start.
 
-A hand-back still starts a new monitor, which costs what a takeover does: 1 to 3 s for the verdicts that need it. A monitor that is warmed up before it leads was not tried.
+A hand-back still starts a new monitor, which costs what a takeover does: 1 to 3 s for the verdicts that need it, and over 10 s on full cores. A monitor that is warmed up before it leads was not tried.
 
 **Test.** `DelayAndTrafficTest.verdictsAreOnTimeThroughABurstThatFillsANodesThread` is expected to fail. It shows only the want of processor time.
 The few late runs of the healthy simulator had [another cause](p8-an-old-obligation-waited-behind-a-fresh-one.md), which is fixed.
