@@ -201,6 +201,16 @@ final class NodeLink {
     last.originMs = Math.min(last.originMs, policy.originMs());
   }
 
+  /** If a cancelled forward is left out of its message, the node may see no reason to answer. */
+  void cancel(ForwardedObligation forward) {
+    forward.cancel();
+    if (forward.message() >= asker.nextMessage()) {
+      for (int i = holds.size() - 1; i >= 0 && holds.get(i).message >= asker.nextMessage(); i--) {
+        holds.get(i).originMs = Long.MAX_VALUE;
+      }
+    }
+  }
+
   /** Whether the node has restarted, and may be behind what was published of it. */
   boolean isCatchingUp() {
     return catchingUp != null;

@@ -43,7 +43,7 @@ final class RoutedObligation implements Runnable {
   @Override
   public void run() {
     for (ForwardedObligation each = forwards; each != null; each = each.sibling) {
-      each.cancel();
+      each.link.cancel(each);
     }
     forwards = null;
   }
