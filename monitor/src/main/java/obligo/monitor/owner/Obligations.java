@@ -239,7 +239,14 @@ final class Obligations {
   private void send(OwnedObligation asked) {
     ObligationSource source = routes.sourceFor(asked, asked.toRendezvous);
     asked.waiters = waitersOf(source);
+    long originMs = policy.originMs();
+    Subformula part = asked.template().formula();
+    if (part != null && part.isChain()) {
+      // It makes two round trips in the time that is allowed for one.
+      policy.setOrigin(originMs - policy.epochMs());
+    }
     source.ask(asked);
+    policy.setOrigin(originMs);
     if (!routes.isLocal(asked.nodes())) {
       traffic.obligationSent(asked.join, asked.template(), asked.nodes(), source.isRouter());
     }

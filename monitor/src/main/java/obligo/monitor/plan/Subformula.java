@@ -78,6 +78,11 @@ public final class Subformula implements Query {
     return settlerAsksOthers;
   }
 
+  /** Whether its settler is a node that must ask other nodes. */
+  public boolean isChain() {
+    return settlerAsksOthers && !join.isAtGroup();
+  }
+
   /** Whether it counts so high that its atoms must be expected to match often. */
   public boolean likelyDense() {
     return likelyDense;

@@ -66,9 +66,36 @@ class ChainTest {
     assertThat(verdicts).containsExactly(Verdict.MET);
   }
 
+  /** Both its round trips go through the hub, so with the record it takes nine legs. */
+  @Test
+  void aChainIsOnTimeThoughAllItsStepsAreInOneEpoch() {
+    var run =
+        new ScriptedCluster(
+            new Topology(List.of("a", "b", "c"), Map.of()),
+            tuning(Choice.ALWAYS),
+            """
+            rule chain on p: pay at a expect eventually[0,5] (
+              approve(k == p.k) at b and eventually[0,30] ack(k == p.k) at c
+              or freeze(k == p.k) at b)
+            """);
+    run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(35);
+
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      assertThat(run.verdicts).hasSizeGreaterThan(epoch - 5);
+      run.seal("a", epoch, epoch, run.event("pay", epoch));
+      run.seal("b", epoch, epoch, run.event("approve", epoch));
+      run.seal("c", epoch, epoch, run.event("ack", epoch));
+      run.runFor(Ledger.EPOCH_MS);
+    }
+  }
+
+  private static Tuning tuning(Choice subformulas) {
+    return new Tuning(
+        100, 100, true, Tuning.ADAPTIVE, Choice.NEVER, subformulas, 1_000, 64, 300, 0);
+  }
+
   private VirtualCluster run(Choice subformulas) {
-    var tuning =
-        new Tuning(100, 100, true, Tuning.ADAPTIVE, Choice.NEVER, subformulas, 1_000, 64, 300, 0);
+    Tuning tuning = tuning(subformulas);
     var rules = Rules.compile(RULES, new Topology(List.of("asker", "first", "second"), Map.of()));
     var cluster =
         new VirtualCluster(
