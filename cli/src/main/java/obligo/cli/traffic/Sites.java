@@ -14,6 +14,9 @@ public record Sites(List<Integer> ofParticipant) {
   /** From the commit of a verdict until a subscriber in another site holds it. */
   public static final int SUBSCRIBER_MS = 20;
 
+  /** The same with the further commit, of its checksum, that a verdict awaits to be served. */
+  public static final int SERVE_MS = COMMIT_MS + SUBSCRIBER_MS;
+
   private static final int BETWEEN_SITES_MS = 20;
   private static final int WITHIN_SITE_MS = 1;
 

@@ -177,6 +177,7 @@ public final class EventOwner {
   private @Nullable SavedInstances saving;
   private long spilledBytes;
   private int versionSeen = 1;
+  private long freshlyDecidedIn = Long.MIN_VALUE;
   private long earliestOriginMs = Long.MAX_VALUE;
 
   /** {@code roomBytes} says what the evaluator's groups may take now. */
@@ -422,11 +423,15 @@ public final class EventOwner {
     }
   }
 
-  /** The earliest origin of the news that it has put in the pending set since the last call. */
+  /**
+   * The earliest origin of the news that it has put in the pending set since the last call. What
+   * the newest epoch has decided may have been decidable before, by an answer that comes only now.
+   */
   public long takeEarliestOrigin() {
     long origin = earliestOriginMs;
     earliestOriginMs = Long.MAX_VALUE;
-    return origin;
+    boolean mayBeOlder = freshlyDecidedIn == policy.epoch() && pending.changes().hasDecisions();
+    return mayBeOlder ? Math.min(origin, policy.oldestAnswerMs()) : origin;
   }
 
   /**
@@ -494,6 +499,9 @@ public final class EventOwner {
       Verdict verdict,
       @Nullable Evidence evidence) {
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
+    if (policy.originMs() >= policy.endOf(policy.epoch())) {
+      freshlyDecidedIn = policy.epoch();
+    }
     if (verdict != Verdict.MET) {
       evaluator.charge(failures.add());
     }

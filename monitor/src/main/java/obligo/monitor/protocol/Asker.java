@@ -287,6 +287,7 @@ public final class Asker extends ObligationSource {
   int read(MessageCodec in, long consumed, long askOriginMs) {
     MessageModel model = in.model;
     long answerOriginMs = in.codeOrigin(Field.ANSWER_AGE, 0, policy);
+    policy.noteAnswers(answerOriginMs);
     Watermarks next = in.watermarks.code(Watermarks.NONE, consumed);
     if (session.peerIsNode()) {
       epochEndMs = in.codeOrigin(Field.EPOCH_AGE, 0, policy);

@@ -26,7 +26,7 @@ public final class FlushPolicy {
   public enum Leg {
     ASK(140, 180),
     ANSWER(235, 270),
-    RECORD(325, 325);
+    RECORD(310, 310);
 
     private final int atNode;
     private final int atHub;
@@ -48,6 +48,7 @@ public final class FlushPolicy {
   private long epoch = -1;
   private long epochEndMs;
   private long quietForMs;
+  private long oldestAnswerMs;
   private boolean isBusy;
 
   public FlushPolicy(int epochMs, int patiencePercent, boolean atHub) {
@@ -82,6 +83,7 @@ public final class FlushPolicy {
   public void tick(long timeMs) {
     nowMs = timeMs;
     originMs = timeMs;
+    oldestAnswerMs = timeMs;
     quietForMs = 0;
     if (rounds != null) {
       rounds.tick(timeMs);
@@ -111,6 +113,16 @@ public final class FlushPolicy {
 
   public void setOrigin(long timeMs) {
     originMs = timeMs;
+  }
+
+  /** Notes that answers or watermarks with this origin have come. */
+  public void noteAnswers(long origin) {
+    oldestAnswerMs = Math.min(oldestAnswerMs, origin);
+  }
+
+  /** The earliest origin of the answers that have come in this step, or else the present. */
+  public long oldestAnswerMs() {
+    return oldestAnswerMs;
   }
 
   /**

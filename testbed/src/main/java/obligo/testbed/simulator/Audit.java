@@ -143,7 +143,7 @@ final class Audit {
     Oracle.Ruling ruling = asPaced.rule(logged.instance());
     // A node that closed long ago may prove a verdict before its version has even been proposed.
     long dueMs = Math.max(ruling.knownAt(), Ledger.endMs(reign.version().start()));
-    long delayMs = logged.atMs() + Sites.SUBSCRIBER_MS - dueMs;
+    long delayMs = logged.atMs() + Sites.SERVE_MS - dueMs;
     boolean decidable = ruling.verdict() != Verdict.UNDECIDED;
     boolean healthy = scenario.mode().isHealthy();
     String late = "a delay of " + delayMs + " ms";

@@ -229,6 +229,18 @@ class SimulatorTest {
     }
   }
 
+  /** In this run it waited for a node that was sent nothing, and whose ledger had sealed ahead. */
+  @Test
+  void norBehindOneThatWasCancelled() {
+    assertThat(Simulation.run(60_000_985, Mode.HEALTHY).violations()).isEmpty();
+  }
+
+  /** In this run fresh events decided an instance just before the answer that had proved it. */
+  @Test
+  void aRecordLeavesInTimeForTheOldestAnswerThatHasCome() {
+    assertThat(Simulation.run(51_000_408, Mode.CHANGING_HEALTHY).violations()).isEmpty();
+  }
+
   @Test
   void aSeedFixesTheWholeRun() {
     for (long seed = firstSeed; seed < firstSeed + 10; seed++) {

@@ -34,6 +34,10 @@ public final class UnreportedChanges {
     declared.add(declaration);
   }
 
+  public boolean hasDecisions() {
+    return !decided.isEmpty();
+  }
+
   public void checkpoint(byte[] blob) {
     checkpoint = blob;
   }
