@@ -27,7 +27,7 @@ A verdict is served only once [a further commit](u10-one-leader-two-histories.md
 | A node's own new events decided an instance just before an old answer came that had proved it. The record then waited like fresh news, for 502 ms in all | A record with such a verdict leaves in time for the oldest answer that comes. Doing so for every verdict cost `RecoveryTest`'s slow cluster 4% more bytes, and some late verdicts | `SimulatorTest.aRecordLeavesInTimeForTheOldestAnswerThatHasCome` |
 | A chain's first leg took its whole allowance, though a second round trip was to come: up to 498 ms | It is sent as if it were an epoch older. Its message, and whatever shares that, may so have less company | `ChainTest.aChainIsOnTimeThoughAllItsStepsAreInOneEpoch` |
 
-The margin is thin: the worst of 20,000 healthy seeds took 480 ms, before the hurrying of nodes and of records was narrowed as said above.
+The margin is thin: the worst of 20,000 healthy seeds took 483 ms, and six took 460 or more.
 
 **Not counted yet.** Runs of a workload and of hostile input still leave that commit out. With it, `RecoveryTest`'s cluster, whose processors are very slow, has a late verdict now and then,
 even 40 s after its fault. We did not trace those.
