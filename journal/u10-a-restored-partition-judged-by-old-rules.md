@@ -16,13 +16,15 @@ They are renewed once a second, four to five seconds ahead. That is the margin w
 | no lead, so that an idle change starts at once | every epoch's record would wait for a round trip and two commits, and each failover would stop all partitions |
 | learn the version from peers' messages | nothing for a rule that reads only the restored nodes |
 
-Four more faults came to light.
+Five more faults came to light.
 
 - **A false alarm.** A restored partition 0 answered a comparison from its old versions, and the asker stopped for a difference of histories. A partition that is shown a version which it should have now compares before it answers.
   If the histories do differ, it is now partition 0 that stops and says so, and the asker waits.
 - **A newer copy.** If the whole log was put back, and then one partition from a newer copy, its version did not reach the other. The same comparison mends that.
 - **A fencing token was given twice,** since only a cold start made the next ones random. Peers took a new monitor for an undone one, and 22 of 300 random runs ended with verdicts missing or wrong, or with a hub stopped. Every lease but an owner's first now takes a random step.
   A new token meets a given undone one with a chance of one in a million, or far less after a cold start.
+- **An attempt that never ended.** Partition 0 got a lost version back while another restored partition was in a new attempt, with a limit beyond that version's notice. That one refused the version and was sent it again, without end.
+  It now compares, and adopts it. This showed in one of 150 random runs with three partitions, and has no test of its own, since `RestorableCluster` has two.
 - **A stream went back.** A monitor that gets back its memory keeps its token, and its peer read its next messages as the sequel of the undone ones. It now begins afresh when the peer acknowledges more than it has written.
 
 The new timing made `RecoveryTest` fail by one verdict of just over 500 ms, long after its fault, though no record was held. Its half-busy hubs are at that edge anyway: before this fix, 5 of 13 seeds had such a verdict.

@@ -154,6 +154,8 @@ public final class VerdictLogServer {
     int sender = layout.partitionOf(owner);
     boolean fromOtherHub = layout.isHub(owner) && sender != partition;
     switch (Message.parse(message)) {
+      case Message.Commit commit when fromOtherHub && sender == 0 && isOfALostAttempt(commit) ->
+          checkAgain(commit.attempt());
       case Message.ChangeRequest change when fromOtherHub && sender == 0 -> {
         if (change instanceof Message.Finish finish) {
           noteVersionElsewhere(finish.version());
@@ -298,6 +300,14 @@ public final class VerdictLogServer {
     if (status != null && version > status.version() && (partition == 0 || !status.isOpen())) {
       checkAgain(version);
     }
+  }
+
+  /** A version whose notice is below the limit here was made in an attempt that a restore undid. */
+  private boolean isOfALostAttempt(Message.Commit commit) {
+    return status != null
+        && status.isOpen()
+        && commit.version().number() > status.version()
+        && commit.version().notice() < status.limit();
   }
 
   private boolean hasRoom() {
