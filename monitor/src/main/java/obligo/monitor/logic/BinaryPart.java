@@ -69,6 +69,17 @@ abstract class BinaryPart extends FormulaPart {
   }
 
   @Override
+  void copyHeldFrom(FormulaPart other) {
+    var binary = (BinaryPart) other;
+    hold.copyFrom(binary.hold);
+    goal.copyFrom(binary.goal);
+    holdsAhead.copyFrom(binary.holdsAhead);
+    goalsAhead.copyFrom(binary.goalsAhead);
+    binary.served.forEach((mode, its) -> served.put(mode, its.copy()));
+    next = binary.next;
+  }
+
+  @Override
   final long heldBytes() {
     return hold.bytes()
         + goal.bytes()
@@ -97,7 +108,7 @@ abstract class BinaryPart extends FormulaPart {
     private final CoreFormula.Future literal;
 
     /** By mode, the epoch since which the hold has lasted. */
-    private final long[] heldSince;
+    private long[] heldSince;
 
     Future(CoreFormula.Future literal, long first, long end) {
       super(literal.operands(), first, end, 0, literal.to());
@@ -117,6 +128,12 @@ abstract class BinaryPart extends FormulaPart {
               literal instanceof CoreFormula.Unless
                   ? lasting.unless(goals)
                   : lasting.until(literal.from(), literal.to(), goals));
+    }
+
+    @Override
+    void copyHeldFrom(FormulaPart other) {
+      super.copyHeldFrom(other);
+      heldSince = ((Future) other).heldSince.clone();
     }
 
     @Override

@@ -9,6 +9,8 @@ import static obligo.model.Epochs.plus;
  * forgets it, so the size of most histories does not depend on how much they have read.
  */
 public final class FormulaHistory {
+  private final CoreFormula formula;
+  private final long first;
   private final FormulaPart whole;
   private final KeptTruths settled = new KeptTruths();
   private Truths latest;
@@ -17,9 +19,22 @@ public final class FormulaHistory {
 
   /** It judges the epochs from {@code first} up to, but not including, {@code end}. */
   public FormulaHistory(CoreFormula formula, long first, long end) {
+    this.formula = formula;
+    this.first = first;
     whole = FormulaPart.of(formula, first, end);
     next = Math.clamp(first + Reach.of(formula).first(), 0, FOREVER);
     latest = whole.read(new FormulaPart.Slice(_ -> new NodeAnswer[0], next, next));
+  }
+
+  /** One that has read the same, and goes on by itself. */
+  public FormulaHistory copy() {
+    var copy = new FormulaHistory(formula, first, whole.end);
+    copy.whole.copyFrom(whole);
+    copy.settled.copyFrom(settled);
+    copy.latest = latest;
+    copy.next = next;
+    copy.mostRuns = mostRuns;
+    return copy;
   }
 
   /** The first epoch that it has not read, or {@code FOREVER}. */
@@ -28,8 +43,9 @@ public final class FormulaHistory {
   }
 
   /**
-   * Reads the epochs from {@link #next} up to and including this one. All nodes must have answered
-   * for them. Returns its work, in the units of {@link Progression#work}.
+   * Reads the epochs from {@link #next} up to and including this one. Where a node has not answered
+   * for them, it stays unknown for good. Returns its work, in the units of {@link
+   * Progression#work}.
    */
   public long read(Knowledge answers, long through) {
     if (through < next || next == FOREVER) {

@@ -87,6 +87,12 @@ abstract class FormulaPart {
     return new Truths(all.surely(), all.possibly(), first);
   }
 
+  /** Takes over all that another has read, which was made of the same formula and epochs. */
+  final void copyFrom(FormulaPart other) {
+    first = other.first;
+    copyHeldFrom(other);
+  }
+
   /** What it takes of the heap, with the parts below it. */
   final long bytes() {
     return BYTES_OF_THE_OBJECT + heldBytes();
@@ -97,6 +103,8 @@ abstract class FormulaPart {
 
   /** Drops what it has kept for the epochs before {@link #first}. */
   void forgetSettled() {}
+
+  void copyHeldFrom(FormulaPart other) {}
 
   long heldBytes() {
     return 0;
@@ -122,10 +130,10 @@ abstract class FormulaPart {
   private static final class Count extends FormulaPart {
     private final CoreFormula.Count literal;
     private final SlidingCount sliding;
-    private final PackedEpochs holding = new PackedEpochs();
+    private PackedEpochs holding = new PackedEpochs();
 
-    /** The epochs whose window has a gap. */
-    private final PackedEpochs incomplete = new PackedEpochs();
+    /** The epochs whose window has a gap, or an epoch that was read without some node. */
+    private PackedEpochs incomplete = new PackedEpochs();
 
     Count(CoreFormula.Count literal, long first, long end) {
       super(first, end);
@@ -144,7 +152,8 @@ abstract class FormulaPart {
           .forEachIn(read, (epoch, amount) -> sliding.add(epoch, amount, found));
       holding.addAll(found.build());
       for (NodeAnswer each : slice.timeline.knowledge().nodeAnswers(literal.query())) {
-        incomplete.addAll(seeing(each.gaps().intersection(read)));
+        EpochSet unanswered = EpochSet.of(plus(each.through(), 1), FOREVER);
+        incomplete.addAll(seeing(each.gaps().union(unanswered).intersection(read)));
       }
       EpochSet surely = holding.unpack();
       EpochSet unsettled = seeing(slice.unread());
@@ -156,6 +165,14 @@ abstract class FormulaPart {
     void forgetSettled() {
       holding.forgetBefore(first);
       incomplete.forgetBefore(first);
+    }
+
+    @Override
+    void copyHeldFrom(FormulaPart other) {
+      var count = (Count) other;
+      sliding.copyFrom(count.sliding);
+      holding = count.holding.copy();
+      incomplete = count.incomplete.copy();
     }
 
     @Override
@@ -203,6 +220,11 @@ abstract class FormulaPart {
     }
 
     @Override
+    void copyHeldFrom(FormulaPart other) {
+      literal.copyFrom(((Later) other).literal);
+    }
+
+    @Override
     long heldBytes() {
       return literal.bytes();
     }
@@ -219,6 +241,11 @@ abstract class FormulaPart {
     @Override
     Truths workOut(Slice slice) {
       return operand.read(slice).not();
+    }
+
+    @Override
+    void copyHeldFrom(FormulaPart other) {
+      operand.copyFrom(((Not) other).operand);
     }
 
     @Override
@@ -253,6 +280,15 @@ abstract class FormulaPart {
     @Override
     void forgetSettled() {
       settled.forgetBefore(first);
+    }
+
+    @Override
+    void copyHeldFrom(FormulaPart other) {
+      var or = (Or) other;
+      settled.copyFrom(or.settled);
+      for (int i = 0; i < operands.size(); i++) {
+        operands.get(i).copyFrom(or.operands.get(i));
+      }
     }
 
     @Override

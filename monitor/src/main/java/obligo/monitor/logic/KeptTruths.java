@@ -4,8 +4,13 @@ import static obligo.model.Epochs.FOREVER;
 
 /** Settled truths that are still needed. An epoch of which it has none counts as false. */
 final class KeptTruths {
-  private final PackedEpochs surely = new PackedEpochs();
-  private final PackedEpochs unknown = new PackedEpochs();
+  private PackedEpochs surely = new PackedEpochs();
+  private PackedEpochs unknown = new PackedEpochs();
+
+  void copyFrom(KeptTruths other) {
+    surely = other.surely.copy();
+    unknown = other.unknown.copy();
+  }
 
   /** Adds those of these that are settled. What it has of the same epochs is joined by "or". */
   void keep(Truths some) {

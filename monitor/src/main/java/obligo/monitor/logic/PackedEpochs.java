@@ -18,6 +18,15 @@ final class PackedEpochs {
 
   private long first = FOREVER;
 
+  /** Neither form is ever changed in place, so both can be shared. */
+  PackedEpochs copy() {
+    var copy = new PackedEpochs();
+    copy.bits = bits;
+    copy.runs = runs;
+    copy.first = first;
+    return copy;
+  }
+
   void addAll(EpochSet more) {
     if (!more.isEmpty()) {
       pack(unpack().union(more));

@@ -33,6 +33,17 @@ final class SlidingCount {
     this.lastStart = lastStart;
   }
 
+  /** The other must be of the same literal. */
+  void copyFrom(SlidingCount other) {
+    later = Arrays.copyOfRange(other.later, other.start, other.end);
+    start = 0;
+    end = later.length;
+    firstEpoch = other.firstEpoch;
+    firstAmount = other.firstAmount;
+    lastEpoch = other.lastEpoch;
+    sum = other.sum;
+  }
+
   /** Takes the count of an epoch, and adds the epochs at which that makes the literal hold. */
   void add(long epoch, long amount, EpochSet.Builder holding) {
     if (sum == 0) {

@@ -24,8 +24,8 @@ public final class EndlessGroups {
       long messages,
       long firstRead,
       int prolonged) {
-    Turn(TriggerInstances group, long sinceMs, long bytes, int prolonged) {
-      this(group, sinceMs, bytes, messagesOf(group), group.firstRead(), prolonged);
+    Turn(TriggerInstances group, long sinceMs, long bytes, long messages, int prolonged) {
+      this(group, sinceMs, bytes, messages, group.firstRead(), prolonged);
     }
   }
 
@@ -123,7 +123,7 @@ public final class EndlessGroups {
       TriggerInstances group = turn.group;
       boolean isEndless = group.isLive && takesTurns(group);
       if (isEndless && needsMoreTime(turn)) {
-        turns.add(new Turn(group, nowMs, turn.bytes, turn.prolonged + 1));
+        turns.add(new Turn(group, nowMs, turn.bytes, messagesOf(group), turn.prolonged + 1));
         continue;
       }
       group.hasTurn = false;
@@ -165,7 +165,7 @@ public final class EndlessGroups {
           long bytes = evaluator.bytes() - before;
           group.hasTurn = true;
           turnBytes += bytes;
-          turns.add(new Turn(group, nowMs, bytes, 0));
+          turns.add(new Turn(group, nowMs, bytes, messagesOf(group), 0));
         });
   }
 
@@ -195,7 +195,8 @@ public final class EndlessGroups {
     boolean keepsAGain = group.firstRead() > turn.firstRead && owner.keepsResidualsOf(group);
     return isBeingJudged(group)
         || isDeferred(group)
-        || (messagesOf(group) != turn.messages && !evaluator.hasCaughtUpInSlices(group))
+        || (messagesOf(group) != turn.messages
+            && !evaluator.hasCaughtUpInSlices(evaluator.frontOf(group)))
         || (hasNews && !keepsAGain && turn.prolonged < MOST_PROLONGED);
   }
 
@@ -208,9 +209,11 @@ public final class EndlessGroups {
     return group.isWoken || (group.queued != null && !group.queued.isEmpty());
   }
 
-  private static long messagesOf(TriggerInstances group) {
+  private long messagesOf(TriggerInstances group) {
     long sum = 0;
-    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+    for (Dependency each = evaluator.frontOf(group).dependencies;
+        each != null;
+        each = each.nextOfGroup) {
       sum += each.obligation.message();
     }
     return sum;

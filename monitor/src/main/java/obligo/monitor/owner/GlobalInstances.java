@@ -102,6 +102,11 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
 
     @Override
+    boolean mayBeScouted() {
+      return epochInstances != null;
+    }
+
+    @Override
     void progress(int slot, GroupProgression progression) {
       if (epochInstances == null) {
         progression.await(this, rule.queries(), FOREVER);
@@ -149,6 +154,11 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     @Override
     int span() {
       return span;
+    }
+
+    @Override
+    boolean mayBeScouted() {
+      return false;
     }
 
     @Override

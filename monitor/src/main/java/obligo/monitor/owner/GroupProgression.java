@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import obligo.monitor.logic.Awaited;
@@ -13,6 +16,7 @@ import obligo.monitor.logic.Progression;
 import obligo.monitor.logic.Reach;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.Status;
+import obligo.monitor.plan.Join;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.Query;
 import obligo.monitor.plan.RulePlan;
@@ -195,15 +199,36 @@ final class GroupProgression {
     return through;
   }
 
-  /** Whether every node that a group has asked has nothing but gaps from an epoch on. */
-  boolean areAllClosedFrom(InstanceGroup group, long epoch) {
-    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
-      if (each.obligation.nodes().stream()
-          .anyMatch(node -> gaps.of(node).unknownEvents().firstMissing(epoch) < FOREVER)) {
-        return false;
+  /** The same for one of the group's rules, less the nodes that a {@link Scout} passes over. */
+  long answeredThrough(InstanceGroup group, RulePlan rule) {
+    if (!readsAny(group, rule, each -> each.isPassedOver)) {
+      return answeredThrough(rule.queries());
+    }
+    long through = FOREVER;
+    for (RulePlan.Request request : rule.requests()) {
+      for (Dependency each = byJoin.first(group, request.join());
+          each != null;
+          each = byJoin.next(each)) {
+        through =
+            Math.min(through, each.obligation.isPassedOver ? FOREVER : each.obligation.through());
       }
     }
-    return true;
+    return through;
+  }
+
+  /** The joins at which all the nodes that a group has asked have only gaps from an epoch on. */
+  Set<Join> joinsClosedFrom(InstanceGroup group, long epoch) {
+    Map<Join, Boolean> isClosed = new HashMap<>();
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      isClosed.merge(
+          each.join,
+          each.obligation.isPassedOver
+              || each.obligation.nodes().stream()
+                  .allMatch(node -> gaps.of(node).unknownEvents().firstMissing(epoch) >= FOREVER),
+          Boolean::logicalAnd);
+    }
+    isClosed.values().removeIf(closed -> !closed);
+    return Set.copyOf(isClosed.keySet());
   }
 
   /** Has the group woken when these queries' nodes reach an epoch. */

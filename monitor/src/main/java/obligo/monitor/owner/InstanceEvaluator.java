@@ -58,6 +58,7 @@ public final class InstanceEvaluator {
   private final Supplier<GroupProgression> progressions;
   private final GroupProgression progression;
   private final CostlyInstances costly;
+  private final Scouts scouts;
 
   /** The groups that have had an obligation replaced, since it was too large. */
   private final Set<InstanceGroup> askedByAtom = new LinkedHashSet<>();
@@ -118,6 +119,7 @@ public final class InstanceEvaluator {
     progressions = () -> new GroupProgression(nodes, plans, obligations, gaps, tuning.lagEpochs());
     progression = progressions.get();
     costly = new CostlyInstances(budget.workAStep() / 4, policy.epochMs(), budget.stopwatchNanos());
+    scouts = new Scouts(laggingNodes, policy);
     bytesLentToSubformulas = budget.subformulaBytes();
     gaps.onRestate(obligations::restated);
   }
@@ -149,6 +151,7 @@ public final class InstanceEvaluator {
   public boolean progress(long mostGroups) {
     long originMs = policy.originMs();
     obligations.wakeReaders(this::replace);
+    scouts.review(this);
     woken.drain(mostGroups, this::progressCheap);
     policy.setOrigin(originMs);
     return !woken.isEmpty();
@@ -303,6 +306,11 @@ public final class InstanceEvaluator {
     return routes.awaitCredit();
   }
 
+  /** The group itself, or else the {@link Scout} that has read furthest for it. */
+  InstanceGroup frontOf(InstanceGroup group) {
+    return group.slices() == null ? group : scouts.frontOf(group);
+  }
+
   /** Whether a group asks again only because each slice of the present has an end. */
   boolean hasCaughtUpInSlices(InstanceGroup group) {
     return group.slices() != null && group.askedAnchor() + group.askedSpan() >= now;
@@ -344,6 +352,15 @@ public final class InstanceEvaluator {
     open(List.of(group));
   }
 
+  void openScout(Scout scout) {
+    if (!scout.isGlobal()) {
+      sliced.add(scout);
+    }
+    policy.setUrgent();
+    open(scout);
+    wake(scout);
+  }
+
   /** See {@link Requester#unpark}. */
   void unpark(Dependency parked) {
     requester.unpark(parked, now);
@@ -372,6 +389,9 @@ public final class InstanceEvaluator {
       group.isLive = true;
       group.weigh();
       count(group, group.bytes);
+      if (group.slices() != null) {
+        scouts.watch(group);
+      }
       if (!progression.awaitFirstAnswers(group)) {
         wake(group);
       }
@@ -388,6 +408,7 @@ public final class InstanceEvaluator {
       }
       if (group.slices() != null) {
         sliced.remove(group);
+        scouts.forget(group, this);
       }
       dropDependencies(group);
       group.onClosed();
@@ -428,6 +449,7 @@ public final class InstanceEvaluator {
     if (tooLarge.obligation.isTooLong) {
       sliced.add(group);
       group.readInSlices(() -> obligations.bytesForSlices() / sliced.size());
+      scouts.watch(group);
       askForASlice(group);
     } else {
       askedByAtom.add(group);
@@ -526,13 +548,16 @@ public final class InstanceEvaluator {
       close(group);
       return;
     }
-    count(group, group.bytes + (group.isGlobal() ? 0 : group.historyBytes()));
+    count(group, group.bytes + (group instanceof GlobalInstances ? 0 : group.historyBytes()));
     SlicedWindow slices = group.slices();
     if (slices != null && slices.advance(progression)) {
       askForASlice(group);
       return;
     }
     progression.finish(group, isWhole);
+    if (slices != null && scouts.mayYetDecide(group)) {
+      return;
+    }
     Map<NodeSet, Long> awaited = spillStore.stuckOn(group, isWhole);
     if (!awaited.isEmpty()) {
       close(group);

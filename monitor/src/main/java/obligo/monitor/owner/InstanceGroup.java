@@ -133,6 +133,16 @@ abstract class InstanceGroup {
     slices = new SlicedWindow(this, bytesASlice);
   }
 
+  /** Has it read on from where another's slices have come. */
+  final void readOnFrom(SlicedWindow others) {
+    slices = others.copyFor(this);
+  }
+
+  /** Whether each open slot is one instance, which a {@link Scout} could decide now. */
+  boolean mayBeScouted() {
+    return true;
+  }
+
   /** What it keeps of the slices that it has read. */
   final long historyBytes() {
     return slices == null ? 0 : slices.bytes();

@@ -39,6 +39,9 @@ final class OwnedObligation extends OutgoingObligation {
   /** Whether it has not been sent, because its nodes are far behind. */
   boolean isParked;
 
+  /** Whether it is parked for good, since a {@link Scout} reads on without its nodes. */
+  boolean isPassedOver;
+
   /** Its place among the obligations that later instances may share, if it is there. */
   int sharedHandle = DigestTable.NONE;
 

@@ -231,9 +231,15 @@ final class Requester {
 
   private void request(InstanceGroup group, Join join, Template whole, NodeSet nodes, long from) {
     SlicedWindow slices = group.slices();
-    Template template = slices == null ? whole : slices.narrow(whole);
+    Template template = slices == null ? whole : slices.narrow(join, whole);
     NodeSet near = nodes;
-    if (!laggingNodes.isEmpty() && group.mayBeSpilled() && template.formula() == null) {
+    if (group instanceof Scout scout) {
+      NodeSet absent = nodes.filter(scout::passesOver);
+      if (absent != null) {
+        obligations.park(group, join, template, absent, from).obligation.isPassedOver = true;
+        near = nodes.filter(node -> !scout.passesOver(node));
+      }
+    } else if (!laggingNodes.isEmpty() && group.mayBeSpilled() && template.formula() == null) {
       long first = Math.max(from, Obligation.usualFrom(template, group.askedAnchor()));
       LaggingNodes.Split split = laggingNodes.split(nodes, first);
       if (split != null) {

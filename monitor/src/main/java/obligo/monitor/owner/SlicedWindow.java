@@ -7,12 +7,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.FormulaHistory;
 import obligo.monitor.logic.Truths;
 import obligo.monitor.plan.AtomQuery;
+import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
+import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Template;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Reads the window of a group of instances whose matches do not fit in the heap. The group asks for
  * one <b>slice</b> of epochs at a time, and keeps of earlier ones only a {@link FormulaHistory} for
  * each slot. An epoch counts once all nodes have answered for it, so the group goes at the pace of
- * the slowest. Its residuals stay as they were, so it can start again from those.
+ * the slowest. Its residuals stay as they were, so it can start again from those. If the slowest
+ * stands still, a {@link Scout} reads on without it.
  */
 final class SlicedWindow {
   /** Slices would take little less than so many matches do. */
@@ -47,8 +51,8 @@ final class SlicedWindow {
   private long first;
   private int span;
 
-  /** All its nodes have closed, and have only gaps from this slice on. So it has no end. */
-  private boolean isLast;
+  /** Those whose nodes have closed, and have only gaps from this slice on. It has no end there. */
+  private Set<Join> closedJoins = Set.of();
 
   /** A slice's matches take about so many bytes, if each node has one in every epoch. */
   SlicedWindow(InstanceGroup group, LongSupplier bytesASlice) {
@@ -65,10 +69,18 @@ final class SlicedWindow {
     startAgain();
   }
 
+  /** One for a scout, which goes on from where this has come. */
+  SlicedWindow copyFor(InstanceGroup scout) {
+    var copy = new SlicedWindow(scout, bytesASlice);
+    copy.histories.replaceAll((slot, _) -> historyOf(slot).copy());
+    copy.turnTo(next());
+    return copy;
+  }
+
   /** Forgets all that it has read. The group must ask afresh. */
   void startAgain() {
     turnTo(group.firstRead());
-    isLast = false;
+    closedJoins = Set.of();
     for (int slot = 0; slot < group.rules.length; slot++) {
       if (group.rules[slot] != null) {
         long end = group.anchor + group.span() + 1;
@@ -88,13 +100,19 @@ final class SlicedWindow {
   }
 
   /** What to ask in place of a template of the whole window. */
-  Template narrow(Template template) {
-    return group.plan.intern(template.upTo(isLast ? FOREVER : 0));
+  Template narrow(Join join, Template template) {
+    return group.plan.intern(template.upTo(closedJoins.contains(join) ? FOREVER : 0));
   }
 
   /** What its histories take of the heap. */
   long bytes() {
     return histories.values().stream().mapToLong(FormulaHistory::bytes).sum();
+  }
+
+  /** The first epoch that some open slot has not read, or {@code FOREVER}. */
+  long next() {
+    histories.keySet().removeIf(slot -> group.rules[slot] == null);
+    return histories.values().stream().mapToLong(FormulaHistory::next).min().orElse(FOREVER);
   }
 
   /** The last epoch that a slot has read, or {@code FOREVER} once no more can come. */
@@ -106,8 +124,9 @@ final class SlicedWindow {
   /** Reads what has been answered since a slot's last turn, and says what is known now. */
   Truths read(int slot, GroupProgression progression) {
     FormulaHistory history = historyOf(slot);
-    long answered = progression.answeredThrough(requireNonNull(group.rules[slot]).queries());
-    progression.countWork(history.read(progression.knowledge(), Math.min(answered, last())));
+    RulePlan rule = requireNonNull(group.rules[slot]);
+    long answered = Math.min(progression.answeredThrough(group, rule), lastFor(rule));
+    progression.countWork(history.read(progression.knowledge(), answered));
     history.forgetBefore(group.firstOpen());
     return history.truths();
   }
@@ -129,13 +148,12 @@ final class SlicedWindow {
    * group must ask afresh.
    */
   boolean advance(GroupProgression progression) {
-    histories.keySet().removeIf(slot -> group.rules[slot] == null);
-    long next = histories.values().stream().mapToLong(FormulaHistory::next).min().orElseThrow();
-    if (isLast || next <= last()) {
+    long next = next();
+    if (next == FOREVER || next <= first + span) {
       return false;
     }
     turnTo(next);
-    isLast = progression.areAllClosedFrom(group, next);
+    closedJoins = progression.joinsClosedFrom(group, next);
     return true;
   }
 
@@ -154,7 +172,9 @@ final class SlicedWindow {
     return requireNonNull(histories.get(slot));
   }
 
-  private long last() {
-    return isLast ? FOREVER : first + span;
+  private long lastFor(RulePlan rule) {
+    return Arrays.stream(rule.requests()).allMatch(each -> closedJoins.contains(each.join()))
+        ? FOREVER
+        : first + span;
   }
 }

@@ -24,10 +24,15 @@ class FormulaHistoryTest {
   /** By query, node and epoch, how many events match. Both nodes close after the last epoch. */
   private record Trace(int[][][] counts, EpochSet gaps) {
     Knowledge from(long first, long through) {
+      return from(first, through, through);
+    }
+
+    /** The second node has answered only for the epochs up to and including {@code second}. */
+    Knowledge from(long first, long through, long second) {
       return query ->
           new NodeAnswer[] {
             new Answer(through, gaps, series(query, 0, first, through)),
-            new Answer(through, EpochSet.of(EPOCHS, FOREVER), series(query, 1, first, through))
+            new Answer(second, EpochSet.of(EPOCHS, FOREVER), series(query, 1, first, second))
           };
     }
 
@@ -74,6 +79,37 @@ class FormulaHistoryTest {
             .as(name)
             .isGreaterThanOrEqualTo(
                 Math.min(FOREVER, plus(plus(through, 1), -Reach.of(formula).last())));
+      }
+    }
+  }
+
+  @Test
+  void aCopyReadsOnWithoutOneNodeAndLeavesItsOriginalAlone() {
+    for (int seed = 0; seed < 1_000; seed++) {
+      var random = new Random(seed);
+      Trace trace = trace(random);
+      CoreFormula formula = formula(random, 1 + random.nextInt(4));
+      EpochSet wanted = EpochSet.of(random.nextInt(40), 80);
+      var history = new FormulaHistory(formula, wanted.start(0), 80);
+      long silent = history.next() + random.nextInt(80);
+      history.read(trace.from(history.next(), silent), silent);
+
+      FormulaHistory copy = history.copy();
+      while (copy.next() < FOREVER) {
+        long through = copy.next() >= EPOCHS ? FOREVER : copy.next() + random.nextInt(12);
+        copy.read(trace.from(copy.next(), through, silent), through);
+      }
+      history.read(trace.from(history.next(), FOREVER), FOREVER);
+
+      for (Mode mode : Mode.values()) {
+        Timeline without = Timeline.forgetful(trace.from(0, FOREVER, silent));
+        Timeline with = Timeline.forgetful(trace.from(0, FOREVER));
+        assertThat(copy.truths().where(mode).intersection(wanted))
+            .as("seed " + seed)
+            .isEqualTo(without.where(formula, mode).intersection(wanted));
+        assertThat(history.truths().where(mode).intersection(wanted))
+            .as("seed " + seed)
+            .isEqualTo(with.where(formula, mode).intersection(wanted));
       }
     }
   }

@@ -86,6 +86,85 @@ class SlicedInstancesTest {
     assertThat(cluster.verdictsOf("never")).containsExactly(Verdict.UNDECIDED);
   }
 
+  /** The second goes away before the event, and so long before that it is not even asked. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anAbsentNodeHoldsUpOnlyTheVerdictsThatNeedIt(int absence) {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule past on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) >= 100
+              and eventually[0,9000] req(k == 7) at n1
+            rule other on r: req at n0 expect eventually[0,9000] req(k == 7) at n1
+            rule either on r: req at n0 expect always[0,9000] not req(k == 7) at others
+            rule gap on r: req at n0 expect eventually[0,1500] req(k == 8) at n1
+            rule needs on r: req at n0 expect always[0,1500] not req(k == 9) at others
+            rule silence on r: req at n0 expect always[0,1500] not req(k == 6) at n10
+            """);
+    int[] present = IntStream.range(0, OTHERS).toArray();
+    cluster.idle(absence == 1 ? 200 : 0, present);
+    long epoch = cluster.nextEpoch(ASKER);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    cluster.idle(30, absence == 1 ? present : IntStream.rangeClosed(0, OTHERS).toArray());
+    if (absence == 2) {
+      cluster.virtual.depose(OTHERS);
+    }
+    long gap = cluster.nextEpoch(1);
+    cluster.virtual.save(1, new Batch(gap, 0, List.of(), Batch.End.GAP, gap, false, false));
+    cluster.idle(1_600, present);
+    assertThat(cluster.monitor(ASKER).status().costly()).containsEntry("other", 1L);
+    cluster.seal(1, events(REQ, 1, _ -> 7));
+    cluster.idle(5, present);
+
+    assertThat(cluster.verdictsOf("past", epoch, epoch + 1)).containsExactly(Verdict.MET);
+    assertThat(cluster.verdictsOf("other")).containsExactly(Verdict.MET);
+    assertThat(cluster.verdictsOf("either")).containsExactly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("gap")).containsExactly(Verdict.UNDECIDED);
+    assertThat(cluster.verdictsOf("needs")).isEmpty();
+    assertThat(cluster.verdictsOf("silence")).isEmpty();
+
+    cluster.failOver(OTHERS, Budget.forHeap(HEAP_BYTES));
+    while (cluster.nextEpoch(OTHERS) < cluster.nextEpoch(ASKER)) {
+      cluster.seal(OTHERS, events(REQ, cluster.nextEpoch(OTHERS) == epoch + 900 ? 1 : 0, _ -> 9));
+    }
+    cluster.idle(200);
+    assertThat(cluster.verdictsOf("needs")).containsExactly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("silence")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  void aNodeThatComesBackIsReadThoughAnotherIsStillAway() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule r on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) >= 100
+              and eventually req(k == 7) at others
+            """);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    cluster.idle(50, 0, 1, 2);
+    cluster.idle(1_500, 0, 1);
+    cluster.idle(1_300, 2);
+    cluster.seal(2, events(REQ, 1, _ -> 7));
+    cluster.idle(30);
+    assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  void aRuleWhoseNodeHasClosedDoesNotWaitForTheOtherRulesOfItsEvent() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule past on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) == 50000
+            rule closed on r: req at n0 expect eventually req(k == 7) at n1
+            rule open on r: req at n0 expect eventually req(k == 7) at n2
+            """);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    cluster.virtual.save(1, new Batch(PAST, 0, List.of(), Batch.End.MORE, PAST, false, true));
+    cluster.idle(1_100, 0, 2);
+    assertThat(cluster.verdictsOf("closed")).containsExactly(Verdict.UNDECIDED);
+    assertThat(cluster.verdictsOf("open")).isEmpty();
+  }
+
   /** Each fits by itself. Subformulas cannot be evicted, and each is about a key of its own. */
   @Test
   void manyWindowsThatTravelTogetherStayWithinTheHeap() {
