@@ -6,6 +6,7 @@ import static obligo.model.Epochs.plus;
 
 import java.util.EnumMap;
 import java.util.Map;
+import obligo.monitor.logic.CoreFormula.Truth;
 import obligo.monitor.logic.Timeline.Mode;
 
 /**
@@ -88,6 +89,10 @@ abstract class BinaryPart extends FormulaPart {
         + served.values().stream().mapToLong(PackedEpochs::bytes).sum();
   }
 
+  final boolean isServed(Mode mode, long epoch) {
+    return requireNonNull(served.get(mode)).unpack().contains(epoch);
+  }
+
   final EpochSet wanted() {
     return EpochSet.of(first, end);
   }
@@ -130,6 +135,24 @@ abstract class BinaryPart extends FormulaPart {
                   : lasting.until(literal.from(), literal.to(), goals));
     }
 
+    /** A goal that has been folded serves it, or its hold has lasted and a later goal does. */
+    @Override
+    CoreFormula residual(long unread) {
+      long at = next - first;
+      CoreFormula rest =
+          literal instanceof CoreFormula.Unless
+              ? new CoreFormula.Unless(literal.operands(), at)
+              : new CoreFormula.Until(
+                  literal.operands(), at, Math.max(at, literal.from()), literal.to());
+      Truth held =
+          Truth.of(
+              heldSince[Mode.SURELY.ordinal()] <= first,
+              heldSince[Mode.POSSIBLY.ordinal()] <= first);
+      return Formulas.or(
+          Truth.of(isServed(Mode.SURELY, first), isServed(Mode.POSSIBLY, first)),
+          Formulas.and(held, rest));
+    }
+
     @Override
     void copyHeldFrom(FormulaPart other) {
       super.copyHeldFrom(other);
@@ -165,6 +188,11 @@ abstract class BinaryPart extends FormulaPart {
       EpochSet folded = goals.intersection(EpochSet.of(lastingUpTo(upTo, holds) - 1, upTo));
       served.addAll(folded.seenWithin(-literal.to(), -literal.from()).intersection(wanted()));
       return where;
+    }
+
+    @Override
+    CoreFormula residual(long unread) {
+      return literal;
     }
 
     @Override

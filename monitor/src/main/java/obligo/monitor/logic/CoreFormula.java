@@ -15,6 +15,10 @@ public sealed interface CoreFormula {
     FALSE,
     UNKNOWN;
 
+    static Truth of(boolean surely, boolean possibly) {
+      return surely ? TRUE : possibly ? UNKNOWN : FALSE;
+    }
+
     Truth opposite() {
       return this == UNKNOWN ? this : this == TRUE ? FALSE : TRUE;
     }

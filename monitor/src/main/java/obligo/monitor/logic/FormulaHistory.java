@@ -64,6 +64,11 @@ public final class FormulaHistory {
     return settled.with(latest);
   }
 
+  /** What is left to prove, if it judges only one epoch. A truth is final. */
+  public CoreFormula residual() {
+    return whole.first < whole.end ? whole.residual(next) : truths().at(first);
+  }
+
   /** Nobody will ask about an epoch before this one. */
   public void forgetBefore(long epoch) {
     settled.forgetBefore(epoch);

@@ -3,6 +3,7 @@ package obligo.monitor.logic;
 import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
+import java.util.ArrayList;
 import java.util.List;
 import obligo.monitor.logic.CoreFormula.Truth;
 import obligo.monitor.logic.Timeline.Mode;
@@ -101,6 +102,12 @@ abstract class FormulaPart {
   /** Its truths, which need only be right from {@link #first} up to {@link #end}. */
   abstract Truths workOut(Slice slice);
 
+  /**
+   * What is left to prove at {@link #first}, which must be the only epoch that is wanted, and not
+   * be settled. All the epochs before {@code unread} have been read.
+   */
+  abstract CoreFormula residual(long unread);
+
   /** Drops what it has kept for the epochs before {@link #first}. */
   void forgetSettled() {}
 
@@ -124,6 +131,11 @@ abstract class FormulaPart {
           slice.timeline.where(truth, Mode.SURELY),
           slice.timeline.where(truth, Mode.POSSIBLY),
           FOREVER);
+    }
+
+    @Override
+    CoreFormula residual(long unread) {
+      return truth;
     }
   }
 
@@ -159,6 +171,15 @@ abstract class FormulaPart {
       EpochSet unsettled = seeing(slice.unread());
       return new Truths(
           surely, surely.union(incomplete.unpack()).union(unsettled), unsettled.ceiling(0));
+    }
+
+    @Override
+    CoreFormula residual(long unread) {
+      long from = Math.max(literal.from(), unread - first);
+      return Formulas.or(
+          Truth.of(false, incomplete.unpack().contains(first)),
+          new CoreFormula.Count(
+              literal.query(), from, literal.to(), literal.least() - sliding.sum()));
     }
 
     @Override
@@ -201,6 +222,11 @@ abstract class FormulaPart {
           slice.timeline.where(literal, Mode.POSSIBLY).union(slice.unread()),
           slice.end);
     }
+
+    @Override
+    CoreFormula residual(long unread) {
+      return literal;
+    }
   }
 
   /** A literal that is judged so many epochs later. */
@@ -217,6 +243,11 @@ abstract class FormulaPart {
     @Override
     Truths workOut(Slice slice) {
       return literal.read(slice).later(epochs);
+    }
+
+    @Override
+    CoreFormula residual(long unread) {
+      return Formulas.later(literal.residual(unread), epochs);
     }
 
     @Override
@@ -241,6 +272,11 @@ abstract class FormulaPart {
     @Override
     Truths workOut(Slice slice) {
       return operand.read(slice).not();
+    }
+
+    @Override
+    CoreFormula residual(long unread) {
+      return Formulas.not(operand.residual(unread));
     }
 
     @Override
@@ -275,6 +311,15 @@ abstract class FormulaPart {
       }
       settled.keep(anySettled);
       return settled.with(any);
+    }
+
+    @Override
+    CoreFormula residual(long unread) {
+      List<CoreFormula> left = new ArrayList<>(List.of(settled.with(Truths.NONE).at(first)));
+      operands.stream()
+          .filter(each -> each.first < each.end)
+          .forEach(each -> left.add(each.residual(unread)));
+      return Formulas.or(left);
     }
 
     @Override

@@ -68,6 +68,11 @@ final class SlidingCount {
     }
   }
 
+  /** Of all the counts so far, if only one window is wanted and they are all in it. */
+  long sum() {
+    return sum;
+  }
+
   long bytes() {
     return later.length;
   }

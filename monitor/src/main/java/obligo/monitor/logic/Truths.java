@@ -17,6 +17,11 @@ public record Truths(EpochSet surely, EpochSet possibly, long firstUnsettled) {
     return mode == Mode.SURELY ? surely : possibly;
   }
 
+  /** What it says of one epoch. */
+  CoreFormula.Truth at(long epoch) {
+    return CoreFormula.Truth.of(surely.contains(epoch), possibly.contains(epoch));
+  }
+
   Truths not() {
     return new Truths(possibly.complement(), surely.complement(), firstUnsettled);
   }

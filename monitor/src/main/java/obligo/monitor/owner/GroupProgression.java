@@ -121,7 +121,7 @@ final class GroupProgression {
   void progressResidual(InstanceGroup group, int slot) {
     SlicedWindow slices = group.slices();
     CoreFormula.Truth truth =
-        slices == null ? verdictOf(group, slot) : slices.verdictOf(slot, this);
+        slices == null ? verdictOf(group, slot) : keep(group, slot, slices.progressed(slot, this));
     if (truth == CoreFormula.Truth.UNKNOWN
         && readsAny(
             group, requireNonNull(group.rules[slot]), each -> each.truth == Status.PAST_GONE)) {
@@ -267,7 +267,11 @@ final class GroupProgression {
     if (judged != null) {
       return judged == CoreFormula.Truth.UNKNOWN ? null : judged;
     }
-    CoreFormula left = progressed(group, slot);
+    return keep(group, slot, progressed(group, slot));
+  }
+
+  /** Makes this an instance's residual, unless it is a truth, which is returned instead. */
+  private static CoreFormula.@Nullable Truth keep(InstanceGroup group, int slot, CoreFormula left) {
     if (left instanceof CoreFormula.Truth truth) {
       return truth;
     }

@@ -196,9 +196,9 @@ abstract class InstanceGroup {
     }
   }
 
-  /** The first epoch that an open instance can still read. */
+  /** The first epoch that an open instance can still read. Slices skip no epoch. */
   long firstRead() {
-    long first = FOREVER;
+    long first = slices == null || open == 0 ? FOREVER : slices.first();
     for (int slot = 0; slot < rules.length; slot++) {
       if (rules[slot] != null) {
         first = Math.min(first, anchor + Reach.of(residual(slot)).first());

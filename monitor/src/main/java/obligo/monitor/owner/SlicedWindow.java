@@ -17,13 +17,12 @@ import obligo.monitor.plan.Join;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.RulePlan;
 import obligo.monitor.plan.Template;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the window of a group of instances whose matches do not fit in the heap. The group asks for
  * one <b>slice</b> of epochs at a time, and keeps of earlier ones only a {@link FormulaHistory} for
  * each slot. An epoch counts once all nodes have answered for it, so the group goes at the pace of
- * the slowest. Its residuals stay as they were, so it can start again from those. If the slowest
+ * the slowest. Its residuals move on with it, so a successor can start from those. If the slowest
  * stands still, a {@link Scout} reads on without it.
  */
 final class SlicedWindow {
@@ -131,16 +130,10 @@ final class SlicedWindow {
     return history.truths();
   }
 
-  /** The same for a slot that is a single instance. Null if it stays open. */
-  CoreFormula.@Nullable Truth verdictOf(int slot, GroupProgression progression) {
-    Truths truths = read(slot, progression);
-    if (truths.surely().contains(group.anchor)) {
-      return CoreFormula.Truth.TRUE;
-    }
-    if (!truths.possibly().contains(group.anchor)) {
-      return CoreFormula.Truth.FALSE;
-    }
-    return truths.firstUnsettled() > group.anchor ? CoreFormula.Truth.UNKNOWN : null;
+  /** The same for a slot that is a single instance. Returns what is left of that. */
+  CoreFormula progressed(int slot, GroupProgression progression) {
+    read(slot, progression);
+    return historyOf(slot).residual();
   }
 
   /**

@@ -115,6 +115,30 @@ class FormulaHistoryTest {
   }
 
   @Test
+  void aResidualSaysTheSameFromTheEpochsThatItReads() {
+    for (int seed = 0; seed < 1_000; seed++) {
+      var random = new Random(seed);
+      Trace trace = trace(random);
+      CoreFormula formula = formula(random, 1 + random.nextInt(4));
+      long epoch = random.nextInt(EPOCHS / 2);
+      var history = new FormulaHistory(formula, epoch, epoch + 1);
+      Truth truth = Timeline.forgetful(trace.from(0, FOREVER)).truthAt(formula, epoch);
+
+      while (history.next() < FOREVER) {
+        long through = history.next() >= EPOCHS ? FOREVER : history.next() + random.nextInt(12);
+        history.read(trace.from(history.next(), through), through);
+
+        CoreFormula left = history.residual();
+        long first = Math.clamp(epoch + Reach.of(left).first(), 0, EPOCHS);
+        assertThat(Timeline.forgetful(trace.from(first, FOREVER)).truthAt(left, epoch))
+            .as("seed " + seed)
+            .isEqualTo(truth);
+      }
+      assertThat(history.residual()).as("seed " + seed).isEqualTo(truth);
+    }
+  }
+
+  @Test
   void whatIsSettledTakesNoRoom() {
     CoreFormula changing = Formulas.or(now(0), Formulas.not(now(1)));
     CoreFormula formula =

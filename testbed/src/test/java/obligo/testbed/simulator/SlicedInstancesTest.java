@@ -5,11 +5,13 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
@@ -163,6 +165,58 @@ class SlicedInstancesTest {
     cluster.idle(1_100, 0, 2);
     assertThat(cluster.verdictsOf("closed")).containsExactly(Verdict.UNDECIDED);
     assertThat(cluster.verdictsOf("open")).isEmpty();
+  }
+
+  @Test
+  void anInstanceWithNoDeadlineLetsTheJournalsBeTrimmed() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule r on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) == 50000
+              and eventually (req(k == 7) at n1 and once[0,5] req(k == 8) at n1)
+            """);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    for (int epoch = 0; epoch < 9_000; epoch++) {
+      sealAll(cluster);
+      cluster.idle(epoch % 10 == 0 ? 1 : 0);
+    }
+    cluster.idle(600, IntStream.rangeClosed(0, OTHERS).toArray());
+    assertThat(cluster.monitor(ASKER).status().costly()).containsKey("r");
+    assertThat(cluster.virtual.journal(1).first()).isGreaterThan(PAST);
+
+    cluster.seal(1, events(REQ, 1, _ -> 8));
+    cluster.restartAll();
+    cluster.seal(1, events(REQ, 1, _ -> 7));
+    cluster.idle(50, IntStream.rangeClosed(0, OTHERS).toArray());
+    assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
+  }
+
+  /** Its slices are shorter than a turn, so it has asked again in every one. */
+  @Test
+  void aTurnEndsOnceItsSlicesHaveCaughtUp() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule heavy on r: req at n0 expect eventually (req(k == 7) at n1
+              and historically[1,3000] nodes(ack(k == r.k) at others) >= 10)
+            rule light on a: ack at n0 expect eventually req(k == a.k) at n2
+            """);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    int turnsEnded = 0;
+    boolean wasSliced = false;
+    for (int epoch = 0; epoch < 3_000 && cluster.verdictsOf("heavy").isEmpty(); epoch++) {
+      cluster.seal(ASKER, events(ACK, epoch == 20 ? 600 : 0, i -> 100 + i));
+      for (int node = 1; node <= OTHERS; node++) {
+        List<Event> events = new ArrayList<>(events(ACK, 1, _ -> 1));
+        events.addAll(events(REQ, turnsEnded == 2 ? 1 : 0, _ -> 7));
+        cluster.seal(node, events);
+      }
+      cluster.tick();
+      boolean isSliced = cluster.monitor(ASKER).status().costly().containsKey("heavy");
+      turnsEnded += wasSliced && !isSliced ? 1 : 0;
+      wasSliced = isSliced;
+    }
+    assertThat(cluster.verdictsOf("heavy")).containsExactly(Verdict.MET);
   }
 
   /** Each fits by itself. Subformulas cannot be evicted, and each is about a key of its own. */

@@ -1,0 +1,17 @@
+# Instances that were judged in slices waited for an absent node
+
+**How it showed.** The slices of H3 and H4 brought three faults. None gave a wrong verdict.
+
+- An epoch was read only once all nodes had answered for it. So while one ledger was silent, no rule of a sliced event got a verdict, even if it did not read that node or the others proved it.
+- A rule with no deadline whose own nodes had closed stayed open for as long as another rule of its event did.
+- Residuals stayed as they were. So an instance with no deadline kept all journals from being trimmed, and read its whole past again in each turn.
+
+**Fix.** A group that stands still gets a [scout](../docs/internals.md#a-window-that-does-not-fit), which reads on without the nodes that hold it up. A slice now has no end for each join whose nodes have closed,
+and not only once all have. And a history now gives the residual of a single instance.
+
+**Tests.** In `SlicedInstancesTest`, `anAbsentNodeHoldsUpOnlyTheVerdictsThatNeedIt`, `aNodeThatComesBackIsReadThoughAnotherIsStillAway`, `aRuleWhoseNodeHasClosedDoesNotWaitForTheOtherRulesOfItsEvent` and
+`anInstanceWithNoDeadlineLetsTheJournalsBeTrimmed` failed before. `FormulaHistoryTest` holds copies and residuals to a timeline of all the answers.
+With half of all answers made to start slices of 5 to 40 epochs, 490 seeds of ten of the simulator's modes found no verdict wrong, missing or doubled. In 50 of those a node was silent, and no verdict that did not need it took 6 s.
+
+**Cost.** A scout takes a copy of the histories and one more slice, and what it has read is read again once the node is back. A verdict that does not need an absent node is still late by up to 16 epochs or so for each
+place at which nodes have stopped. A node that is far behind but keeps moving sets the pace. An instance whose own nodes have closed may wait up to 1,024 epochs for its `undecided`. No format changed.
