@@ -23,7 +23,7 @@ That left the hub's own rules of `on epoch`, and the nodes that were put back wi
 
 **Tests.** `ArchiveTest.aPositionIsRefusedIfTheSameLeaderHasLoggedOtherVerdictsBeforeIt`, `LastEntryTest`, `PartitionTest.verdictsThatALeaderLeftUnconfirmed...`, `RestoreTest.soDoesOneThatIsPutBackWithItsMemory` and the one after it.
 
-**Cost.** Each verdict is later by one commit of the log: a round trip to a follower, and a sync. The delay in the console leaves that out. The simulator counts it for random rules, but not for workloads or hostile input. A busy partition writes up to twice as many entries, 100 a second.
+**Cost.** Each verdict is later by one commit of the log: a round trip to a follower, and a sync. The delay in the console leaves that out. The simulator counts it. A busy partition writes up to twice as many entries, 100 a second.
 `verdict-log` changed: four more bytes for each block, and a snapshot lists the checksums that are not yet confirmed. Checking a cursor reads a block, and a reader that is behind gets a frame for each block, and not for each 128 KiB.
 After any restore, each node that is found to be ahead can hold its partition up for one more comparison.
 With several partitions, a node's lease takes a round trip between hubs and a commit longer. A node that starts or fails over has no monitor until partition 0 has a leader, and a node of partition 0 none until all have.

@@ -361,9 +361,13 @@ public final class Asker extends ObligationSource {
     schedule();
   }
 
-  /** The same at a hub, for what may need a second try and so must not use up its time. */
+  /**
+   * The same at a hub, for what may need a second try and so must not use up its time. Nor must the
+   * node that replies, so it is told that the news is an epoch older.
+   */
   void scheduleForComingRound() {
     schedule();
+    originMs = Math.min(originMs, policy.originMs() - policy.epochMs());
     session.sendBy(policy.comingRoundMs());
   }
 

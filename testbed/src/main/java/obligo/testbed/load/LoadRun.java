@@ -88,7 +88,7 @@ final class LoadRun {
                 parallel),
             time,
             meter,
-            load.subscriber(() -> time.nowMs() + Sites.SUBSCRIBER_MS - START_MS));
+            load.subscriber(() -> time.nowMs() + Sites.SERVE_MS - START_MS));
     this.saveTimes = new SplittableRandom(load.seed());
     this.codec = new BatchBytes(load.rules().schema(), layout.nodes());
     this.cpu = CpuUsage.none(layout.participants());

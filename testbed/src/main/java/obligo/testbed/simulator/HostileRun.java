@@ -346,7 +346,7 @@ final class HostileRun {
       report(Invariant.EVIDENCE_IS_TRUE, instance + " ended because " + evidence.reason());
     } else if (isCanary) {
       long decidable = instance.epoch() + (instance.rule() == 0 ? CANARY_EPOCHS : 0);
-      long delayMs = time.nowMs() + Sites.SUBSCRIBER_MS - START_MS - (decidable + 1) * EPOCH_MS;
+      long delayMs = time.nowMs() + Sites.SERVE_MS - START_MS - (decidable + 1) * EPOCH_MS;
       require(
           delayMs <= PROMISED_MS,
           Invariant.VERDICTS_ARE_ON_TIME,
