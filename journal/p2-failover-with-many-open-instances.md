@@ -20,8 +20,10 @@ If a node really is away, a successor's recovery pauses for 2 s.
 
 **A successor with too little room.** If the old instances did not fit in its process, they took all its room, and its new epochs waited in the journal, whatever their rules, until old instances ended.
 Now, once the room has been full for 2 s with old epochs still unopened, instances whose deadlines are over 600 epochs away [take turns](u11-instances-with-no-deadline-held-up-other-rules.md), as those with none do.
-In `FailoverTest.norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` the quick rule is then at most 22 epochs behind. That test had also wanted the holds judged 3 s after their captures,
-which cannot be when most are out of memory. It now gives them 150 s.
+The quick rule is then at most 22 epochs behind: `FailoverTest.aSuccessorWithNoRoomKeepsUpWithNewEpochsAndJudgesTheOldInstancesInTurns` fails without this.
 
-That costs the old instances time: each is judged in its next turn, which in that test took up to 100 s. Before, those in memory were on time and the others had to wait for a deadline.
-Turns go on until the instances take about half of the room. Meanwhile ingest still counts the node as full, and journals are not trimmed. Instances with nearer deadlines hold up new epochs until they end.
+**Still open.** That is half a fix. `norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` also wants the holds judged 3 s after their captures, and is expected to fail.
+
+- An old instance is judged in its next turn, which in that test took up to 100 s. Before, those in memory were on time and the others had to wait for a deadline. To be on time, a settler would have to watch for instances that their owner has no room for.
+- Instances that end within 600 epochs take no turns, and hold up new epochs until they end.
+- Turns go on until the instances take about half of the room. Meanwhile ingest counts the node as full, and journals are not trimmed.

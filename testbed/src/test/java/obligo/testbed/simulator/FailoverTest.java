@@ -11,6 +11,7 @@ import obligo.backtest.Capacity;
 import obligo.backtest.Conditions;
 import obligo.backtest.VirtualCluster;
 import obligo.backtest.VirtualTime;
+import obligo.golden.KnownBug;
 import obligo.language.Rules;
 import obligo.model.Batch;
 import obligo.model.Layout;
@@ -71,9 +72,17 @@ class FailoverTest {
   }
 
   @Test
+  @KnownBug("P2")
   void norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances() {
     successorsHeapBytes = 32L << 20;
-    capturesJudgedInMs = 150_000; // The holds are over four times the room, and take turns in it.
+    failOver(A);
+  }
+
+  /** The holds are over four times the room. */
+  @Test
+  void aSuccessorWithNoRoomKeepsUpWithNewEpochsAndJudgesTheOldInstancesInTurns() {
+    successorsHeapBytes = 32L << 20;
+    capturesJudgedInMs = 150_000;
     failOver(A);
   }
 
