@@ -33,7 +33,7 @@ That alone only put the flood off: a full peer still granted 64 at a time, and e
 Subformulas that need other nodes do not count for that, or two settlers could stop each other for good.
 `BacklogTest.theyDoNotFloodItWithWhatTheyAskedWhileItWasPaused` fails without this, and `noWatermarkCoversWhatAHubWithholds` checks the verdicts.
 
-What a hub passes on, and what is asked again after a restart, now takes a round trip for each grant. No encoding changed: a credit of 1, which was never sent, means none.
+What a hub passes on, and what is asked again after a restart, now takes a round trip for each grant. A credit of 1, which was never sent, now means none, so `monitor-packets` has a new version.
 
 **Still open: a hub is slowed, and never stopped.** To grant a hub nothing held up the owners that ask little through it, which `ObligationRoomTest` forbids, even if that began only at three times the room.
 The hub would have to withhold by owner, and its watermarks cover all owners' messages in one order. `BacklogTest.norDoesAHubWithWhatItTookMeanwhile` is expected to fail.
@@ -46,6 +46,15 @@ Simulated at full size for 7 s, Meridian waited for credit only in its first hal
 **A silent ledger held up rules that did not need it.** An owner stops asking a node once it is `lag_epochs` ahead of it. If that node was full sooner, the owner stopped altogether, and so never got that far ahead.
 Now a full peer whose watermark stands still for 2 s stops no owner, since withholding protects it. The other rules are late by those 2 s, and the owner needs room for `lag_epochs` of instances, as for any node that is away.
 `CreditTest.aNodeThatFillsUpWhileItsLedgerIsSilentHoldsUpNoOtherRule` fails without this.
+
+**What those two broke.** Both were found by trying to break them, and each test fails without its fix.
+
+- A turn of instances with no deadline lasted as long as one of their obligations was withheld. With one node gone, those that waited for it kept all the turns, and other rules with no deadline got no verdicts.
+  Now that prolongs a turn only while the peer acknowledges others: `CreditTest.whatIsWithheldFromANodeThatIsGoneDoesNotKeepOthersFromTheirTurns`.
+- An owner took a hub for stalled if any ledger that it waited for was silent, even when the hub spoke for another node, which was full and healthy. That node's 2 MiB then held 7 after 100 s.
+  Now a hub says by a credit of 2 that it is full itself, and only then can it stall. It passes on a stalled node's word as `TIGHT`, which stops no owner.
+  `aHubStillStopsTheOwnersOfAFullNodeWhileAnotherNodesLedgerIsSilent` shows that, and the two tests before it that silence still holds up no other rule.
+  A node that is full while its own ledger is silent still takes what its hubs accept, which is the open case above.
 
 **U11.** The simulator's new mode `cramped` closes no node. With the refusal left in force, 33 of its first 60 seeds stick. The verdicts that `starved` gives only at the close are another matter:
 its ledgers ignore refusals, and its rules may have no deadline. Those now [take turns](u11-instances-with-no-deadline-held-up-other-rules.md).

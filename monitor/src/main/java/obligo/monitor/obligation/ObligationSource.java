@@ -24,6 +24,11 @@ public abstract class ObligationSource {
     return false;
   }
 
+  /** Whether what is withheld from it is likely to be sent soon. */
+  protected boolean expectsCredit() {
+    return false;
+  }
+
   public final Watermarks watermarks() {
     return watermarks;
   }

@@ -80,6 +80,11 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     return source != null && message == Long.MAX_VALUE;
   }
 
+  /** Whether it is withheld from a peer that goes on taking others, so that its turn will come. */
+  public final boolean expectsCredit() {
+    return source != null && isWithheld() && source.expectsCredit();
+  }
+
   /** Null until it has been asked. */
   public final @Nullable ObligationSource source() {
     return source;

@@ -221,7 +221,7 @@ public final class EndlessGroups {
 
   private static boolean isDeferred(TriggerInstances group) {
     for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
-      if (!each.isReleased && (each.obligation.isDeferred() || each.obligation.isWithheld())) {
+      if (!each.isReleased && (each.obligation.isDeferred() || each.obligation.expectsCredit())) {
         return true;
       }
     }

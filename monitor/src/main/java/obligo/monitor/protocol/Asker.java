@@ -149,6 +149,11 @@ public final class Asker extends ObligationSource {
     return !session.peerIsNode();
   }
 
+  @Override
+  protected boolean expectsCredit() {
+    return credit.isWorthAwaiting(policy.nowMs());
+  }
+
   public Subscriber subscriber() {
     return subscriber;
   }

@@ -15,6 +15,9 @@ final class Credit {
   /** What a peer that is overfull says, to grant nothing at all. */
   static final int STOP = 1;
 
+  /** What a hub says in place of {@link #LEAST} if it is full itself, and not just for a node. */
+  static final int HUB_IS_FULL = 2;
+
   /** A peer that acknowledges nothing for so long is not reading, and is waited for no longer. */
   private static final int PATIENCE_MS = 3_000;
 
@@ -24,6 +27,11 @@ final class Credit {
 
     /** What there is room for, or 0 if this asker should wait. */
     long roomFor(Session session);
+
+    /** Whether there is room for none at all. */
+    default boolean isFull() {
+      return false;
+    }
 
     /** Whether an asker that should wait must send nothing at all. */
     default boolean isOverfull() {

@@ -15,8 +15,8 @@ import obligo.monitor.protocol.MessageModel.Flag;
  * @param anyClosed whether any of them has closed
  * @param ownerLag about how many epochs the sender's owner is behind its own settler
  * @param crowding how much room the sender has for the receiver's obligations
- * @param credit the receiver's {@link Credit}, which is a power of two or {@link Credit#STOP}; or 0
- *     if it has been told none
+ * @param credit the receiver's {@link Credit}, which is a power of two, and has a special meaning
+ *     below {@link Credit#LEAST}; or 0 if it has been told none
  */
 public record Notices(
     List<Lease> leases,

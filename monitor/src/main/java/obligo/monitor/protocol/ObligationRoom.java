@@ -181,6 +181,11 @@ public final class ObligationRoom implements Credit.Grants {
     return 1 + equalCredit() + Math.min(CREDIT_GROWTH * has, byUse);
   }
 
+  @Override
+  public boolean isFull() {
+    return free <= 0;
+  }
+
   /**
    * Chains do not count. They wait for what their settler asks of others, so two that are full of
    * them could stop each other for good.
@@ -238,10 +243,12 @@ public final class ObligationRoom implements Credit.Grants {
         : bytes > roomBytes / 4 * 3 ? Crowding.TIGHT : Crowding.NONE;
   }
 
+  /** A node that has stalled must not stop the owners, so it passes for tight. */
   private void passOn(List<Session> sessions, Crowding crowding, Map<Integer, Crowding> byOwner) {
     List<Integer> settlers = new ArrayList<>();
     for (Session session : sessions) {
-      if (session.peerIsNode() && session.heardCrowding() == crowding) {
+      Crowding heard = session.isPeerStalled() ? Crowding.TIGHT : session.heardCrowding();
+      if (session.peerIsNode() && heard == crowding) {
         settlers.add(session.peer());
       }
     }

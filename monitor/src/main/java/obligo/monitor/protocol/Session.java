@@ -130,10 +130,13 @@ public final class Session {
 
   /**
    * Whether the peer is full, and will free no room until a silent ledger is back. To wait for that
-   * would hold up the rules that do not need it.
+   * would hold up the rules that do not need it. A hub that has room itself speaks for a full node
+   * that has not stalled, and only the owners' stop protects that node.
    */
   boolean isPeerStalled() {
-    return heardCrowding() == Crowding.FULL && policy.nowMs() - fullSinceMs >= STALLED_AFTER_MS;
+    return heardCrowding() == Crowding.FULL
+        && policy.nowMs() - fullSinceMs >= STALLED_AFTER_MS
+        && (peerIsNode() || heardNotices.credit() <= Credit.HUB_IS_FULL);
   }
 
   /** Whether the peer's owner has said that it is behind. */
@@ -314,6 +317,9 @@ public final class Session {
     // To stop a hub would also stop the owners that ask little through it.
     if (room == 0 && peerIsNode() && all.grants().isOverfull()) {
       return Credit.STOP;
+    }
+    if (room == 0 && !selfIsNode() && all.grants().isFull()) {
+      return Credit.HUB_IS_FULL;
     }
     int credit = Integer.highestOneBit(Math.clamp(room, Credit.LEAST, Integer.MAX_VALUE));
     int told = toldNotices.credit();
