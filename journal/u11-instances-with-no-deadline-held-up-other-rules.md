@@ -30,8 +30,20 @@ To refuse it for good is no answer: the events that would end the instances, and
 the instances with no deadline while that room is short, and declares them from its journal once it is not. `BackpressureTest.norDoTheyHoweverLongTheirLedgerInsists` fails without this.
 `PostponementTest` adds a small log, restarts, a close and an abandoned rule, and `ExactlyOnceTest` sends such records through lost packets, new leases and snapshots.
 
-That costs capacity: instances with no deadline used to be judged until the room was full, and now wait from about half of it. In a partition with many nodes, one node's wait sooner: from a seventh of the log's room if they are 50.
+That costs capacity: instances with no deadline used to be judged until the room was full, and now wait from about half of the node's, or once an eighth of the log's is left.
 A postponed instance also waits for those of its epoch that have a deadline. A record and a pending set say what is postponed, which changed `verdict-records`.
+
+**Two faults of that fix.** At first an owner judged the log's room by its own window, which is narrow where many nodes share a partition. Of 50 nodes, one began to postpone with six sevenths of the log's room free,
+and its later instances then got no verdict, where before they were on time. Now each acknowledgement says whether the log is short, and windows leave some room over for the time that this word takes.
+And the log says so only in answer to a record, so a node whose ledger was silent or closed never learnt that another had made room, and its postponed instances waited for good. It now asks twice a second.
+`PostponementTest.noneIsPostponedWhileMostOfTheLogsRoomIsFree` and `aNodeWithNothingToReportLearnsThatAnotherHasMadeRoom` fail without these. A window is up to half as wide when the log is nearly full.
 
 **What is left.** A postponed instance gets no verdict until earlier ones are decided or abandoned, even if its own events prove one. `PostponementTest.oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen` shows that, and is expected to fail.
 To give exactly one verdict, the log must know which instances are open, and that can be any subset of them. So no bounded heap will do. A cure must keep pending sets on disk, which was not tried.
+
+Postponed epochs are resumed in order, each once its instances with a deadline are decided. So one distant deadline, or one instance that waits for a silent ledger, holds up all later postponed instances though there is room again,
+and even if their rule is abandoned. Before, those were judged as soon as there was room. An epoch's entries must be in the order of their events in records, snapshots and checkpoints, so a cure changes all three.
+`oneThatIsMetGetsItsVerdictThoughItsEpochHasAnInstanceWithADistantDeadline` shows it, and is expected to fail.
+
+A peer that their obligations fill stops the owner until `RoomAtPeers` has shrunk their turns enough, by an eighth every 2 s. With a peer of 512 KiB its other rules were up to 7 s late, where before they stopped for good.
+`theOtherRulesKeepUpThoughAPeerIsFilled` shows that, and is expected to fail.

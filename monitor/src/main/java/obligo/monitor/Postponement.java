@@ -15,9 +15,6 @@ import obligo.verdicts.triggers.Triggers;
  * declared without those rules, whose instances wait in the journal until there is room.
  */
 final class Postponement {
-  /** The log is short of room once it grants less than this part of what the pending set takes. */
-  private static final int LEFT_AT_THE_LOG_PART = 8;
-
   /** Each run of postponed epochs takes room too. Beyond so many, the last one is prolonged. */
   private static final int MOST_RUNS = 1_000;
 
@@ -87,9 +84,7 @@ final class Postponement {
 
   /** Room that other instances take is freed in time, so it is no reason to postpone any. */
   private boolean isShort(EventOwner owner, long nowMs) {
-    PendingInstances pending = producer.pending();
-    return (room.isHalfBorrowed(pending)
-            || producer.roomAtTheLog() < pending.bytesAtTheLog() / LEFT_AT_THE_LOG_PART)
+    return (room.isHalfBorrowed(producer.pending()) || producer.logIsShort())
         && areManyEndless(owner, nowMs);
   }
 

@@ -57,8 +57,10 @@ sealed interface Message {
    * The stream is committed up to here.
    *
    * @param windowBytes how much the records after that may add to the pending set
+   * @param isShort whether that should be kept for instances that have a deadline
    */
-  record Ack(long fencingToken, long offset, long windowBytes) implements Message {}
+  record Ack(long fencingToken, long offset, long windowBytes, boolean isShort)
+      implements Message {}
 
   /** The leases up to this fencing token have ended. */
   record Fenced(long fencingToken, String reason) implements Message {}
@@ -224,8 +226,8 @@ sealed interface Message {
         out.writeVarint(offset);
         out.writeBytes(bytes);
       }
-      case Ack(long fencingToken, long offset, long windowBytes) ->
-          write(out, 3, fencingToken, offset, windowBytes);
+      case Ack(long fencingToken, long offset, long windowBytes, boolean isShort) ->
+          write(out, isShort ? 32 : 3, fencingToken, offset, windowBytes);
       case Fenced(long fencingToken, String reason) -> {
         out.writeByte(4);
         out.writeVarint(fencingToken);
@@ -349,6 +351,11 @@ sealed interface Message {
         readToken(in), in.readAtMost(Long.MAX_VALUE / 2), followsAck, in.readBytes());
   }
 
+  private static Ack readAck(ByteReader in, boolean isShort) {
+    return new Ack(
+        readToken(in), in.readAtMost(Long.MAX_VALUE / 2), in.readAtMost(Long.MAX_VALUE), isShort);
+  }
+
   private static Message read(ByteReader in) {
     return switch (in.readByte()) {
       case 0 ->
@@ -362,8 +369,7 @@ sealed interface Message {
               in.readInt(),
               in.readInt(),
               in.readBytes());
-      case 3 ->
-          new Ack(readToken(in), in.readAtMost(Long.MAX_VALUE / 2), in.readAtMost(Long.MAX_VALUE));
+      case 3 -> readAck(in, false);
       case 4 -> new Fenced(readToken(in), in.readText());
       case 5 -> new Denied(in.readLong());
       case 6 -> new Refused(in.readLong(), in.readText());
@@ -395,6 +401,7 @@ sealed interface Message {
       case 29 -> new Reach(readEpoch(in));
       case 30 -> new Promise(Known.read(in), readEpoch(in), readEpoch(in));
       case 31 -> new Advance(Known.read(in), readEpoch(in));
+      case 32 -> readAck(in, true);
       default -> throw in.bad("no message about verdicts is of this kind");
     };
   }

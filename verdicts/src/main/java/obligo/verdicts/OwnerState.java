@@ -3,7 +3,7 @@ package obligo.verdicts;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
@@ -35,7 +35,7 @@ final class OwnerState {
   private final int owner;
   private final PendingInstances pending;
   private final RuleVersionLog versionLog;
-  private final ToLongFunction<PendingInstances> windows;
+  private final Function<PendingInstances, PendingRoom.Window> windows;
   private byte @Nullable [] checkpoint;
 
   private long fencingToken;
@@ -68,7 +68,7 @@ final class OwnerState {
       int owner,
       PendingInstances pending,
       RuleVersionLog versionLog,
-      ToLongFunction<PendingInstances> windows) {
+      Function<PendingInstances, PendingRoom.Window> windows) {
     this.windows = windows;
     this.owner = owner;
     this.pending = pending;
@@ -192,10 +192,12 @@ final class OwnerState {
   }
 
   private Message receipt() {
-    return revoked.isEmpty()
-        ? new Message.Ack(
-            fencingToken, held ? offset - partial.size() : offset, windows.applyAsLong(pending))
-        : new Message.Fenced(fencingToken, revoked);
+    if (!revoked.isEmpty()) {
+      return new Message.Fenced(fencingToken, revoked);
+    }
+    PendingRoom.Window window = windows.apply(pending);
+    return new Message.Ack(
+        fencingToken, held ? offset - partial.size() : offset, window.bytes(), window.isShort());
   }
 
   ByteRope snapshot() {

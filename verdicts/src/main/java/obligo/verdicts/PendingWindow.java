@@ -2,6 +2,7 @@ package obligo.verdicts;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import obligo.verdicts.pending.PendingInstances;
 
 /**
  * How much an owner may still add to its pending set. Each acknowledgement says what the log has
@@ -24,15 +25,14 @@ final class PendingWindow {
   private long size = FIRST_BYTES;
   private long writtenThrough;
   private long askAtMs;
-  private boolean isHeard;
+  private boolean isShort;
 
   boolean isOpen(long declared) {
     return declared - start < size;
   }
 
-  /** Long.MAX_VALUE until the log has said anything. */
-  long bytesLeft(long declared) {
-    return isHeard ? size - (declared - start) : Long.MAX_VALUE;
+  boolean isShort() {
+    return isShort;
   }
 
   /** Whether the log's last word was that it has no room at all. */
@@ -45,14 +45,13 @@ final class PendingWindow {
   }
 
   /** When a record must be written for the window's sake, even one that says nothing. */
-  long dueMs(long declared) {
-    if (!isHalfUsed(declared)) {
-      return Long.MAX_VALUE;
-    }
-    if (declared > writtenThrough) {
+  long dueMs(PendingInstances pending) {
+    long declared = pending.declaredBytes();
+    if (isHalfUsed(declared) && declared > writtenThrough) {
       return 0;
     }
-    return isOpen(declared) || !unacknowledged.isEmpty() ? Long.MAX_VALUE : askAtMs;
+    boolean wantsRoom = !isOpen(declared) || (isShort && !pending.postponed().isEmpty());
+    return wantsRoom && unacknowledged.isEmpty() ? askAtMs : Long.MAX_VALUE;
   }
 
   /** The stream has been written up to this offset. */
@@ -62,11 +61,11 @@ final class PendingWindow {
     askAtMs = nowMs + ASK_EVERY_MS;
   }
 
-  void acknowledge(long offset, long bytes) {
+  void acknowledge(long offset, long bytes, boolean isShort) {
     if (offset >= acknowledgedOffset) {
       acknowledgedOffset = offset;
       size = bytes;
-      isHeard = true;
+      this.isShort = isShort;
       while (!unacknowledged.isEmpty() && unacknowledged.getFirst().offset <= offset) {
         start = unacknowledged.removeFirst().declared;
       }

@@ -78,10 +78,10 @@ public final class VerdictProducer {
           pause.noteActivity(nowMs);
         }
       }
-      case Message.Ack(long of, long offset, long windowBytes) -> {
+      case Message.Ack(long of, long offset, long windowBytes, boolean isShort) -> {
         if (of == fencingToken) {
           outbox.acknowledge(offset, nowMs);
-          window.acknowledge(offset, windowBytes);
+          window.acknowledge(offset, windowBytes, isShort);
         }
       }
       case Message.Fenced(long through, String reason) -> {
@@ -134,7 +134,7 @@ public final class VerdictProducer {
         toHub.accept(new Message.Superseded(fencingToken, laterToken).toBytes());
       }
     } else if (lease != null) {
-      if (hasNews() || window.dueMs(lease.pending.declaredBytes()) <= nowMs) {
+      if (hasNews() || window.dueMs(lease.pending) <= nowMs) {
         write(lease, nowMs);
       }
       if (wantsPromptAck) {
@@ -189,7 +189,7 @@ public final class VerdictProducer {
     }
     return lease == null || isSuperseded()
         ? requestAtMs
-        : Math.min(outbox.dueMs(), window.dueMs(lease.pending.declaredBytes()));
+        : Math.min(outbox.dueMs(), window.dueMs(lease.pending));
   }
 
   /** Whether messages should go to every replica of the hub, because none is known to answer. */
@@ -273,9 +273,9 @@ public final class VerdictProducer {
     return window.isOpen(pending().declaredBytes());
   }
 
-  /** What the pending set may still grow by, if the log has said so. Otherwise Long.MAX_VALUE. */
-  public long roomAtTheLog() {
-    return window.bytesLeft(pending().declaredBytes());
+  /** Whether it last said that its room should be kept for instances that have a deadline. */
+  public boolean logIsShort() {
+    return window.isShort();
   }
 
   /** Whether it last said that it has none until instances are decided. */

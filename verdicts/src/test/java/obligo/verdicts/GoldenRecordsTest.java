@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.formats.Format;
@@ -80,6 +81,45 @@ class GoldenRecordsTest {
         replay(restored, commands.subList(COMMANDS_IN_SNAPSHOT, commands.size())));
   }
 
+  /** The snapshot is taken while two runs are postponed, and an epoch is resumed in part. */
+  @Test
+  void postponedAndResumedEpochsAreWrittenAndReadAsTheyWere() throws IOException {
+    var random = new Random(4);
+    var log = new Log(rulebook);
+    var commands = new ByteWriter();
+    log.onCommand = commands::writeBytes;
+    VerdictProducer producer = log.lease(0, 1, 1);
+    PendingInstances pending = producer.pending();
+    List<List<Event>> epochs = Stream.generate(() -> Samples.events(random, 30)).limit(5).toList();
+    for (int epoch = 0; epoch < epochs.size(); epoch++) {
+      pending.declare(
+          epoch, epochs.get(epoch), Integer.MAX_VALUE, pending.selectionFor(epoch != 2));
+      meetAll(pending);
+      report(log, 0, producer);
+    }
+    pending.resume(epochs.getFirst(), 0, 10);
+    report(log, 0, producer);
+    assertThat(pending.postponed().restFrom()).isPositive();
+    int inSnapshot = split(commands.toByteArray()).size();
+    while (pending.mayResume()) {
+      long epoch = pending.postponed().first();
+      pending.resume(epochs.get((int) epoch), epoch, 10);
+      meetAll(pending);
+      report(log, 0, producer);
+    }
+    GOLDEN.pin("postponed-commands", commands.toByteArray());
+
+    List<byte[]> all = split(commands.toByteArray());
+    var stateMachine = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
+    String before = replay(stateMachine, all.subList(0, inSnapshot), 1);
+    var snapshot = new ByteArrayOutputStream();
+    stateMachine.save(snapshot);
+    GOLDEN.pin("postponed-snapshot", snapshot.toByteArray());
+    var restored = new VerdictStateMachine(Samples.LAYOUT, 0, rulebook);
+    restored.load(new ByteArrayInputStream(snapshot.toByteArray()));
+    GOLDEN.pin("postponed.txt", before + replay(restored, all.subList(inSnapshot, all.size()), 1));
+  }
+
   @Test
   void everyKindOfMessageIsWrittenAndReadAsItWas() {
     var version = new Message.Version(2, 300, 400, new byte[] {5});
@@ -93,7 +133,8 @@ class GoldenRecordsTest {
             new Message.Segment(1, 2, true, new byte[] {3}),
             new Message.Grant(1, 2, 3, 4, 5, new byte[] {6}),
             new Message.AckRequest(),
-            new Message.Ack(1, 2, 3),
+            new Message.Ack(1, 2, 3, false),
+            new Message.Ack(1, 2, 3, true),
             new Message.Fenced(1, "why"),
             new Message.Denied(1),
             new Message.Refused(1, "why"),
@@ -130,15 +171,24 @@ class GoldenRecordsTest {
   }
 
   private List<byte[]> storedCommands() {
+    return split(GOLDEN.sample("commands", this::record));
+  }
+
+  private static List<byte[]> split(byte[] bytes) {
     List<byte[]> commands = new ArrayList<>();
-    for (var in = new ByteReader(GOLDEN.sample("commands", this::record)); in.hasMore(); ) {
+    for (var in = new ByteReader(bytes); in.hasMore(); ) {
       commands.add(in.readBytes());
     }
     return commands;
   }
 
-  /** A line for every 50 commands: how many verdicts so far, and a hash of them and the replies. */
   private static String replay(VerdictStateMachine stateMachine, List<byte[]> commands) {
+    return replay(stateMachine, commands, 500);
+  }
+
+  /** A line for every 50 commands: how many verdicts so far, and a hash of them and the replies. */
+  private static String replay(
+      VerdictStateMachine stateMachine, List<byte[]> commands, int moreVerdictsThan) {
     var lines = new StringBuilder();
     var said = new StringBuilder();
     int[] count = {0};
@@ -155,7 +205,7 @@ class GoldenRecordsTest {
         lines.append("%d commands, %d verdicts: %s\n".formatted(done, count[0], hash));
       }
     }
-    assertThat(count[0]).isGreaterThan(500);
+    assertThat(count[0]).isGreaterThan(moreVerdictsThan);
     return lines.toString();
   }
 
@@ -208,6 +258,16 @@ class GoldenRecordsTest {
       producer.receive(Message.Envelope.read(replies).message().toBytes(), 0);
     }
     assertThat(producer.deposedBecause()).isEmpty();
+  }
+
+  private static void meetAll(PendingInstances pending) {
+    for (EpochInstances epochInstances : pending.pendingEpochs()) {
+      for (int entry = 0; entry < epochInstances.size(); entry++) {
+        for (int slot = 0; slot < epochInstances.slots(entry); slot++) {
+          pending.decide(epochInstances, entry, slot, Verdict.MET, null);
+        }
+      }
+    }
   }
 
   /**

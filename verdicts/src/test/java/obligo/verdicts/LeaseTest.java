@@ -163,7 +163,7 @@ class LeaseTest {
     assertThat(sent).hasSizeGreaterThan(60).allMatch(probe -> probe.length < 1_100);
 
     var probe = (Message.Segment) Message.parse(sent.getLast());
-    producer.receive(new Message.Ack(1, probe.bytes().length, 1 << 20).toBytes(), 60_000);
+    producer.receive(new Message.Ack(1, probe.bytes().length, 1 << 20, false).toBytes(), 60_000);
     assertThat(producer.retryAtMs()).isZero();
   }
 

@@ -34,6 +34,7 @@ class MonitorThreadTest {
     final AtomicInteger packets = new AtomicInteger();
     volatile Map<Integer, String> spoiled = Map.of();
     volatile boolean logIsFull;
+    volatile boolean postpones;
     volatile Runnable onPacket = () -> {};
 
     Probe(long term, Inbox inbox) {
@@ -66,6 +67,11 @@ class MonitorThreadTest {
     @Override
     public boolean logIsFull() {
       return logIsFull;
+    }
+
+    @Override
+    public boolean postponesInstances() {
+      return postpones;
     }
 
     @Override
@@ -143,6 +149,20 @@ class MonitorThreadTest {
           return thread.whyStopped().isPresent();
         });
     assertThat(thread.whyStopped().orElse("")).contains("no room", "gap", "abandon", "-Xmx");
+  }
+
+  @Test
+  void postponedInstancesShowWithTheWaysOut() {
+    Probe probe = running(0);
+
+    probe.postpones = true;
+    Await.until(
+        "it shows",
+        () -> {
+          probe.inbox.wake();
+          return thread.whyStopped().isPresent();
+        });
+    assertThat(thread.whyStopped().orElse("")).contains("no deadline", "abandon", "-Xmx");
   }
 
   @Test

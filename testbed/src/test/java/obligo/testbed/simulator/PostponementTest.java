@@ -5,7 +5,9 @@ import static obligo.testbed.simulator.SmallCluster.REQ;
 import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Verdict;
@@ -121,6 +123,62 @@ class PostponementTest {
     assertThat(cluster.verdictsOf("long")).hasSize(RATE * EPOCHS).containsOnly(Verdict.MET);
   }
 
+  /** Each of many nodes has a narrow window, however much room the log has. */
+  @Test
+  void noneIsPostponedWhileMostOfTheLogsRoomIsFree() {
+    List<String> nodes = new ArrayList<>(List.of("a", "b"));
+    IntStream.range(2, 50).forEach(node -> nodes.add("n" + node));
+    var cluster = new SmallCluster(nodes, LONG.replace("at b", "at here"), Budget.forHeap(6 << 20));
+    cluster.failOver(A, Budget.DEFAULT);
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      request(cluster);
+      cluster.tick();
+    }
+
+    cluster.seal(A, events(ACK, 1, _ -> RATE * EPOCHS - 1));
+    cluster.idle(5, A);
+
+    assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  void aNodeWithNothingToReportLearnsThatAnotherHasMadeRoom() {
+    String early = "rule early on r: req at b expect eventually ack at here\n";
+    var cluster =
+        new SmallCluster(List.of("a", "b"), early + LONG.replace("at b", "at here"), SMALL);
+    cluster.failOver(A, Budget.DEFAULT);
+    cluster.failOver(B, Budget.DEFAULT);
+    while (!cluster.monitor(A).postponesInstances() && cluster.nextEpoch(A) < EPOCHS) {
+      request(cluster);
+      cluster.seal(B, events(REQ, RATE, i -> i));
+      cluster.tick();
+    }
+    long last = RATE * cluster.nextEpoch(A);
+    request(cluster);
+    cluster.seal(A, events(ACK, 1, _ -> last));
+    cluster.idle(20, B);
+    assertThat(cluster.verdictsOf("long")).isEmpty();
+
+    cluster.seal(B, events(ACK, 1, _ -> 0));
+    cluster.idle(200, B);
+
+    assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  @KnownBug("U11")
+  void oneThatIsMetGetsItsVerdictThoughItsEpochHasAnInstanceWithADistantDeadline() {
+    String distant =
+        "\nrule distant on r: req(k == %d) at a expect always[0,864000] not ack at here"
+            .formatted(RATE * (EPOCHS - 2));
+    SmallCluster cluster = overfilled(SmallHeap.BOTH, LONG + distant);
+
+    cluster.seal(B, events(ACK, RATE * EPOCHS, i -> i));
+    cluster.idle(1_500, A, B);
+
+    assertThat(cluster.verdictsOf("long").size()).isEqualTo(RATE * EPOCHS);
+  }
+
   @Test
   @KnownBug("U11")
   void oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen() {
@@ -130,6 +188,19 @@ class PostponementTest {
     cluster.idle(3_000, A, B);
 
     assertThat(cluster.verdictsOf("long")).containsExactly(Verdict.MET);
+  }
+
+  @Test
+  @KnownBug("U11")
+  void theOtherRulesKeepUpThoughAPeerIsFilled() {
+    var cluster = new SmallCluster(List.of("a", "b"), PROMPT + LONG, Budget.DEFAULT);
+    cluster.failOver(B, SMALL);
+
+    for (int epoch = 0; epoch < 300; epoch++) {
+      request(cluster);
+      cluster.idle(1, B);
+      assertThat(cluster.verdictsOf("prompt").size()).isGreaterThanOrEqualTo(RATE * (epoch - 7));
+    }
   }
 
   private static SmallCluster overfilled(SmallHeap heap) {
