@@ -2,7 +2,10 @@ package obligo.monitor.explain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import obligo.formats.EventJson;
 import obligo.formats.EvidenceTexts;
 import obligo.formats.Format;
@@ -35,6 +38,13 @@ public final class JournalQuery {
   private record Compiled(Lookup lookup, SingleRulePlan rule) {
     AtomQuery query() {
       return rule.queries().getFirst();
+    }
+
+    /** For a lookup of a state. */
+    List<Literal> key() {
+      return query().atom().tests().stream()
+          .map(test -> ((FieldTest.Constant) test).value())
+          .toList();
     }
   }
 
@@ -122,13 +132,7 @@ public final class JournalQuery {
     if (asked.isEmpty()) {
       return last;
     }
-    SettlerCheckpoint start =
-        journal
-            .checkpoint()
-            .map(bytes -> SettlerCheckpoint.read(states, Format.CHECKPOINT.open(bytes)))
-            .map(saved -> saved.fitTo(journal).oldest())
-            .orElseGet(
-                () -> new SettlerCheckpoint(0, -1, new States(states, new Digests(0)), null));
+    SettlerCheckpoint start = startOf(asked.stream().map(Compiled::key).toList());
     long next = start.next();
     while (next <= last && hasRoom()) {
       Batch epoch = journal.read(next);
@@ -142,13 +146,23 @@ public final class JournalQuery {
     return Math.min(last, next - 1);
   }
 
+  /** It follows only these keys, since the past of all may be far more than the heap. */
+  private SettlerCheckpoint startOf(List<List<Literal>> keys) {
+    Function<Digests, LongPredicate> chosen = digests -> States.among(keys, digests);
+    Optional<byte[]> saved = journal.checkpoint();
+    if (saved.isPresent()) {
+      return SettlerCheckpoint.read(states, Format.CHECKPOINT.open(saved.get()), chosen)
+          .fitTo(journal)
+          .oldest();
+    }
+    var none = new States(states, new Digests(0));
+    return new SettlerCheckpoint(0, -1, none.onlyKeys(chosen.apply(none.digests())), null);
+  }
+
   private void readState(States values, Compiled each) {
-    List<Literal> key =
-        each.query().atom().tests().stream()
-            .map(test -> ((FieldTest.Constant) test).value())
-            .toList();
     MatchSeries changes =
-        values.changesOf(each.query().index().state(), key, each.lookup.from(), each.lookup.to());
+        values.changesOf(
+            each.query().index().state(), each.key(), each.lookup.from(), each.lookup.to());
     for (int i = 0; i < changes.size() && changes.epoch(i) <= each.lookup.to(); i++) {
       matches.add(new Match(changes.epoch(i), each.lookup.query(), changes.amount(i), null, null));
     }

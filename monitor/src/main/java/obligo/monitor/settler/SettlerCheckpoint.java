@@ -2,10 +2,13 @@ package obligo.monitor.settler;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.language.State;
 import obligo.model.SavedEpochs;
+import obligo.monitor.plan.Digests;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +21,17 @@ import org.jspecify.annotations.Nullable;
 public record SettlerCheckpoint(
     long next, long ended, States states, @Nullable SettlerCheckpoint older) {
   public static SettlerCheckpoint read(List<State> declared, ByteReader in) {
+    return read(declared, in, _ -> _ -> true);
+  }
+
+  /** The same with states that ignore all keys but some: see {@link States#onlyKeys}. */
+  public static SettlerCheckpoint read(
+      List<State> declared, ByteReader in, Function<Digests, LongPredicate> chosen) {
     return new SettlerCheckpoint(
         in.readVarint(),
         in.readVarint() - 1,
-        States.load(declared, in),
-        in.readBool() ? read(declared, in) : null);
+        States.load(declared, in, chosen),
+        in.readBool() ? read(declared, in, chosen) : null);
   }
 
   /** As much of it as this journal, which it came from, still bears out. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -204,7 +206,7 @@ public final class States {
 
   /** A key's value in the first of these epochs and its later changes, for {@code explain}. */
   public MatchSeries changesOf(State state, List<Literal> key, long from, long to) {
-    long[] values = key.stream().map(digests::wordsOf).flatMapToLong(Arrays::stream).toArray();
+    long[] values = wordsOf(key, digests);
     Key found = get(state, digests.high(values, values.length), digests.low(values, values.length));
     var changes = new MatchSeries();
     if (found != null) {
@@ -212,6 +214,20 @@ public final class States {
     }
     StateValues.fillInDefaults(changes, 0, gaps.unknownStates(), from);
     return changes;
+  }
+
+  /** Chooses these keys for {@link #onlyKeys}. */
+  public static LongPredicate among(List<List<Literal>> keys, Digests digests) {
+    var highs = new LongOpenHashSet();
+    for (List<Literal> key : keys) {
+      long[] values = wordsOf(key, digests);
+      highs.add(digests.high(values, values.length));
+    }
+    return highs::contains;
+  }
+
+  private static long[] wordsOf(List<Literal> key, Digests digests) {
+    return key.stream().map(digests::wordsOf).flatMapToLong(Arrays::stream).toArray();
   }
 
   /** A key that may be an obligation's, and that has had a value of its own in these epochs. */
@@ -289,7 +305,7 @@ public final class States {
   }
 
   /** A copy that ignores all keys but some, which are chosen by the high word of their digests. */
-  States onlyKeys(LongPredicate chosen) {
+  public States onlyKeys(LongPredicate chosen) {
     var copy = new States(declared, digests);
     copy.gaps = gaps;
     copy.unknownByDefault = unknownByDefault;
@@ -381,24 +397,35 @@ public final class States {
     }
   }
 
-  static States load(List<State> declared, ByteReader in) {
+  /** See {@link #onlyKeys} for {@code chosen}, which is given the digests that were saved. */
+  static States load(List<State> declared, ByteReader in, Function<Digests, LongPredicate> chosen) {
     var states = new States(declared, new Digests(in.readLong()));
+    states.isKept = chosen.apply(states.digests);
     states.unknownByDefault = in.readBool();
     states.gaps = new Gaps(loadEpochs(in), loadEpochs(in), in.readAtMost(FOREVER));
     states.firstHeld = in.readAtMost(FOREVER);
     for (State state : declared) {
       while (in.readBool()) {
-        Key key = states.getOrAdd(state, in.readLong(), (int) in.readZigzag());
-        for (int left = in.readCount(); left > 0; left--) {
-          key.changes.add(in.readVarint());
-          states.changeCount++;
-        }
-        if (key.value() != Matches.DEFAULT) {
-          states.set.add(key);
-        }
+        states.loadKey(state, in);
       }
     }
     return states;
+  }
+
+  private void loadKey(State state, ByteReader in) {
+    long high = in.readLong();
+    int low = (int) in.readZigzag();
+    Key key = isKept.test(high) ? getOrAdd(state, high, low) : null;
+    for (int left = in.readCount(); left > 0; left--) {
+      long change = in.readVarint();
+      if (key != null) {
+        key.changes.add(change);
+        changeCount++;
+      }
+    }
+    if (key != null && key.value() != Matches.DEFAULT) {
+      set.add(key);
+    }
   }
 
   /** Takes another's key, with its values in these epochs. */
