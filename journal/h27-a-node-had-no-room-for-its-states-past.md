@@ -29,3 +29,9 @@ The run above then held with the same seed, and had no 429.
 **Cost.** A key needs 300 bytes of room where it needed 216: at 3 GiB with replicas, a node takes 1.07 million keys and not 1.49. Without replicas, it now has 20% of the heap even when open instances are full.
 A question about a past that did not fit waits for a replay of the journal from the low watermark. No format changed.
 A successor reads the snapshot at the full price for a moment, before it holds any instances or obligations.
+A rule that always looks back further than what fits has one replay follow another. With a look-back of 300 epochs and room for a few, that was 150 times the work of taking the epochs, and it grew while a ledger was silent.
+
+**A replay brought the past back.** It kept every change of the keys that were asked about, and nobody counted that. With 1,000 keys that changed in each epoch and a look-back of 2,500, a monitor with a heap of 16 MiB weighed 30.
+Before the fix above, its ledger would have been refused instead. Now a `Replay` that outgrows a quarter of the room for keys leaves half its keys to a later one.
+A watch that must wait for room to send its matches does so before its replay, so finished replays do not pile up either. The same monitor then weighed at most 4.4 MiB, and its verdicts came as fast in virtual time.
+`PastOfStatesTest.aReplayDoesNotBringBackAllThePastThatDidNotFit` failed before that. The cost is one more reading of the journal for each part of the keys.

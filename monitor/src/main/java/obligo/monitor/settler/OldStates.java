@@ -2,10 +2,6 @@ package obligo.monitor.settler;
 
 import static obligo.model.Epochs.FOREVER;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,37 +18,8 @@ import org.jspecify.annotations.Nullable;
  * journal is replayed from there, with only the keys that they may have.
  */
 final class OldStates {
-  /** One pass through the journal, for watches that ask about these epochs between them. */
-  private static final class Replay {
-    final States states;
-    final List<Watch> watches;
-    final long first;
-    final long last;
-
-    /** Its states have taken all epochs before this one. */
-    long next;
-
-    private long bytesWhenPruned;
-
-    Replay(States states, long next, List<Watch> watches, long first, long last) {
-      this.states = states;
-      this.next = next;
-      this.watches = watches;
-      this.first = first;
-      this.last = last;
-    }
-
-    void follow(Batch epoch) {
-      states.follow(epoch);
-      next = epoch.through() + 1;
-      if (states.bytes() > bytesWhenPruned + bytesWhenPruned / 4) {
-        states.forgetBefore(Math.min(first, next - 1));
-        bytesWhenPruned = states.bytes();
-      }
-    }
-  }
-
   private final SavedEpochs journal;
+  private final long mostReplayBytes;
   private final Consumer<Watch> resume;
   private final Waiters waiting = new Waiters();
   private @Nullable StateSnapshot snapshot;
@@ -66,7 +33,8 @@ final class OldStates {
   private long takenNeedsFrom;
 
   /** {@code resume} takes each watch that it has {@linkplain #hold held}. */
-  OldStates(SavedEpochs journal, Consumer<Watch> resume) {
+  OldStates(SavedEpochs journal, long mostReplayBytes, Consumer<Watch> resume) {
+    this.mostReplayBytes = mostReplayBytes;
     this.resume = resume;
     this.journal = journal;
   }
@@ -125,7 +93,7 @@ final class OldStates {
   /** Notes that nobody will ask about earlier epochs, and returns the first that must be kept. */
   long release(long epoch) {
     lowWatermark = Math.max(lowWatermark, epoch);
-    long needed = Math.min(needsFrom(), replay == null ? FOREVER : replay.next);
+    long needed = Math.min(needsFrom(), replay == null ? FOREVER : replay.next());
     return Math.min(Math.min(epoch, savedNeedsFrom), needed);
   }
 
@@ -179,16 +147,14 @@ final class OldStates {
     }
     Replay pass = replay;
     if (pass != null) {
-      while (work < budget && pass.next <= Math.min(pass.last, next - 1)) {
-        Batch epoch = journal.read(pass.next);
+      while (work < budget && !pass.isDone(next)) {
+        Batch epoch = journal.read(pass.next());
         pass.follow(epoch);
         work += 1L + epoch.events().size();
       }
-      if (pass.next > Math.min(pass.last, next - 1)) {
-        pass.watches.forEach(each -> each.setReplayed(pass.states, Math.min(pass.next, next)));
-        pass.watches.forEach(resume);
+      if (pass.isDone(next)) {
+        work += pass.finish(next, resume);
         replay = null;
-        work += pass.watches.size();
       }
     }
     return work;
@@ -209,30 +175,6 @@ final class OldStates {
       }
     }
     StateSnapshot from = snapshot;
-    if (from == null || watches.isEmpty()) {
-      return null;
-    }
-    Int2ObjectMap<LongSet> byLength = new Int2ObjectArrayMap<>();
-    long first = FOREVER;
-    long last = 0;
-    for (Watch each : watches) {
-      int dropped = Math.max(0, Long.SIZE - each.asked.keyBits());
-      byLength
-          .computeIfAbsent(dropped, _ -> new LongOpenHashSet())
-          .add(each.asked.keyHigh() >>> dropped);
-      first = Math.min(first, each.asked.from());
-      last = Math.max(last, each.asked.last());
-    }
-    States some = from.onlyKeys(high -> fitsAny(byLength, high));
-    return new Replay(some, from.next(), watches, first, last);
-  }
-
-  private static boolean fitsAny(Int2ObjectMap<LongSet> byBitsDropped, long high) {
-    for (var each : byBitsDropped.int2ObjectEntrySet()) {
-      if (each.getValue().contains(high >>> each.getIntKey())) {
-        return true;
-      }
-    }
-    return false;
+    return from == null || watches.isEmpty() ? null : new Replay(from, watches, mostReplayBytes);
   }
 }

@@ -52,6 +52,9 @@ public final class Settler implements ObligationHandler {
   /** However many keys are set, this part of the room of states is left for their past. */
   private static final int LEAST_PAST_PART = 16;
 
+  /** A replay of that past may take this part of their room again. */
+  private static final int REPLAY_PART = 4;
+
   private final int node;
   private final SavedEpochs journal;
   private final Consumer<IncomingObligation> subformulas;
@@ -120,20 +123,26 @@ public final class Settler implements ObligationHandler {
     backfill = newBackfill(plans, tuning, budget);
     testingBackfill = newBackfill(plans, tuning, budget);
     testsAnEpoch = budget.workAnEpoch() / 4;
-    oldStates = new OldStates(journal, deferred::awaitTurn);
+    oldStates =
+        new OldStates(
+            journal,
+            Math.max(leastForASearch(budget), budget.keyBytes() / REPLAY_PART),
+            deferred::awaitTurn);
     journalFeeds = new JournalFeeds(journal, plans.digests(), this::statesFrom);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
   }
 
+  private static long leastForASearch(Budget budget) {
+    return Math.clamp(budget.heapBytes() / 4, LEAST_BACKFILL_BYTES, ENOUGH_BACKFILL_BYTES);
+  }
+
   private Backfill newBackfill(Plans plans, Tuning tuning, Budget budget) {
-    long leastBytes =
-        Math.clamp(budget.heapBytes() / 4, LEAST_BACKFILL_BYTES, ENOUGH_BACKFILL_BYTES);
     return new Backfill(
         journal,
         plans.digests(),
         tuning.historyEvents() / 4,
-        Math.max(leastBytes, budget.bytesFor(HeapShare.BACKFILL) / 2),
+        Math.max(leastForASearch(budget), budget.bytesFor(HeapShare.BACKFILL) / 2),
         this::resume,
         deferred::awaitRoom);
   }
@@ -246,7 +255,7 @@ public final class Settler implements ObligationHandler {
       retention.asked(asked);
       var watch = new Watch(asked, node);
       asked.chargeTo(unsentMatches);
-      if (holdForATurn(watch) || holdForThePast(watch) || holdForRoom(watch)) {
+      if (holdForATurn(watch) || holdForThePast(watch)) {
         watch.defer(heldMatches);
       } else {
         activate(watch);
@@ -426,7 +435,10 @@ public final class Settler implements ObligationHandler {
     return true;
   }
 
-  /** Leaves a watch with whatever must first read its past. False if all of that is in memory. */
+  /**
+   * Leaves a watch with whatever must first read its past. False if all of that is in memory, and
+   * there is room to send it.
+   */
   private boolean holdForThePast(Watch watch) {
     IncomingObligation asked = watch.asked;
     long firstReadable = firstReadable();
@@ -456,7 +468,8 @@ public final class Settler implements ObligationHandler {
     } else if (needsJournal) {
       (watch.testsEvents ? testingBackfill : backfill).add(watch);
     }
-    return needsJournal || oldStates.hold(watch, states);
+    // A watch that waits for room keeps what was replayed for it, so it waits before a replay too.
+    return needsJournal || holdForRoom(watch) || oldStates.hold(watch, states);
   }
 
   /** The present states if they reach back to an epoch, and otherwise the oldest that there are. */
@@ -481,10 +494,7 @@ public final class Settler implements ObligationHandler {
   /** Activates a deferred watch, unless it must wait for something more. Returns its work. */
   private long resume(Watch watch) {
     long matchesBefore = matches;
-    if (!watch.asked.isOver()
-        && !holdForASlice(watch)
-        && !holdForThePast(watch)
-        && !holdForRoom(watch)) {
+    if (!watch.asked.isOver() && !holdForASlice(watch) && !holdForThePast(watch)) {
       activate(watch);
     }
     return 1 + (matches - matchesBefore) / 4;

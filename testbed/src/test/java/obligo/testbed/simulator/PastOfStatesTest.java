@@ -11,6 +11,7 @@ import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
+import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +89,42 @@ class PastOfStatesTest {
       assertThat(cluster.offer(BUSY, changes(epoch, 110))).as("epoch %d", epoch).isTrue();
       cluster.idle(1, ASKER);
     }
+  }
+
+  /**
+   * All keys are on in the even epochs and off in the odd ones, and all are asked about at once.
+   */
+  @Test
+  void aReplayDoesNotBringBackAllThePastThatDidNotFit() {
+    int keys = 600;
+    var cluster = start("rule was on r: req at asker expect once[1000,1000] on(k == r.k) at busy");
+    cluster.failOver(ASKER, Budget.DEFAULT.alone());
+    long empty = Scales.bytesReachedFrom(cluster.monitor(BUSY));
+
+    for (int epoch = 0; epoch < EPOCHS + 50; epoch++) {
+      cluster.seal(ASKER, events(REQ, epoch == EPOCHS ? keys : 0, i -> i));
+      cluster.seal(BUSY, events(epoch % 2 == 0 ? REQ : ACK, keys, i -> i));
+      cluster.tick();
+      if (epoch >= EPOCHS) {
+        assertThat(Scales.bytesReachedFrom(cluster.monitor(BUSY)) - empty).isLessThan(HEAP / 3);
+      }
+    }
+
+    assertThat(cluster.verdictsOf("was")).hasSize(keys).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void keysAndTheirSnapshotTakeNoMoreThanTheyAreCharged() {
+    var cluster = start("rule was on r: req at asker expect once[300,300] on(k == r.k) at busy");
+    long empty = Scales.bytesReachedFrom(cluster.monitor(BUSY));
+
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      cluster.seal(BUSY, changes(epoch, 110));
+      cluster.idle(1, ASKER);
+    }
+
+    assertThat(Scales.bytesReachedFrom(cluster.monitor(BUSY)) - empty)
+        .isLessThan(cluster.monitor(BUSY).pressure().stateBytes());
   }
 
   private static SmallCluster start(String rules) {
