@@ -35,3 +35,7 @@ A rule that always looks back further than what fits has one replay follow anoth
 Before the fix above, its ledger would have been refused instead. Now a `Replay` that outgrows a quarter of the room for keys leaves half its keys to a later one.
 A watch that must wait for room to send its matches does so before its replay, so finished replays do not pile up either. The same monitor then weighed at most 4.4 MiB, and its verdicts came as fast in virtual time.
 `PastOfStatesTest.aReplayDoesNotBringBackAllThePastThatDidNotFit` failed before that. The cost is one more reading of the journal for each part of the keys.
+
+**A snapshot at the end of a journal.** The simulator was run with settlers that left all but their last epoch or two to the journal. No verdict was wrong, but in seed 1131 of `rendezvous` a monitor read beyond its journal, and failed.
+The journal had been trimmed to its very end, which takes a retention of 0, and a successor had kept the snapshot because it had not yet heard the low watermark. A checkpoint now also drops a snapshot that the journal's trimming has made needless.
+`SettlerCheckpointTest.aSnapshotAtTheEndOfAJournalIsNotMovedBeyondIt` failed before that.

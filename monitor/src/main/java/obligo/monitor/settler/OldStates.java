@@ -71,7 +71,8 @@ final class OldStates {
 
   /** Returns what a checkpoint must hold. */
   @Nullable StateSnapshot takeCheckpoint(States present) {
-    if (snapshot != null && lowWatermark >= present.firstHeld()) {
+    // A successor may not have heard the low watermark that its journal was trimmed to.
+    if (snapshot != null && Math.max(lowWatermark, journal.first()) >= present.firstHeld()) {
       present.forgetBefore(present.firstHeld());
       snapshot = null;
     } else if (snapshot != null) {

@@ -89,6 +89,23 @@ class SettlerCheckpointTest {
     assertThat(latestStates(restarted)).isEqualTo(latestStates(after(next)));
   }
 
+  /** The snapshot has crossed a run of empty epochs to the end, and all before has been trimmed. */
+  @Test
+  void aSnapshotAtTheEndOfAJournalIsNotMovedBeyondIt() {
+    States states = read(after(30)).states();
+    var snapshot = new StateSnapshot(states, 29, 30);
+    states.dropBefore(29);
+    var out = new ByteWriter();
+    SettlerCheckpoint.write(30, 29, states, snapshot, out);
+    Settler successor = settler(new Journal(30, false));
+    successor.load(RULES.states(), new ByteReader(out.toByteArray()));
+
+    var _ = save(successor);
+    successor.releaseBefore(30);
+
+    assertThat(successor.readPast(100)).isFalse();
+  }
+
   /** A method with a default is easily forgotten in a view, which then answers in its place. */
   @Test
   void everyViewOfAJournalPassesEveryQuestionOn() {
