@@ -51,6 +51,7 @@ and were on time again only after 125 s. Meanwhile, with every process up, the s
 **Leaders that were deposed for being slow.** In that run the hubs were started seven times, and each start made every owner ask again. Some starts were [hand-backs](p8-five-epochs.md). The others came from
 the rule that a leader steps down when it commits nothing for 3 s. Thread dumps showed it applying the checkpoints of nodes with local journals, which come together after a restart: about half a second of
 computing, with a tenth of a core. Its successor had the same entries to apply. Now `Stall` does not count time in which the applying thread uses the processor. A thread that waits for a hung disk uses none. `StallTest` shows both.
+That holds for a minute of one entry, since a leader whose thread spins, or crawls in a full heap, would otherwise never step down.
 The ledger that had little saved was 600 epochs ahead of its monitor, where ingest waits.
 
 | the same run, once each | starts of the two hubs | on time again after | the slowest ledger was behind by |

@@ -57,6 +57,23 @@ class PartitionTest {
   }
 
   @Test
+  void aLeaderThatHangsInTheMidstOfAnEntryStepsDown() {
+    var disk = new CompletableFuture<Void>();
+    try (var cluster = Partitions.cluster(root, _ -> disk.join()).startAll()) {
+      try {
+        int leader = cluster.leader();
+        long term = cluster.termLed(leader);
+        cluster.at(leader).proposer(term).propose(bytes(1), _ -> {});
+
+        await("it steps down", () -> term == 0 || cluster.termLed(leader) != term);
+      } finally {
+        disk.complete(null);
+      }
+      logUpTo(cluster, 2);
+    }
+  }
+
+  @Test
   void repliesComeInOrderWithNoneLeftOutAndEveryReplicaNumbersAlike() {
     try (var cluster = Partitions.cluster(root).startAll()) {
       logUpTo(cluster, 0);

@@ -1,5 +1,6 @@
 package obligo.storage.raft;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 
@@ -9,11 +10,16 @@ import java.util.function.Supplier;
  * for a hung disk differs from a slow one in that it uses no processor time.
  */
 final class Stall {
+  /** Beyond this, the fault is more likely this process's own, such as a heap that is full. */
+  private static final Duration LONGEST_ENTRY = Duration.ofMinutes(1);
+
   private long applied;
+  private long appliedNanos;
   private long cpuNanos = -1;
   private long sinceNanos;
 
   Stall(long nowNanos) {
+    appliedNanos = nowNanos;
     sinceNanos = nowNanos;
   }
 
@@ -27,8 +33,12 @@ final class Stall {
       long lastApplied,
       Supplier<OptionalLong> applyingCpuNanos,
       long nowNanos) {
-    if (!commandsWait || lastApplied != applied || hasWorked(applyingCpuNanos.get())) {
+    if (!commandsWait || lastApplied != applied) {
       applied = lastApplied;
+      appliedNanos = nowNanos;
+      sinceNanos = nowNanos;
+    } else if (nowNanos - appliedNanos < LONGEST_ENTRY.toNanos()
+        && hasWorked(applyingCpuNanos.get())) {
       sinceNanos = nowNanos;
     }
     return nowNanos - sinceNanos;

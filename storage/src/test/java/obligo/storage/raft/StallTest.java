@@ -2,6 +2,7 @@ package obligo.storage.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,15 @@ class StallTest {
   @Test
   void anEntryThatIsSlowToApplyIsNoStall() {
     assertThat(afterTenLooks(time -> OptionalLong.of(time / 10))).isZero();
+  }
+
+  @Test
+  void butOneThatIsNeverFinishedBecomesOne() {
+    for (long time = 1_000; time < 60_000; time += 1_000) {
+      assertThat(spinningAt(time)).isZero();
+    }
+
+    assertThat(spinningAt(70_000)).isGreaterThan(Duration.ofSeconds(3).toNanos());
   }
 
   @Test
@@ -29,6 +39,11 @@ class StallTest {
     assertThat(stall.review(true, 1, OptionalLong::empty, 100)).isZero();
     assertThat(stall.review(true, 1, OptionalLong::empty, 200)).isEqualTo(100);
     assertThat(stall.review(false, 1, OptionalLong::empty, 300)).isZero();
+  }
+
+  private long spinningAt(long timeMs) {
+    long nanos = Duration.ofMillis(timeMs).toNanos();
+    return stall.review(true, 0, () -> OptionalLong.of(nanos), nanos);
   }
 
   /** Commands wait throughout, and no entry is finished. */
