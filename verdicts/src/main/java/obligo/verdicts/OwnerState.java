@@ -133,7 +133,7 @@ final class OwnerState {
       int length = segment.bytes().length - (int) known;
       partial.writeRaw(segment.bytes(), (int) known, length);
       offset += length;
-      if (partial.size() >= awaited) {
+      if (!held && partial.size() >= awaited) {
         applyWholeRecords(sink, onRejected);
       }
     }

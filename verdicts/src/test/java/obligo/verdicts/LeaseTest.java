@@ -3,11 +3,14 @@ package obligo.verdicts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.LongStream;
+import obligo.formats.ByteWriter;
 import obligo.language.Rulebook;
 import obligo.model.Evidence;
 import obligo.model.Layout;
@@ -184,6 +187,41 @@ class LeaseTest {
 
     assertThatIllegalStateException()
         .isThrownBy(() -> producer.pending().decide(epochInstances, 0, 0, Verdict.BROKEN, null));
+  }
+
+  /** Another partition may be away for hours, and all that while its owners' records pile up. */
+  @Test
+  void recordsThatAreHeldBackAreNotCopiedAgainForEachThatFollows() {
+    VerdictProducer producer = log.lease(0, 1, 11);
+    log.apply(new Message.Prepare(1, 1, 0));
+    declareOne(producer);
+    producer.pending().changes().checkpoint(noise(2 << 20));
+    sendOnce(producer);
+    declareOne(producer);
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    sendOnce(producer);
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (int record = 0; record < 100; record++) {
+      declareOne(producer);
+      sendOnce(producer);
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(50 << 20);
+    log.apply(new Message.Finish(1, 1));
+    assertThat(log.lease(0, 2, 12).pending().next()).isEqualTo(102);
+  }
+
+  private byte[] noise(int length) {
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private void sendOnce(VerdictProducer producer) {
+    var command = new ByteWriter();
+    producer.drain(0, message -> new Message.Envelope(0, 0, Message.parse(message)).write(command));
+    log.apply(command.toByteArray());
   }
 
   private EpochInstances declareOne(VerdictProducer producer) {
