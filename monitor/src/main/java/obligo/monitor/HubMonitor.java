@@ -207,6 +207,11 @@ public final class HubMonitor implements Monitor {
   }
 
   @Override
+  public List<Integer> awaitedPartitions() {
+    return logServer.awaitedPartitions(policy.nowMs());
+  }
+
+  @Override
   public MonitorStatus status() {
     if (owner == null) {
       return Reports.recovering();

@@ -1,5 +1,6 @@
 package obligo.monitor;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -47,6 +48,11 @@ public interface Monitor {
    */
   default boolean postponesInstances() {
     return false;
+  }
+
+  /** The other partitions that have kept a hub from logging for some seconds. */
+  default List<Integer> awaitedPartitions() {
+    return List.of();
   }
 
   /**

@@ -3,7 +3,9 @@ package obligo.verdicts;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import obligo.model.Layout;
 import obligo.verdicts.Message.Known;
 import obligo.verdicts.Message.Promise;
@@ -39,9 +41,13 @@ final class Horizon {
   private final int[] replicas;
 
   private @Nullable Known version;
+  private long reached;
   private long wanted;
   private long proposed;
   private long dueMs = Long.MAX_VALUE;
+
+  /** When it began to want more than it has, or last got some of that. */
+  private long waitingSinceMs;
 
   Horizon(
       Layout layout,
@@ -62,9 +68,11 @@ final class Horizon {
 
   /** An owner has declared the epochs before this one. */
   void reach(long end, long nowMs) {
+    reached = Math.max(reached, end);
     // All partitions round alike, so that one promise of each serves them all.
     long ahead = Math.min(Math.floorDiv(end + leadEpochs, renewEpochs) * renewEpochs, FOREVER);
     if (ahead > wanted) {
+      waitingSinceMs = wanted <= proposed ? nowMs : waitingSinceMs;
       wanted = ahead;
       // With time in hand it saves packets, since the others follow its promise unasked.
       ask(nowMs, /* othersToo= */ end + renewEpochs > proposed);
@@ -78,6 +86,7 @@ final class Horizon {
       version = own.version();
       Arrays.fill(promised, 0);
       proposed = 0;
+      waitingSinceMs = nowMs;
     }
     promised[partition] = own.epoch();
     for (int other = 0; other < promised.length; other++) {
@@ -88,10 +97,10 @@ final class Horizon {
     if (isNewVersion) {
       ask(nowMs, /* othersToo= */ true);
     }
-    advance();
+    advance(nowMs);
   }
 
-  void receive(int other, int replica, Promise theirs) {
+  void receive(int other, int replica, Promise theirs, long nowMs) {
     replicas[other] = replica;
     boolean isSame = theirs.version().equals(version);
     long asked = Math.max(theirs.epoch(), theirs.wanted());
@@ -102,8 +111,22 @@ final class Horizon {
     }
     if (isSame) {
       promised[other] = Math.max(promised[other], theirs.epoch());
-      advance();
+      advance(nowMs);
     }
+  }
+
+  /** Whether that has the number of this partition's newest version, but is another. */
+  boolean contradicts(Known theirs) {
+    return version != null && theirs.version() == version.version() && !theirs.equals(version);
+  }
+
+  /** The other partitions for whose promises records have waited longer than a failover takes. */
+  List<Integer> awaited(long nowMs) {
+    return IntStream.range(0, promised.length)
+        .filter(other -> other != partition && promised[other] < reached)
+        .filter(_ -> version != null && nowMs - waitingSinceMs >= LEAD_MS)
+        .boxed()
+        .toList();
   }
 
   /** Returns when to call again. */
@@ -145,10 +168,11 @@ final class Horizon {
     }
   }
 
-  private void advance() {
+  private void advance(long nowMs) {
     long least = Arrays.stream(promised).min().orElseThrow();
     if (version != null && least > proposed) {
       proposed = least;
+      waitingSinceMs = nowMs;
       toTheLog.accept(new Message.Advance(version, least));
     }
   }

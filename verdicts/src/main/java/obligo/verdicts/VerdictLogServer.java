@@ -132,6 +132,11 @@ public final class VerdictLogServer {
     return comparison.conflict();
   }
 
+  /** See {@link Horizon#awaited}. */
+  public List<Integer> awaitedPartitions(long nowMs) {
+    return horizon.awaited(nowMs);
+  }
+
   /** Whether each of its nodes has shown that the log has all that it takes to be logged. */
   public boolean hasCheckedEveryNode() {
     return audit.isDone();
@@ -169,7 +174,10 @@ public final class VerdictLogServer {
       case Message.VersionQuery _ when fromOtherHub && sender == 0 -> pollIfIdle();
       case Message.Promise theirs when fromOtherHub -> {
         noteVersionElsewhere(theirs.version().version());
-        horizon.receive(sender, replica, theirs);
+        if (horizon.contradicts(theirs.version())) {
+          checkAgain(theirs.version().id());
+        }
+        horizon.receive(sender, replica, theirs, nowMs);
       }
       case Message.Reach(long end) -> horizon.reach(end, nowMs);
       case Message.Compare compare when fromOtherHub -> {

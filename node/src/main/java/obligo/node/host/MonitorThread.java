@@ -1,6 +1,9 @@
 package obligo.node.host;
 
+import static java.util.function.Predicate.not;
+
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +61,11 @@ final class MonitorThread implements Leadership, AutoCloseable {
           + " earlier ones are decided. Rules with a deadline go on. To make room, abandon the rule that"
           + " keeps so many open, or restart its processes and the log's with a larger -Xmx";
 
+  private static final String AWAITS =
+      "it logs nothing until these partitions of the log confirm that the rules have not changed: %s."
+          + " Bring them back, replace their machines, or mend the network between their leaders and"
+          + " this one";
+
   private record Running(Monitor monitor, Inbox inbox) {}
 
   /** Why a monitor could not work, under which lead, and when. */
@@ -80,6 +88,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
   private volatile @Nullable Running running;
   private volatile Effort effort = new Effort(0, nowMs(), false);
   private volatile Map<Integer, String> spoiled = Map.of();
+  private volatile List<Integer> awaitedPartitions = List.of();
   private volatile boolean logIsFull;
   private volatile boolean postpones;
   private volatile boolean hasBegun;
@@ -196,6 +205,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return Optional.ofNullable(refusal)
         .filter(last -> last.change() == changes && nowMs() - last.atMs() < 3 * MAX_PAUSE_MS)
         .map(Refusal::reason)
+        .or(() -> Optional.of(awaitedPartitions).filter(not(List::isEmpty)).map(AWAITS::formatted))
         .or(() -> logIsFull ? Optional.of(LOG_IS_FULL) : Optional.empty())
         .or(() -> postpones ? Optional.of(POSTPONES) : Optional.empty());
   }
@@ -303,6 +313,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
       isCatchingUp = false;
       effort = new Effort(0, nowMs(), false);
       spoiled = Map.of();
+      awaitedPartitions = List.of();
       logIsFull = false;
       postpones = false;
       inbox.close();
@@ -319,6 +330,7 @@ final class MonitorThread implements Leadership, AutoCloseable {
     if (startMs - inspectedMs >= INSPECT_MS) {
       inspectedMs = startMs;
       noteSpoiled(monitor.spoiled());
+      awaitedPartitions = monitor.awaitedPartitions();
       logIsFull = monitor.logIsFull();
       postpones = monitor.postponesInstances();
     }

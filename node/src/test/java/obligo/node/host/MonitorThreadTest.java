@@ -35,6 +35,7 @@ class MonitorThreadTest {
     volatile Map<Integer, String> spoiled = Map.of();
     volatile boolean logIsFull;
     volatile boolean postpones;
+    volatile List<Integer> awaitedPartitions = List.of();
     volatile Runnable onPacket = () -> {};
 
     Probe(long term, Inbox inbox) {
@@ -72,6 +73,11 @@ class MonitorThreadTest {
     @Override
     public boolean postponesInstances() {
       return postpones;
+    }
+
+    @Override
+    public List<Integer> awaitedPartitions() {
+      return awaitedPartitions;
     }
 
     @Override
@@ -163,6 +169,20 @@ class MonitorThreadTest {
           return thread.whyStopped().isPresent();
         });
     assertThat(thread.whyStopped().orElse("")).contains("no deadline", "abandon", "-Xmx");
+  }
+
+  @Test
+  void soDoThePartitionsThatAHubWaitsFor() {
+    Probe probe = running(0);
+
+    probe.awaitedPartitions = List.of(1, 3);
+    Await.until(
+        "it shows",
+        () -> {
+          probe.inbox.wake();
+          return thread.whyStopped().isPresent();
+        });
+    assertThat(thread.whyStopped().orElse("")).contains("[1, 3]", "replace", "network");
   }
 
   @Test

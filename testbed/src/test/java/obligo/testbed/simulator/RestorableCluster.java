@@ -37,12 +37,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestorableCluster {
   static final int BANK = 2;
+  static final Layout LAYOUT = new Layout(List.of(0, 1, 0), 2);
 
   private static final int SALE = 0;
   private static final int PAID = 1;
   private static final String EVENTS =
       "event sale(id: int) event paid(id: int) event refund(id: int)\n";
-  private static final Layout LAYOUT = new Layout(List.of(0, 1, 0), 2);
   private static final Topology TOPOLOGY =
       new Topology(List.of("t0", "t1", "bank"), Map.of("tills", List.of("t0", "t1")));
 
@@ -61,9 +61,13 @@ final class RestorableCluster {
   }
 
   RestorableCluster(String rules, Tuning tuning) {
+    this(rules, tuning, Conditions.IDEAL);
+  }
+
+  RestorableCluster(String rules, Tuning tuning, Conditions conditions) {
     var plan =
         new VirtualCluster.Plan(Rules.compile(EVENTS + rules, TOPOLOGY), LAYOUT, tuning, 0, false);
-    virtual = new VirtualCluster(plan, new VirtualTime(), new Conditions() {}, this::log);
+    virtual = new VirtualCluster(plan, new VirtualTime(), conditions, this::log);
     virtual.sharePlans();
     IntStream.rangeClosed(0, BANK).forEach(node -> virtual.journal(node).retain(6_000));
     virtual.start();
@@ -76,11 +80,15 @@ final class RestorableCluster {
   }
 
   void trade(int epochs) {
+    trade(epochs, Ledger.EPOCH_MS);
+  }
+
+  void trade(int epochs, int msAnEpoch) {
     for (long end = epoch + epochs; epoch < end; epoch++) {
       save(0, SALE, epoch);
       save(1, SALE, epoch);
       save(BANK, PAID, epoch - 2);
-      virtual.runFor(Ledger.EPOCH_MS);
+      virtual.runFor(msAnEpoch);
     }
   }
 
