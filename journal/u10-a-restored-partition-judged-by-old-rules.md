@@ -14,6 +14,7 @@ They are renewed once a second, four to five seconds ahead. That is the margin w
 | a promise of partition 0 alone, or of a majority | wrong if those are put back too. With the usual two partitions a majority is both |
 | go on after a timeout | wrong if the restored machines are cut off for that long, as they may well be |
 | no lead, so that an idle change starts at once | every epoch's record would wait for a round trip and two commits, and each failover would stop all partitions |
+| a longer lead while no change is asked | a copy keeps the long promise, so it cannot be taken back, and every change would start that much later |
 | learn the version from peers' messages | nothing for a rule that reads only the restored nodes |
 
 Five more faults came to light.
@@ -30,15 +31,22 @@ Five more faults came to light.
 The new timing made `RecoveryTest` fail by one verdict of just over 500 ms, long after its fault, though no record was held. Its half-busy hubs are at that edge anyway: before this fix, 5 of 13 seeds had such a verdict.
 A hub now proposes a record at once unless it has proposed in the last 12 ms. That took about 6 ms from the worst delay, and left 1 of 9 seeds with such a verdict. It can double the entries of a partition whose records come in bursts.
 
+An attempt to break the horizon found no wrong verdict, and three faults of waiting.
+
+- **Nothing said why.** If two leaders were cut apart, `status` showed every partition led, and every node behind. A hub now names the partitions that it waits for.
+- **Two histories waited in silence,** if their newest versions had one number and no owner was ahead. A hub now compares then too, and says that they differ.
+- **Held records were copied again for each that followed.** Behind 2 MiB of them, 100 small records took 1 GB of copying at each replica. They now wait untouched until the limit moves.
+
 **What is not shown.** No real machine was put back with its memory. The simulator stands in with a hub that does not start cold, and with nodes that sleep from the copy to the restore. A monitor that has written as many
 messages to a peer as in the undone history, before it hears from that peer, would not notice that their stream went back. That takes a link on which fewer than 48 were undone.
+By reading, a partition that is put back with its memory and all its nodes learns of a lost version only when a ledger next sends. Until then that version's `on start` instances are missing there.
 
 **Tests.** In `RestoreTest`: `andTheRulesOfItsOwnHubGetTheLaterVersionToo` and the two after it, `noOtherHubStopsIfAllNodesRestartThen`, and `aVersionThatOnePartitionBringsBackFromANewerCopyReachesTheOther`.
-`RandomRestoresTest.soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory`, and `TransportTest.theyAlsoBeginAfreshIfOneIsPutBackWithItsMemoryAndSoKeepsItsToken`.
+`HorizonTest`, `LeaseTest.recordsThatAreHeldBack...`, `RandomRestoresTest.soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory`, and `TransportTest.theyAlsoBeginAfreshIfOneIsPutBackWithItsMemoryAndSoKeepsItsToken`.
 
 **Cost.** With one partition, only the tokens. With several:
 
-- **Availability.** If any partition has no leader, or is cut off, for over four seconds, no partition logs verdicts of new epochs until it is back. So a site that is cut off no longer goes on by itself. Ledgers are served meanwhile.
+- **Availability.** If any partition has no leader, or is cut off, for over four seconds, no partition logs new epochs until it is back, nor the older verdicts that are in the same records. So one site that is cut off stops all. Ledgers are served meanwhile.
   While ledgers send faster than real time, that comes sooner: after 40 to 50 epochs of the default length.
 - A change on an idle cluster starts up to five seconds' worth of epochs later, unless the ledgers have yet to begin.
 - A record that goes past the horizon waits for a round trip between hubs and two commits. That is the case for the first epochs and after a leap, where the owner warns its hub ahead of the record.
