@@ -31,10 +31,11 @@ Five more faults came to light.
 The new timing made `RecoveryTest` fail by one verdict of just over 500 ms, long after its fault, though no record was held. Its half-busy hubs are at that edge anyway: before this fix, 5 of 13 seeds had such a verdict.
 A hub now proposes a record at once unless it has proposed in the last 12 ms. That took about 6 ms from the worst delay, and left 1 of 9 seeds with such a verdict. It can double the entries of a partition whose records come in bursts.
 
-An attempt to break the horizon found no wrong verdict, and three faults of waiting.
+An attempt to break the horizon found no wrong verdict, and four faults of waiting.
 
 - **Nothing said why.** If two leaders were cut apart, `status` showed every partition led, and every node behind. A hub now names the partitions that it waits for.
 - **Two histories waited in silence,** if their newest versions had one number and no owner was ahead. A hub now compares then too, and says that they differ.
+- **No change was taken again** until partition 0 failed over, if it adopted a lost version just as a change was proposed. That proposal is now answered as stale. It showed in 1 of 600 random runs with delays and lost packets, and `RuleChangeCoordinatorTest` has the case.
 - **Held records were copied again for each that followed.** Behind 2 MiB of them, 100 small records took 1 GB of copying at each replica. They now wait untouched until the limit moves.
 
 **What is not shown.** No real machine was put back with its memory. The simulator stands in with a hub that does not start cold, and with nodes that sleep from the copy to the restore. A monitor that has written as many

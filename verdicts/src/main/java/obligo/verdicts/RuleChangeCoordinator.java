@@ -155,7 +155,12 @@ final class RuleChangeCoordinator {
 
   private void finishIfOver(ChangeStatus own) {
     Attempt mine = attempt;
-    if (mine != null && own.attempt() >= mine.number + (own.isOpen() ? 1 : 0)) {
+    if (mine == null) {
+      return;
+    }
+    // If a version was adopted after a restore, the attempt may never have been opened.
+    boolean isOvertaken = own.version() != mine.proposal.base();
+    if (isOvertaken || own.attempt() >= mine.number + (own.isOpen() ? 1 : 0)) {
       attempt = null;
       mine.done.accept(outcomeOf(mine.proposal));
     }

@@ -38,6 +38,20 @@ class RuleChangeCoordinatorTest {
     assertThat(changeRequests).contains(new Message.Prepare(2, 1, 50), new Message.Finish(2, 1));
   }
 
+  /** Partition 0 ignores a prepare for the version before, so that attempt is never open. */
+  @Test
+  void aProposalEndsIfALostVersionIsAdoptedBeforeItIsPrepared() {
+    List<Proposal.Outcome> outcomes = new ArrayList<>();
+    coordinator.receive(0, new ChangeStatus(0, 1, FOREVER), 0);
+    coordinator.propose(new Proposal(1, new byte[0], 0, 0), 0, outcomes::add);
+
+    coordinator.receive(0, new ChangeStatus(0, 2, FOREVER), 10);
+    coordinator.propose(new Proposal(2, new byte[0], 0, 0), 20, outcomes::add);
+
+    assertThat(outcomes).containsExactly(new Proposal.Stale(2));
+    assertThat(changeRequests.getLast()).isEqualTo(new Message.Prepare(1, 2, 50));
+  }
+
   private void failFirstAttempt() {
     coordinator.receive(0, new ChangeStatus(0, 1, FOREVER), 0);
     open(1, 0);
