@@ -33,6 +33,7 @@ public final class MemoryJournal {
   private long retention;
   private Optional<byte[]> checkpoint = Optional.empty();
   private long checkpointSerial;
+  private long epochsRead;
 
   MemoryJournal(long firstEpoch) {
     first = firstEpoch;
@@ -107,6 +108,11 @@ public final class MemoryJournal {
     return copy;
   }
 
+  /** How many times its monitors have read an epoch. */
+  public long epochsRead() {
+    return epochsRead;
+  }
+
   /** The journal as a monitor reads it. */
   SavedEpochs epochs(BiConsumer<byte[], Runnable> checkpointSaver) {
     return new View(checkpointSaver);
@@ -165,6 +171,7 @@ public final class MemoryJournal {
             "epoch %d was read from a journal that holds %d to %d"
                 .formatted(epoch, first, next() - 1));
       }
+      epochsRead++;
       return Batches.join(epoch, Batches.of(epoch, batches));
     }
 

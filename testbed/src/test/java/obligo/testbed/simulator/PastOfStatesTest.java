@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -111,6 +112,21 @@ class PastOfStatesTest {
     }
 
     assertThat(cluster.verdictsOf("was")).hasSize(keys).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  @KnownBug("P8")
+  void aRuleThatAlwaysLooksBeyondThePastThatFitsDoesNotMultiplyTheWork() {
+    var cluster = start("rule was on r: req at asker expect once[300,300] on(k == r.k) at busy");
+
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      long key = KEYS_AN_EPOCH * (epoch - 300L);
+      cluster.seal(ASKER, events(REQ, 1, _ -> key));
+      cluster.seal(BUSY, changes(epoch, 110));
+      cluster.tick();
+    }
+
+    assertThat(cluster.virtual.journal(BUSY).epochsRead()).isLessThan(10L * EPOCHS);
   }
 
   @Test
