@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import obligo.backtest.Capacity;
+import obligo.golden.KnownBug;
 import obligo.language.Amendment;
 import obligo.language.RuleFile;
 import obligo.language.RuleSet;
@@ -68,6 +69,33 @@ class ChangeAsLedgersBeginTest {
       run = start(new Layout(partitionOfNode, 3));
 
       everyVerdictIsOnTimeWheneverTheChangeComes(changeLeadsByMs);
+    }
+  }
+
+  /** The node is past the version's first epoch when it hears of it, and has to start again. */
+  @Test
+  @KnownBug("P8")
+  void soIsItIfALedgerLeapsDuringTheChange() {
+    int leapsAt = 20;
+    for (int changeLeadsByMs : leads().toArray()) {
+      run = start(new Layout(List.of(0, 0, 0), 1));
+      run.links = (_, _, arriveAfterMs) -> arriveAfterMs.accept(LATENCY_MS);
+      run.time.after(
+          3_000 + leapsAt * Ledger.EPOCH_MS - changeLeadsByMs,
+          () -> addRule("rule q on p: ping at a expect ack at b"));
+      run.runFor(3_000);
+
+      for (int epoch = 0; epoch <= leapsAt + PROMISED_EPOCHS; epoch++) {
+        assertThat(run.verdicts)
+            .as("lead %d", changeLeadsByMs)
+            .hasSizeGreaterThan(epoch - PROMISED_EPOCHS);
+        if (epoch <= leapsAt) {
+          run.seal("a", epoch, epoch == leapsAt ? epoch + 110 : epoch, run.event("pay", epoch));
+        }
+        run.seal("b", epoch, epoch, run.event("approve", epoch));
+        run.seal("c", epoch, epoch);
+        run.runFor(Ledger.EPOCH_MS);
+      }
     }
   }
 
