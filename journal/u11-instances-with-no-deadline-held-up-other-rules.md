@@ -46,7 +46,7 @@ and even if their rule is abandoned. Before, those were judged as soon as there 
 `oneThatIsMetGetsItsVerdictThoughItsEpochHasAnInstanceWithADistantDeadline` shows it, and is expected to fail.
 
 The log knows nothing of a postponed instance. So if a local journal is lost and its ledger declares a gap, those of the lost events get no verdict, where open ones get `undecided`.
-The fault check's `loss-gap` reports that under `no-verdict-missing`, in a build that is forced to postpone. No other test shows it.
+The fault check's `loss-gap` reports that under `no-verdict-missing`, in a build that is forced to postpone. `thoseWhoseEventsAreLostWithALocalJournalEndUndecided` shows it, and is expected to fail.
 
 A peer that their obligations fill stops the owner until `RoomAtPeers` has shrunk their turns enough, by an eighth every 2 s. With a peer of 512 KiB its other rules were up to 7 s late, where before they stopped for good.
 `theOtherRulesKeepUpThoughAPeerIsFilled` shows that, and is expected to fail.

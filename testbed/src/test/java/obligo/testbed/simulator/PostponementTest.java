@@ -203,6 +203,19 @@ class PostponementTest {
     }
   }
 
+  @Test
+  @KnownBug("U11")
+  void thoseWhoseEventsAreLostWithALocalJournalEndUndecided() {
+    SmallCluster cluster = overfilled(SmallHeap.BOTH);
+
+    cluster.virtual.loseDisk(A);
+    cluster.failOver(A, SMALL);
+    cluster.virtual.save(A, new Batch(0, 0, List.of(), Batch.End.GAP, EPOCHS, false, false));
+    cluster.idle(1_500, A, B);
+
+    assertThat(cluster.verdictsOf("long").size()).isEqualTo(RATE * EPOCHS);
+  }
+
   private static SmallCluster overfilled(SmallHeap heap) {
     return overfilled(heap, LONG);
   }
