@@ -175,8 +175,8 @@ final class Connection {
     if (header.generation() > generation) {
       restart(header.generation(), true, nowMs);
     }
-    if (header.acknowledged() > stream.written()) {
-      abandon(nowMs); // This monitor was put back with its memory, and the peer has read on.
+    if (stream.isContradictedBy(header)) {
+      abandon(nowMs); // One of the two was put back with its memory.
       return;
     }
     boolean advanced = stream.acknowledge(header.acknowledged());
@@ -203,6 +203,9 @@ final class Connection {
   /** Returns whether a message is left, beyond the most or because its receiver was not ready. */
   boolean deliver(Predicate<byte[]> receiver, int mostMessages, long nowMs) {
     stream.deliver(receiver, mostMessages);
+    if (stream.nextIsOfAnotherHistory()) {
+      abandon(nowMs);
+    }
     if (stream.owesAcknowledgement()) {
       sendBy(stream.owesMuch() ? nowMs : nowMs + ACKNOWLEDGE_MS);
     }
@@ -300,7 +303,13 @@ final class Connection {
 
   private Packet.Header header(Packet.Request what) {
     return new Packet.Header(
-        transport.fencingToken(), fencingToken, generation, stream.tellTaken(), what);
+        transport.fencingToken(),
+        fencingToken,
+        generation,
+        stream.tellTaken(),
+        stream.takenDigest(),
+        stream.acknowledged(),
+        what);
   }
 
   private List<byte[]> takeLogMessages() {

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * What goes on the wire.
  *
  * <pre>
- * packet = flags [log] [stream [segment]]
+ * packet = flags [log] [stream (segment | confirmed)]
  * log    = count bytes...             messages to and from the verdict log, which resends for itself
- * stream = from to [generation] acknowledged
- * segment = number payload            the rest of the packet
+ * stream = from to [generation] acknowledged digest
+ * segment = number digest payload     the rest of the packet
  * </pre>
  *
  * @param stream null in a packet that has only messages of the log
@@ -27,8 +27,17 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
    * @param to the receiver's, or 0 if the sender has yet to learn it
    * @param generation rises when either end gives up on the stream and starts anew
    * @param acknowledged how many segments the sender has taken in, which is also its credit
+   * @param digest of those segments
+   * @param confirmed how many of its own it knows to be taken. A packet with a segment says 0
    */
-  record Header(long from, long to, int generation, long acknowledged, Request request) {}
+  record Header(
+      long from,
+      long to,
+      int generation,
+      long acknowledged,
+      short digest,
+      long confirmed,
+      Request request) {}
 
   /** What a packet asks its receiver to do at once. */
   enum Request {
@@ -39,8 +48,12 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
     RESEND
   }
 
-  /** A message, or a part of a long one. */
-  record Segment(long number, boolean endsMessage, byte[] payload) {}
+  /**
+   * A message, or a part of a long one.
+   *
+   * @param follows the digest of all segments before it
+   */
+  record Segment(long number, short follows, boolean endsMessage, byte[] payload) {}
 
   private static final int HAS_LOG = 1;
   private static final int HAS_STREAM = 2;
@@ -70,8 +83,12 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
         out.writeVarint(stream.generation);
       }
       out.writeVarint(stream.acknowledged);
-      if (segment != null) {
+      writeDigest(stream.digest, out);
+      if (segment == null) {
+        out.writeVarint(stream.confirmed);
+      } else {
         out.writeZigzag(segment.number - stream.acknowledged);
+        writeDigest(segment.follows, out);
         out.writeRaw(segment.payload, 0, segment.payload.length);
       }
     }
@@ -102,13 +119,26 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
               in.readAtMost(Long.MAX_VALUE / 2),
               (flags & HAS_GENERATION) == 0 ? 0 : in.readInt(),
               in.readAtMost(Epochs.FOREVER),
+              readDigest(in),
+              (flags & HAS_SEGMENT) == 0 ? in.readAtMost(Epochs.FOREVER) : 0,
               REQUESTS[flags >>> REQUEST_SHIFT]);
       if ((flags & HAS_SEGMENT) != 0) {
         long number = stream.acknowledged + in.readZigzag();
-        segment = new Segment(number, (flags & ENDS_MESSAGE) != 0, in.readRaw(in.remaining()));
+        segment =
+            new Segment(
+                number, readDigest(in), (flags & ENDS_MESSAGE) != 0, in.readRaw(in.remaining()));
       }
     }
     in.expectEnd();
     return new Packet(log, stream, segment);
+  }
+
+  private static void writeDigest(short digest, ByteWriter out) {
+    out.writeByte(digest >> Byte.SIZE);
+    out.writeByte(digest);
+  }
+
+  private static short readDigest(ByteReader in) {
+    return (short) (in.readByte() << Byte.SIZE | (in.readByte() & 0xFF));
   }
 }

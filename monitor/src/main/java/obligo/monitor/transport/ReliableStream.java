@@ -1,11 +1,13 @@
 package obligo.monitor.transport;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import obligo.formats.ByteWriter;
 import obligo.model.BadInput;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Numbered segments in both directions between two monitors. A segment is acknowledged only when
  * its message has been taken, so a slow receiver slows its sender down. Nothing is sent again on a
  * timeout: the sender only asks, and the receiver says what it lacks. So overload adds no traffic.
+ *
+ * <p>A monitor that is put back with its memory gives the same numbers to other segments, and
+ * cannot know it. So each end keeps a digest of all that it has written and of all that it has
+ * taken, and a number counts only with the right digest.
  */
 final class ReliableStream {
   private static final int SEGMENT_BYTES = 128 << 10;
@@ -37,6 +43,8 @@ final class ReliableStream {
   private long written;
   private long bytesInFlight;
   private long taken;
+  private long writtenDigest;
+  private long takenDigest;
   private long takenWhenTold;
   private long bytesSinceTold;
 
@@ -51,7 +59,9 @@ final class ReliableStream {
       int to = Math.min(message.length, from + SEGMENT_BYTES);
       byte[] payload =
           to - from == message.length ? message : Arrays.copyOfRange(message, from, to);
-      unsent.add(new Packet.Segment(written++, to == message.length, payload));
+      unsent.add(
+          new Packet.Segment(written++, (short) writtenDigest, to == message.length, payload));
+      writtenDigest = extend(writtenDigest, payload);
       writtenMs.enqueue(nowMs);
       from = to;
     } while (from < message.length);
@@ -81,6 +91,25 @@ final class ReliableStream {
 
   boolean awaitsAcknowledgement() {
     return !unacknowledged.isEmpty();
+  }
+
+  /** Whether the peer has taken other segments than were written here, or knows of more taken. */
+  boolean isContradictedBy(Packet.Header header) {
+    long count = header.acknowledged();
+    // A count below the last is a late packet, or a peer that will find our own count too high.
+    return count > written
+        || header.confirmed() > taken
+        || (count >= acknowledged() && header.digest() != digestBefore(count));
+  }
+
+  /** Whether the next segment is the sequel of others than were taken here. */
+  boolean nextIsOfAnotherHistory() {
+    Packet.Segment next = arrived.get(taken);
+    return next != null && next.follows() != takenDigest();
+  }
+
+  short takenDigest() {
+    return (short) takenDigest;
   }
 
   /** Returns whether this is news. */
@@ -132,7 +161,7 @@ final class ReliableStream {
   void deliver(Predicate<byte[]> receiver, int mostMessages) {
     int left = mostMessages;
     for (Packet.Segment next = arrived.get(taken);
-        next != null && left > 0;
+        next != null && left > 0 && next.follows() == takenDigest();
         next = arrived.get(taken)) {
       byte[] payload = next.payload();
       if (partial.size() + (long) payload.length > LONGEST_MESSAGE) {
@@ -147,6 +176,7 @@ final class ReliableStream {
         return;
       }
       arrived.remove(taken++);
+      takenDigest = extend(takenDigest, payload);
       bytesSinceTold += payload.length;
     }
   }
@@ -165,6 +195,21 @@ final class ReliableStream {
     takenWhenTold = taken;
     bytesSinceTold = 0;
     return taken;
+  }
+
+  private short digestBefore(long number) {
+    for (Packet.Segment each : number < written - unsent.size() ? unacknowledged : unsent) {
+      if (each.number() == number) {
+        return each.follows();
+      }
+    }
+    return (short) writtenDigest;
+  }
+
+  private static long extend(long digest, byte[] payload) {
+    var checksum = new CRC32C();
+    checksum.update(payload);
+    return HashCommon.murmurHash3(digest + checksum.getValue() + 1);
   }
 
   private boolean windowIsOpen() {

@@ -15,6 +15,8 @@ import obligo.model.BadInput;
 import obligo.model.Layout;
 import obligo.monitor.Address;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three transports on a simulated network. Each message names its stream and its place in it. */
 class TransportTest {
@@ -47,6 +49,16 @@ class TransportTest {
     void restart(int self) {
       ends[self] = new End(this, self);
       ends[self].transport.open(++fencingTokens, nowMs);
+    }
+
+    /** As a copy of its memory that was made when it knew of the others and had said nothing. */
+    void putBack(int self) {
+      long token = ends[self].transport.fencingToken();
+      ends[self] = new End(this, self);
+      ends[self].transport.open(token, nowMs);
+      for (int peer = 0; peer < ENDS; peer++) {
+        ends[self].transport.meet(peer, ends[peer].transport.fencingToken(), 0, nowMs);
+      }
     }
 
     /** A faulty network loses a packet in three, repeats as many, and delays each differently. */
@@ -220,6 +232,47 @@ class TransportTest {
   }
 
   @Test
+  void noMessageOfSuchAMonitorIsReadAsTheSequelOfThoseThatWereUndone() {
+    var network = new Network(0);
+    network.ends[0].send(1, 5);
+    settle(network);
+
+    network.putBack(0);
+    network.ends[0].send(1, 10);
+    settle(network);
+
+    network.assertAllHasArrived(0, 1);
+  }
+
+  @Test
+  void norDoesItTakeAnAcknowledgementOfThoseForOneOfItsNewMessages() {
+    var network = new Network(0);
+    network.ends[0].send(1, 5);
+    settle(network);
+
+    network.putBack(0);
+    network.ends[0].send(1, 5);
+    settle(network);
+
+    assertThat(network.ends[1].peers[0].itsStream).isEqualTo(network.ends[0].peers[1].stream);
+    network.assertAllHasArrived(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norDoesItWaitForMessagesThatItAcknowledgedAndHasForgotten(int speaker) {
+    var network = new Network(0);
+    network.ends[1].send(0, 5);
+    settle(network);
+
+    network.putBack(0);
+    network.ends[speaker].send(1 - speaker, 1);
+    settle(network);
+
+    network.assertAllHasArrived(1, 0);
+  }
+
+  @Test
   void aReceiverThatTakesNothingStopsItsSenderAndLosesNothing() {
     var network = new Network(0);
     End sender = network.ends[0];
@@ -362,8 +415,9 @@ class TransportTest {
   }
 
   private static byte[] damagedPacket(SplittableRandom random) {
-    var header = new Packet.Header(3, 1, random.nextInt(2), 0, Packet.Request.REPLY);
-    var segment = new Packet.Segment(random.nextInt(3), random.nextBoolean(), new byte[4]);
+    var header = new Packet.Header(3, 1, random.nextInt(2), 0, (short) 0, 0, Packet.Request.REPLY);
+    var segment =
+        new Packet.Segment(random.nextInt(3), (short) 0, random.nextBoolean(), new byte[4]);
     byte[] packet = new Packet(List.of(new byte[2]), header, segment).toBytes();
     if (random.nextBoolean()) {
       packet[random.nextInt(packet.length)] = (byte) random.nextInt();
