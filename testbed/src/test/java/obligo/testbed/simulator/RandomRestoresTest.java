@@ -18,9 +18,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Copies are made and put back at any moment, also in the middle of a change of rules. */
 class RandomRestoresTest {
   private static final int STEPS = 40;
-  private static final int PARTICIPANTS = 5;
+  private static final int NODES = 3;
 
   private final List<Copy[]> copies = new ArrayList<>();
+  private int partitions = 2;
   private IntFunction<String> rules = RandomRestoresTest::paidWithin;
   private RestorableCluster cluster = new RestorableCluster(rules.apply(2));
   private BiConsumer<MemoryPartition, byte[]> how = MemoryPartition::restore;
@@ -44,7 +45,9 @@ class RandomRestoresTest {
     cluster.rest();
 
     Rulebook book = cluster.virtual.rulebook(0);
-    assertThat(cluster.virtual.rulebook(1).id()).isEqualTo(book.id());
+    for (int partition = 1; partition < partitions; partition++) {
+      assertThat(cluster.virtual.rulebook(partition).id()).isEqualTo(book.id());
+    }
     assertThat(cluster.claimsThatAllIsLogged()).isTrue();
     for (long epoch = 0; epoch < cluster.epoch() - 2; epoch++) {
       for (int till = 0; till < 2; till++) {
@@ -62,7 +65,7 @@ class RandomRestoresTest {
         deadline ->
             paidWithin(deadline)
                 + " rule t on epoch expect %s at bank".formatted(deadline == 1 ? "refund" : "paid");
-    cluster = new RestorableCluster(rules.apply(2));
+    cluster = new RestorableCluster(rules.apply(2), partitions);
     how = MemoryPartition::restoreWithMemory;
 
     everySaleGetsOneVerdictUnderTheVersionThatTheLogEndsWith(seed);
@@ -72,6 +75,13 @@ class RandomRestoresTest {
         .filteredOn(each -> each.rule().equals("t"))
         .hasSize((int) cluster.epoch())
         .allMatch(each -> each.verdict() == rightAt(each.epoch(), book));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andIfThereAreThreeOfThem(int seed) {
+    partitions = 3;
+    soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory(seed);
   }
 
   private static Verdict rightAt(long epoch, Rulebook book) {
@@ -86,11 +96,11 @@ class RandomRestoresTest {
         var _ = cluster.propose(rules.apply(random.nextBoolean() ? 1 : 2 + random.nextInt(3)));
       }
       case 4, 5 -> restore(random);
-      case 6 -> cluster.restart(random.nextInt(PARTICIPANTS));
+      case 6 -> cluster.restart(random.nextInt(NODES + partitions));
       case 7 ->
           cluster
               .virtual
-              .leader(random.nextInt(PARTICIPANTS))
+              .leader(random.nextInt(NODES + partitions))
               .orElseThrow()
               .pause(random.nextInt(5_000));
       default -> cluster.trade(random.nextInt(60));
@@ -102,7 +112,8 @@ class RandomRestoresTest {
       // Later copies would be of another history.
       copies.subList(1 + random.nextInt(copies.size()), copies.size()).clear();
       Copy[] log = copies.getLast();
-      cluster.restore(how, random.nextBoolean() ? log : new Copy[] {log[random.nextInt(2)]});
+      cluster.restore(
+          how, random.nextBoolean() ? log : new Copy[] {log[random.nextInt(partitions)]});
     }
   }
 

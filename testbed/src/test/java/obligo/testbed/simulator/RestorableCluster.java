@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Two tills and a bank in virtual time, whose log a test copies and puts back. Each till logs to
- * the partition of its own number. In every epoch each till sells, and the bank is paid for the
- * sales of two epochs before.
+ * the partition of its own number, and the bank to a third if there is one. In every epoch each
+ * till sells, and the bank is paid for the sales of two epochs before.
  */
 final class RestorableCluster {
   static final int BANK = 2;
@@ -52,6 +52,7 @@ final class RestorableCluster {
   record Copy(int partition, byte[] state, List<Logged> logged) {}
 
   final VirtualCluster virtual;
+  private final Layout layout;
   private final List<Logged> logged = new ArrayList<>();
   private long epoch;
   private int term;
@@ -65,8 +66,17 @@ final class RestorableCluster {
   }
 
   RestorableCluster(String rules, Tuning tuning, Conditions conditions) {
+    this(rules, tuning, conditions, 2);
+  }
+
+  RestorableCluster(String rules, int partitions) {
+    this(rules, Tuning.DEFAULT, Conditions.IDEAL, partitions);
+  }
+
+  private RestorableCluster(String rules, Tuning tuning, Conditions conditions, int partitions) {
+    layout = new Layout(List.of(0, 1, BANK % partitions), partitions);
     var plan =
-        new VirtualCluster.Plan(Rules.compile(EVENTS + rules, TOPOLOGY), LAYOUT, tuning, 0, false);
+        new VirtualCluster.Plan(Rules.compile(EVENTS + rules, TOPOLOGY), layout, tuning, 0, false);
     virtual = new VirtualCluster(plan, new VirtualTime(), conditions, this::log);
     virtual.sharePlans();
     IntStream.rangeClosed(0, BANK).forEach(node -> virtual.journal(node).retain(6_000));
@@ -100,12 +110,12 @@ final class RestorableCluster {
   Copy copy(int partition) {
     return new Copy(
         partition,
-        virtual.partitionOf(LAYOUT.hub(partition)).copy(),
+        virtual.partitionOf(layout.hub(partition)).copy(),
         logged.stream().filter(each -> each.partition == partition).toList());
   }
 
   Copy[] copyTheLog() {
-    return new Copy[] {copy(0), copy(1)};
+    return IntStream.range(0, layout.partitions()).mapToObj(this::copy).toArray(Copy[]::new);
   }
 
   /** Puts copies back and starts their hubs, while all else runs on. */
@@ -118,7 +128,7 @@ final class RestorableCluster {
       stopHub(copy.partition);
     }
     for (Copy copy : copies) {
-      how.accept(virtual.partitionOf(LAYOUT.hub(copy.partition)), copy.state);
+      how.accept(virtual.partitionOf(layout.hub(copy.partition)), copy.state);
       logged.removeIf(each -> each.partition == copy.partition);
       logged.addAll(copy.logged);
       restartHub(copy.partition);
@@ -126,11 +136,11 @@ final class RestorableCluster {
   }
 
   void stopHub(int partition) {
-    virtual.leader(LAYOUT.hub(partition)).ifPresent(VirtualMonitor::stop);
+    virtual.leader(layout.hub(partition)).ifPresent(VirtualMonitor::stop);
   }
 
   void restartHub(int partition) {
-    restart(LAYOUT.hub(partition));
+    restart(layout.hub(partition));
   }
 
   void restart(int participant) {
@@ -138,7 +148,7 @@ final class RestorableCluster {
   }
 
   void restartAll() {
-    IntStream.range(0, LAYOUT.participants()).forEach(this::restart);
+    IntStream.range(0, layout.participants()).forEach(this::restart);
   }
 
   /** Begins a change of rules. Its outcome is added to the list, if one comes. */
@@ -163,7 +173,7 @@ final class RestorableCluster {
 
   /** Whether every monitor says that the log has all its verdicts, as {@code status} asks. */
   boolean claimsThatAllIsLogged() {
-    return IntStream.range(0, LAYOUT.participants())
+    return IntStream.range(0, layout.participants())
         .mapToObj(participant -> virtual.leader(participant).orElseThrow().monitor().status())
         .allMatch(MonitorStatus::logged);
   }
@@ -188,9 +198,9 @@ final class RestorableCluster {
 
   private void log(
       int rule, int node, long of, int index, Verdict verdict, @Nullable Evidence evidence) {
-    int known = node == VerdictSink.NONE ? 0 : LAYOUT.partitionOf(node);
+    int known = node == VerdictSink.NONE ? 0 : layout.partitionOf(node);
     String name = virtual.rulebook(known).inForceAt(of).ruleSet().rules().get(rule).name();
-    int owner = node == VerdictSink.NONE ? LAYOUT.ownerOfGlobalRule(name) : node;
-    logged.add(new Logged(LAYOUT.partitionOf(owner), name, node, of, verdict));
+    int owner = node == VerdictSink.NONE ? layout.ownerOfGlobalRule(name) : node;
+    logged.add(new Logged(layout.partitionOf(owner), name, node, of, verdict));
   }
 }

@@ -15,6 +15,7 @@ import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -422,6 +423,33 @@ class RestoreTest {
     cluster.virtual.journal(1).retain(1_300);
 
     assertStopsAfterARestore(cluster);
+  }
+
+  /**
+   * Only the bank's partition keeps the version, and it is silent until the next attempt is open.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 20, 40})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aPartitionAdoptsALostVersionThoughItIsInANewAttempt(int epochsBefore) {
+    var cluster = new RestorableCluster(paidWithin(2), 3);
+    cluster.trade(10);
+    cluster.rest();
+    Copy[] log = cluster.copyTheLog();
+    List.of(0, 1).forEach(till -> cluster.virtual.leader(till).orElseThrow().pause(2_000));
+    long start = cluster.change(paidWithin(1));
+    cluster.virtual.runFor(500);
+    cluster.stopHub(2);
+    cluster.restore(MemoryPartition::restoreWithMemory, log[0], log[1]);
+    cluster.trade(epochsBefore);
+    cluster.virtual.runFor(100);
+
+    var _ = cluster.propose(paidWithin(3));
+    cluster.virtual.runFor(500);
+    cluster.restartHub(2);
+    cluster.trade(150);
+
+    assertAll(cluster, BROKEN, start);
   }
 
   /** Puts back the partition of the second till, and of the rule "t". The bank's stays. */
