@@ -39,8 +39,9 @@ sealed interface Message {
    *
    * @param followsAck whether all before it has been acknowledged. A log that lacks any of that has
    *     lost what it had committed
+   * @param digest the {@link StreamDigest} of all before it
    */
-  record Segment(long fencingToken, long offset, boolean followsAck, byte[] bytes)
+  record Segment(long fencingToken, long offset, boolean followsAck, int digest, byte[] bytes)
       implements FromOwner {}
 
   /**
@@ -205,10 +206,16 @@ sealed interface Message {
         known.write(out);
         out.writeVarint(offset);
       }
-      case Segment(long fencingToken, long offset, boolean followsAck, byte[] bytes) -> {
+      case Segment(
+              long fencingToken,
+              long offset,
+              boolean followsAck,
+              int digest,
+              byte[] bytes) -> {
         out.writeByte(followsAck ? 16 : 1);
         out.writeVarint(fencingToken);
         out.writeVarint(offset);
+        out.writeVarint(digest);
         out.writeBytes(bytes);
       }
       case Grant(
@@ -348,7 +355,11 @@ sealed interface Message {
 
   private static Segment readSegment(ByteReader in, boolean followsAck) {
     return new Segment(
-        readToken(in), in.readAtMost(Long.MAX_VALUE / 2), followsAck, in.readBytes());
+        readToken(in),
+        in.readAtMost(Long.MAX_VALUE / 2),
+        followsAck,
+        in.readBelow(StreamDigest.MODULUS),
+        in.readBytes());
   }
 
   private static Ack readAck(ByteReader in, boolean isShort) {

@@ -40,6 +40,8 @@ final class Outbox {
   private long sent;
   private long end;
   private long probeEnd;
+  private int acknowledgedDigest;
+  private int sentDigest;
   private long resendAtMs = Long.MAX_VALUE;
 
   /** Returns where they end in the stream. */
@@ -52,6 +54,10 @@ final class Outbox {
 
   long batches() {
     return batches;
+  }
+
+  long writtenBytes() {
+    return end;
   }
 
   long acknowledgedBytes() {
@@ -86,6 +92,8 @@ final class Outbox {
     if (offset <= acknowledged || offset > end) {
       return;
     }
+    byte[] news = slice(acknowledged, Math.toIntExact(offset - acknowledged));
+    acknowledgedDigest = StreamDigest.extend(acknowledgedDigest, news, 0, news.length);
     acknowledged = offset;
     // If the probe has brought the state machine this far and no further, the rest was lost.
     sent = offset == probeEnd ? offset : Math.max(sent, offset);
@@ -105,15 +113,20 @@ final class Outbox {
       resendAtMs = nowMs + RESEND_MS;
       byte[] probe = slice(acknowledged, (int) Math.min(PROBE_BYTES, sent - acknowledged));
       probeEnd = acknowledged + probe.length;
-      toHub.accept(new Message.Segment(fencingToken, acknowledged, true, probe).toBytes());
+      toHub.accept(
+          new Message.Segment(fencingToken, acknowledged, true, acknowledgedDigest, probe)
+              .toBytes());
     }
     while (maySend()) {
       if (sent == acknowledged) {
         resendAtMs = nowMs + RESEND_MS;
+        sentDigest = acknowledgedDigest;
       }
+      byte[] bytes = slice(sent, SEGMENT_BYTES);
       var segment =
-          new Message.Segment(fencingToken, sent, sent == acknowledged, slice(sent, SEGMENT_BYTES));
-      sent += segment.bytes().length;
+          new Message.Segment(fencingToken, sent, sent == acknowledged, sentDigest, bytes);
+      sent += bytes.length;
+      sentDigest = StreamDigest.extend(sentDigest, bytes, 0, bytes.length);
       toHub.accept(segment.toBytes());
     }
   }

@@ -28,6 +28,9 @@ final class OwnerState {
   private static final int USUAL_STEP_BITS = 20;
 
   private static final String SUCCEEDED = "a later monitor has taken the lease";
+  static final String PUT_BACK =
+      "the log has records that this monitor has forgotten, so the monitor was put back with its"
+          + " memory. A new monitor will start from what the log has";
   static final String RESTORED =
       "it follows what the log has lost, so the log was restored from an older copy while this"
           + " monitor ran. A new monitor will start from what the log has";
@@ -52,6 +55,7 @@ final class OwnerState {
   private String revoked = "";
 
   private long offset;
+  private int digest;
   private RecordCodec codec;
 
   /** The length of the record that is arriving, then as much of it as has come. */
@@ -129,10 +133,18 @@ final class OwnerState {
       return new Message.Fenced(segment.fencingToken(), SUCCEEDED);
     }
     long known = offset - segment.offset();
+    if (revoked.isEmpty()
+        && known >= 0
+        && known <= segment.bytes().length
+        && StreamDigest.extend(segment.digest(), segment.bytes(), 0, (int) known) != digest) {
+      onRejected.accept("a record of participant " + owner + ": " + PUT_BACK);
+      restartStream(PUT_BACK);
+    }
     if (revoked.isEmpty() && known >= 0 && known < segment.bytes().length) {
       int length = segment.bytes().length - (int) known;
       partial.writeRaw(segment.bytes(), (int) known, length);
       offset += length;
+      digest = StreamDigest.extend(digest, segment.bytes(), (int) known, segment.bytes().length);
       if (!held && partial.size() >= awaited) {
         applyWholeRecords(sink, onRejected);
       }
@@ -212,6 +224,7 @@ final class OwnerState {
     nonces.forEach(out::writeLong);
     out.writeText(revoked);
     out.writeVarint(offset);
+    out.writeVarint(digest);
     out.writeBool(held);
     out.writeBytes(partial.toByteArray());
     codec.save(out);
@@ -228,6 +241,7 @@ final class OwnerState {
     }
     revoked = in.readText();
     offset = in.readVarint();
+    digest = in.readBelow(StreamDigest.MODULUS);
     held = in.readBool();
     byte[] bytes = in.readBytes();
     partial.writeRaw(bytes, 0, bytes.length);
@@ -258,6 +272,7 @@ final class OwnerState {
   private void restartStream(String whyRevoked) {
     revoked = whyRevoked;
     offset = 0;
+    digest = 0;
     partial = new ByteWriter();
     awaited = 0;
     held = false;

@@ -79,7 +79,9 @@ public final class VerdictProducer {
         }
       }
       case Message.Ack(long of, long offset, long windowBytes, boolean isShort) -> {
-        if (of == fencingToken) {
+        if (of == fencingToken && offset > outbox.writtenBytes()) {
+          deposedBecause = OwnerState.PUT_BACK;
+        } else if (of == fencingToken) {
           outbox.acknowledge(offset, nowMs);
           window.acknowledge(offset, windowBytes, isShort);
         }

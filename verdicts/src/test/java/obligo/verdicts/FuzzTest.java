@@ -110,7 +110,7 @@ class FuzzTest {
     var log = new Log(Rulebook.of(Samples.rules(new Random(1), 5)));
     log.lease(0, 1, 1);
 
-    log.apply(command(0, new Message.Segment(1, 0, true, new byte[] {3, 0, 0, 0})));
+    log.apply(command(0, new Message.Segment(1, 0, true, 0, new byte[] {3, 0, 0, 0})));
     log.apply(new byte[] {0, 0, 99});
     log.apply(new Message.Prepare(1, 1, 0));
     log.apply(new Message.Commit(1, new Message.Version(2, 5, 5, new byte[] {1})));

@@ -129,8 +129,8 @@ class GoldenRecordsTest {
     List<Message> messages =
         List.of(
             new Message.Request(1, 2, 3, known, 4),
-            new Message.Segment(1, 2, false, new byte[] {3}),
-            new Message.Segment(1, 2, true, new byte[] {3}),
+            new Message.Segment(1, 2, false, 4, new byte[] {3}),
+            new Message.Segment(1, 2, true, 4, new byte[] {3}),
             new Message.Grant(1, 2, 3, 4, 5, new byte[] {6}),
             new Message.AckRequest(),
             new Message.Ack(1, 2, 3, false),

@@ -64,6 +64,26 @@ class LeaseTest {
     assertThat(next.fencingToken()).isGreaterThan(running.fencingToken());
   }
 
+  /** Two monitors that ask with one nonce are as one and the copy of its memory. */
+  @ParameterizedTest(name = "after it has declared {0} epochs")
+  @ValueSource(ints = {1, 3, 30})
+  void andOfOneThatWasPutBackFurtherThanTheLog(int epochs) {
+    VerdictProducer copy = log.lease(0, 1, 11);
+    VerdictProducer undone = log.lease(0, 1, 11);
+    for (int epoch = 0; epoch < 3; epoch++) {
+      declareOne(undone);
+    }
+    log.serve(0, undone);
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      copy.pending().decide(declareOne(copy), 0, 0, Verdict.MET, null);
+    }
+
+    assertThat(log.serve(0, copy).deposedBecause().orElse("")).contains("put back");
+    assertThat(copy.logged(copy.newsStamp())).isFalse();
+    assertThat(log.verdicts).isEmpty();
+    assertThat(log.lease(0, 1, 12).pending().openInstances()).isEqualTo(3);
+  }
+
   @Test
   void neitherAnOldTermNorAnOldRequestTakesTheLease() {
     log.lease(0, 5, 11);
