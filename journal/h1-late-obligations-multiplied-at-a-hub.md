@@ -49,9 +49,7 @@ The hubs' live heaps were 263 MiB. Everything was then killed and started again.
 and were on time again only after 125 s. Meanwhile, with every process up, the slowest ledger had little saved for some 40 s.
 
 **Leaders that were deposed for being slow.** In that run the hubs were started seven times, and each start made every owner ask again. Some starts were [hand-backs](p8-five-epochs.md). The others came from
-the rule that a leader steps down when it commits nothing for 3 s. Thread dumps showed it applying the checkpoints of nodes with local journals, which come together after a restart: about half a second of
-computing, with a tenth of a core. Its successor had the same entries to apply. Now `Stall` does not count time in which the applying thread uses the processor. A thread that waits for a hung disk uses none. `StallTest` shows both.
-That holds for a minute of one entry, since a leader whose thread spins, or crawls in a full heap, would otherwise never step down.
+[a leader that was slow to apply an entry](h29-a-slow-leader-deposed-itself.md), which `Stall` now keeps.
 The ledger that had little saved was 600 epochs ahead of its monitor, where ingest waits.
 
 | the same run, once each | starts of the two hubs | on time again after | the slowest ledger was behind by |

@@ -73,4 +73,4 @@ So a cold start seems to need about half a core for each process, or a rehearsal
 A hand-back still starts a new monitor, which costs what a takeover does: 1 to 3 s for the verdicts that need it, and over 10 s on full cores. A monitor that is warmed up before it leads was not tried.
 
 **Test.** `DelayAndTrafficTest.verdictsAreOnTimeThroughABurstThatFillsANodesThread` is expected to fail. It shows only the want of processor time.
-The few late runs of the healthy simulator had [another cause](p8-an-old-obligation-waited-behind-a-fresh-one.md), which is fixed.
+The few late runs of the healthy simulator had [another cause](p18-an-old-obligation-waited-behind-a-fresh-one.md), which is fixed. It also [left out a commit](p8-the-commit-that-the-simulator-left-out.md).

@@ -21,12 +21,10 @@ Five more faults came to light.
 
 - **A false alarm.** A restored partition 0 answered a comparison from its old versions, and the asker stopped for a difference of histories. A partition that is shown a version which it should have now compares before it answers.
   If the histories do differ, it is now partition 0 that stops and says so, and the asker waits.
-- **A newer copy.** If the whole log was put back, and then one partition from a newer copy, its version did not reach the other. The same comparison mends that.
-- **A fencing token was given twice,** since only a cold start made the next ones random. Peers took a new monitor for an undone one, and 22 of 300 random runs ended with verdicts missing or wrong, or with a hub stopped. Every lease but an owner's first now takes a random step.
-  A new token meets a given undone one with a chance of one in a million, or far less after a cold start.
-- **An attempt that never ended.** Partition 0 got a lost version back while another restored partition was in a new attempt, with a limit beyond that version's notice. That one refused the version and was sent it again, without end.
-  It now compares, and adopts it. This showed in one of 150 random runs with three partitions, and has no test of its own, since `RestorableCluster` has two.
-- **A stream went back.** A monitor that gets back its memory keeps its token, and its peer read its next messages as the sequel of the undone ones. It now begins afresh when the peer acknowledges more than it has written.
+- [W23](w23-a-newer-copys-version-did-not-spread.md): a newer copy's version did not reach the other partition.
+- [W21](w21-a-fencing-token-was-given-twice.md): a fencing token was given twice.
+- [H28](h28-an-attempt-that-never-ended.md): an attempt never ended.
+- [W22](w22-a-stream-went-back.md): a stream went back.
 
 The new timing made `RecoveryTest` fail by one verdict of just over 500 ms, long after its fault, though no record was held. Its half-busy hubs are at that edge anyway: before this fix, 5 of 13 seeds had such a verdict.
 A hub now proposes a record at once unless it has proposed in the last 12 ms. That took about 6 ms from the worst delay, and left 1 of 9 seeds with such a verdict. It can double the entries of a partition whose records come in bursts.
@@ -38,12 +36,11 @@ An attempt to break the horizon found no wrong verdict, and four faults of waiti
 - **No change was taken again** until partition 0 failed over, if it adopted a lost version just as a change was proposed. That proposal is now answered as stale. It showed in 1 of 600 random runs with delays and lost packets, and `RuleChangeCoordinatorTest` has the case.
 - **Held records were copied again for each that followed.** Behind 2 MiB of them, 100 small records took 1 GB of copying at each replica. They now wait untouched until the limit moves.
 
-**What is not shown.** No real machine was put back with its memory. The simulator stands in with a hub that does not start cold, and with nodes that sleep from the copy to the restore. A monitor that has written as many
-messages to a peer as in the undone history, before it hears from that peer, would not notice that their stream went back. That takes a link on which fewer than 48 were undone.
+**What is not shown.** No real machine was put back with its memory. The simulator stands in with a hub that does not start cold, and with nodes that sleep from the copy to the restore.
 By reading, a partition that is put back with its memory and all its nodes learns of a lost version only when a ledger next sends. Until then that version's `on start` instances are missing there.
 
-**Tests.** In `RestoreTest`: `andTheRulesOfItsOwnHubGetTheLaterVersionToo` and the two after it, `noOtherHubStopsIfAllNodesRestartThen`, and `aVersionThatOnePartitionBringsBackFromANewerCopyReachesTheOther`.
-`HorizonTest`, `LeaseTest.recordsThatAreHeldBack...`, `RandomRestoresTest.soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory`, and `TransportTest.theyAlsoBeginAfreshIfOneIsPutBackWithItsMemoryAndSoKeepsItsToken`.
+**Tests.** In `RestoreTest`: `andTheRulesOfItsOwnHubGetTheLaterVersionToo` and the two after it, and `noOtherHubStopsIfAllNodesRestartThen`.
+`HorizonTest`, `LeaseTest.recordsThatAreHeldBack...`, and `RandomRestoresTest.soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory`, also with three partitions.
 
 **Cost.** With one partition, only the tokens. With several:
 
