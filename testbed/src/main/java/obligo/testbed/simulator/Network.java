@@ -108,9 +108,13 @@ final class Network implements Conditions {
     var in = new ByteReader(packet);
     int flags = in.readByte();
     if ((flags & ~HAS_GENERATION) == PLAIN_MESSAGE) {
-      for (int numbers = flags == PLAIN_MESSAGE ? 4 : 5; numbers > 0; numbers--) {
+      for (int numbers = flags == PLAIN_MESSAGE ? 3 : 4; numbers > 0; numbers--) {
         var _ = in.readVarint();
       }
+      // The digest of what was taken, the segment's number, and the digest that it follows.
+      var _ = in.readRaw(Short.BYTES);
+      var _ = in.readZigzag();
+      var _ = in.readRaw(Short.BYTES);
       if (in.hasMore()) {
         packet[packet.length - in.remaining()] = -1;
       }

@@ -241,6 +241,12 @@ class SimulatorTest {
     assertThat(Simulation.run(51_000_408, Mode.CHANGING_HEALTHY).violations()).isEmpty();
   }
 
+  /** In this run the network garbled a packet's header, and not its message. */
+  @Test
+  void onlyMessagesAreGarbled() {
+    assertThat(Simulation.run(700_800_000_087L, Mode.GROUPS).violations()).isEmpty();
+  }
+
   @Test
   void aSeedFixesTheWholeRun() {
     for (long seed = firstSeed; seed < firstSeed + 10; seed++) {
