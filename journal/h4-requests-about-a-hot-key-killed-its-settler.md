@@ -27,7 +27,7 @@ Now the answer that takes them over the limit ends the obligation, and its reade
 take 1 MiB, now takes a quarter of a heap that small. With every third answer made to start slices of 5 to 40 epochs, the simulator found no verdict wrong, missing or doubled.
 
 That costs a round trip for each slice, and sliced instances share no obligations. All the open rules of the event go at the pace of the slowest node of any of them, and give a fixed sentence as their evidence.
-No format changed. Slices at first brought [three faults of their own](sliced-instances-waited-for-an-absent-node.md).
+No format changed. Slices at first brought [three faults of their own](p19-sliced-instances-waited-for-an-absent-node.md).
 
 **Slices.** A settler and a hub used to hold all the counts too. Now a watch that reads the journal sends what it has found whenever that fills its room, and goes on once it has left. It stays deferred,
 so no watermark says which slices have come. If the node restarts, a router therefore gives the obligation back, and its owner drops them. `aSettlerAndAHubPassTheCountsOfOneObligationOnInSlices` and

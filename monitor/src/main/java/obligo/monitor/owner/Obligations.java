@@ -537,7 +537,7 @@ final class Obligations {
     asked.cancel();
   }
 
-  private void recount(OwnedObligation asked) {
+  void recount(OwnedObligation asked) {
     if (asked.isDropped && asked.holders == 0) {
       asked.matches = null; // Its session holds it until its window ends.
     }

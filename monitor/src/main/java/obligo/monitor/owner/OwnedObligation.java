@@ -207,6 +207,7 @@ final class OwnedObligation extends OutgoingObligation {
     isTooLong = !hasTooManyFields && maySliceToFit() && table.lacksRoomForCountsOf(this);
     if (hasTooManyFields || isTooLong) {
       matches = null;
+      table.recount(this); // Or its readers would be put aside for matches that are gone.
       endAsTooLarge();
     }
     table.announce(this);

@@ -46,10 +46,18 @@ final class Scouts {
     }
   }
 
-  /** Whether a group must stay in memory for its scout, though it waits for absent nodes. */
+  /**
+   * Whether a group must stay in memory for a scout, though it waits for absent nodes. One that has
+   * ended says nothing of a node that has come back since, even before the next review.
+   */
   boolean mayYetDecide(InstanceGroup group) {
-    Scout scout = scoutOf(group);
-    return group.mayBeScouted() && (scout == null || scout.isLive);
+    Standing standing = byGroup.get(group);
+    return group.mayBeScouted()
+        && (standing == null
+            || standing.scout == null
+            || standing.scout.isLive
+            || standing.next != requireNonNull(group.slices()).next()
+            || !standing.absent.equals(nodesThatOwe(group, standing.next)));
   }
 
   InstanceGroup frontOf(InstanceGroup group) {

@@ -151,6 +151,30 @@ class SlicedInstancesTest {
     assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
   }
 
+  /** One answer brings more than the whole share, and its instance is not the oldest. */
+  @Test
+  void anInstanceIsNotPutAsideForCountsThatHaveBeenDropped() {
+    SmallCluster cluster = afterADensePastWithoutTheLastNode();
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    cluster.idle(100, IntStream.range(0, OTHERS).toArray());
+    assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
+  }
+
+  /** The first scout passes over n1 and n10, and so ends with nothing. */
+  @Test
+  void aNodeThatComesBackIsReadThoughAScoutHasEndedWithoutIt() {
+    SmallCluster cluster = afterADensePastWithoutTheLastNode();
+    int[] present = IntStream.range(0, OTHERS).toArray();
+    cluster.virtual.leader(1).orElseThrow().stop();
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    cluster.idle(60, present);
+    assertThat(cluster.verdictsOf("r")).isEmpty();
+
+    cluster.failOver(1, Budget.forHeap(HEAP_BYTES));
+    cluster.idle(200, present);
+    assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
+  }
+
   @Test
   void aRuleWhoseNodeHasClosedDoesNotWaitForTheOtherRulesOfItsEvent() {
     SmallCluster cluster =
@@ -258,6 +282,24 @@ class SlicedInstancesTest {
       }
     }
     cluster.idle(100);
+    return cluster;
+  }
+
+  /** An older instance has shown that n10 is far behind. All the other nine are needed for r. */
+  private static SmallCluster afterADensePastWithoutTheLastNode() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule r on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) >= 45000
+            rule older on a: ack at n0 expect eventually[0,5] req(k == 7) at n10
+            """);
+    for (int epoch = 0; epoch <= PAST; epoch++) {
+      for (int node = 0; node < OTHERS; node++) {
+        cluster.seal(node, events(ACK, node != ASKER || epoch == 0 ? 1 : 0, _ -> 1));
+      }
+      cluster.idle(epoch % 50 == 0 ? 1 : 0);
+    }
+    cluster.idle(10);
     return cluster;
   }
 
