@@ -151,6 +151,16 @@ class HeavyGroupsTest {
     assertThat(cluster.verdictsOf("waiting", 0, 1)).containsExactly(Verdict.MET);
   }
 
+  /** The nodes that go on have no ack, which breaks the rule whatever n20 has. */
+  @Test
+  @KnownBug("H3")
+  void aSlicedRuleDoesNotWaitForAnAbsentNodeWhereTheOthersProveAVerdict() {
+    SmallCluster cluster = withARuleThatDoesNotFit();
+    cluster.idle(100, IntStream.range(0, 20).toArray());
+
+    assertThat(cluster.verdictsOf("large", 3_000, 3_001)).containsExactly(Verdict.BROKEN);
+  }
+
   private static SmallCluster withARuleThatDoesNotFit() {
     List<String> nodes = IntStream.range(0, 21).mapToObj(node -> "n" + node).toList();
     var cluster = new SmallCluster(nodes, FITTING + TOO_LARGE, BUDGET);
