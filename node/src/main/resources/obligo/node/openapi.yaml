@@ -690,7 +690,7 @@ components:
       properties:
         settled: {type: boolean, description: Every instance of every saved epoch has its verdict in the log.}
         stopped:
-          description: The nodes and partitions whose monitors cannot work, each with why and what to do.
+          description: The nodes and partitions whose monitors cannot do all their work, each with why and what to do.
           type: object
           additionalProperties: {type: string}
         costly: {$ref: "#/components/schemas/CostlyRules"}
@@ -833,7 +833,7 @@ components:
               phase: {$ref: "#/components/schemas/Phase"}
               term: {type: integer, format: int64}
               lead: {$ref: "#/components/schemas/Lead"}
-              stopped: {type: [string, "null"], description: Why its monitor cannot work until an operator acts.}
+              stopped: {type: [string, "null"], description: Why its monitor cannot do all its work and what to do.}
         activity: {$ref: "#/components/schemas/Activity"}
 
     Traffic:

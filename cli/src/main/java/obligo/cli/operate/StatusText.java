@@ -28,7 +28,7 @@ record StatusText(ClusterStatus status, boolean all) {
         .stopped()
         .forEach(
             (owner, why) ->
-                out.append("\nThe monitor of " + owner + " cannot work: " + why + ".\n"));
+                out.append("\nThe monitor of " + owner + " needs attention: " + why + ".\n"));
     if (status.settled()) {
       out.append("\nEvery instance so far has its verdict in the log.\n");
     }

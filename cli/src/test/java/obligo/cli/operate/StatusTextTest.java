@@ -61,7 +61,7 @@ class StatusTextTest {
     var status = new ClusterStatus(false, List.of(), List.of(), List.of(), List.of(), stopped);
 
     assertThat(new StatusText(status, false).text())
-        .contains("The monitor of partition 1 cannot work: restore every process.");
+        .contains("The monitor of partition 1 needs attention: restore every process.");
   }
 
   private static Node node(String name, boolean silent) {

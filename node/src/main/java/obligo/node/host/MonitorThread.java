@@ -200,7 +200,9 @@ final class MonitorThread implements Leadership, AutoCloseable {
     return unreadable.copy();
   }
 
-  /** Why its monitors cannot work. A refusal holds while the next one is still finding it out. */
+  /**
+   * Why all or some of its work waits. A refusal holds while the next monitor is finding it out.
+   */
   Optional<String> whyStopped() {
     return Optional.ofNullable(refusal)
         .filter(last -> last.change() == changes && nowMs() - last.atMs() < 3 * MAX_PAUSE_MS)

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settled whether every instance of every saved epoch has its verdict in the log
  * @param costly those with the most instances first
- * @param stopped the nodes and partitions whose monitors cannot work, each with what to do
+ * @param stopped the nodes and partitions whose monitors cannot do all their work, each with what
+ *     to do
  */
 public record ClusterStatus(
     boolean settled,

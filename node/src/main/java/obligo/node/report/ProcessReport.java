@@ -36,7 +36,7 @@ public record ProcessReport(
    * @param name of the node, or {@code partition N}
    * @param phase down, at_gate, catching_up, following or leading
    * @param lead present if it leads, was asked, and its monitor answered in time
-   * @param stopped why its monitor cannot work until an operator acts, if that is so
+   * @param stopped why its monitor cannot do all its work, and what to do, if that is so
    */
   public record Replica(
       String name,
