@@ -19,7 +19,7 @@ At first a third node that was gone for good made every round wait its full 2 s,
 If a node really is away, a successor's recovery pauses for 2 s.
 
 **A successor with too little room.** If the old instances did not fit in its process, they took all its room, and its new epochs waited in the journal, whatever their rules, until old instances ended.
-Now, once the room has been full for 2 s with old epochs still unopened, instances whose deadlines are over 600 epochs away [take turns](u11-instances-with-no-deadline-held-up-other-rules.md), as those with none do.
+Now, once its own room has been full for 2 s with inherited or evicted instances still unopened and [few instances ending](p21-a-backlog-that-was-draining-took-turns.md), instances whose deadlines are over 600 epochs away [take turns](u11-instances-with-no-deadline-held-up-other-rules.md), as those with none do.
 The quick rule is then at most 22 epochs behind: `FailoverTest.aSuccessorWithNoRoomKeepsUpWithNewEpochsAndJudgesTheOldInstancesInTurns` fails without this.
 
 **Still open.** That is half a fix. `norDoesAnOwnersWhoseSuccessorHasNoRoomForTheOldInstances` also wants the holds judged 3 s after their captures, and is expected to fail.

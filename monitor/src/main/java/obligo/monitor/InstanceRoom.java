@@ -24,6 +24,9 @@ final class InstanceRoom {
   /** Their turns may have half the room, or only this part if others want it. */
   private static final int TURNS_PART = 8;
 
+  /** If this part of them ends in that time, the rest is better waited for. It takes a minute. */
+  private static final int DRAINING_PART = 30;
+
   private final Budget budget;
   private final InstanceEvaluator evaluator;
   private final LongSupplier stateBytes;
@@ -31,6 +34,7 @@ final class InstanceRoom {
   private long spilledBytes;
   private long borrowedBytes;
   private long clearAtMs = Long.MAX_VALUE;
+  private long openWhenTimed;
   private boolean clearingHelped;
   private boolean endlessAreWaiting;
 
@@ -92,7 +96,7 @@ final class InstanceRoom {
     }
     long limit = limitBytes();
     atPeers.follow(atAPeer, heldBytes(), nowMs);
-    rotate(owner, Math.min(limit, atPeers.bytes()), nowMs);
+    rotate(owner, pending.openInstances(), Math.min(limit, atPeers.bytes()), nowMs);
     if (evaluator.bytes() > limit + limit / SLACK_PART) {
       hasEvicted |= owner.evictDownTo(limit);
     }
@@ -105,7 +109,7 @@ final class InstanceRoom {
   }
 
   /** While groups with no deadline take turns, the newest of them may keep a quarter. */
-  private void rotate(EventOwner owner, long limit, long nowMs) {
+  private void rotate(EventOwner owner, long open, long limit, long nowMs) {
     EndlessGroups endless = owner.endless();
     endless.endTurns(nowMs);
     boolean isUsedUp = hasEvicted || heldBytes() >= limit;
@@ -114,18 +118,34 @@ final class InstanceRoom {
     } else if (nowMs >= clearAtMs || (isUsedUp && endless.areWaiting() && clearingHelped)) {
       long keptBytes = endless.turnBytes() + limit / 4 - borrowedBytes;
       endless.makeRoom(keptBytes);
-      if (isUsedUp && heldBytes() > limit / 4 * 3 && owner.hasOldUnopened()) {
-        // Instances that fitted elsewhere do not fit here, and would hold up all rules until they
-        // end.
+      if (areDisplaced(owner) && isStuck(open)) {
+        // They would hold up all rules until they end.
         endless.includeDistant();
         endless.makeRoom(keptBytes);
       }
       clearingHelped = !hasEvicted && heldBytes() < limit;
       clearAtMs = nowMs + STUCK_MS;
-    } else {
-      clearAtMs = Math.min(clearAtMs, nowMs + STUCK_MS);
+      openWhenTimed = open;
+    } else if (clearAtMs == Long.MAX_VALUE) {
+      clearAtMs = nowMs + STUCK_MS;
+      openWhenTimed = open;
     }
     endlessAreWaiting = endless.areWaiting();
+  }
+
+  /** Whether some are out of memory that fitted before, in another process or in this one. */
+  private boolean areDisplaced(EventOwner owner) {
+    return owner.hasInheritedUnopened() || (hasEvicted && owner.hasOldUnopened());
+  }
+
+  /**
+   * Whether its own room is full of instances that do not end. It is also full while a backlog
+   * flows through it, which turns would slow down many times over.
+   */
+  private boolean isStuck(long open) {
+    return (hasEvicted || heldBytes() >= limitBytes())
+        && open > openWhenTimed - openWhenTimed / DRAINING_PART
+        && evaluator.deferredObligations() == 0;
   }
 
   private void weigh(PendingInstances pending) {

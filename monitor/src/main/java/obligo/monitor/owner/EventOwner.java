@@ -170,6 +170,7 @@ public final class EventOwner {
   private final KeptResiduals kept;
   private final EndlessGroups endless;
   private final LongSupplier roomBytes;
+  private final long firstOwnEpoch;
 
   /** The events of an epoch that is partly opened, so that they are not read for every slice. */
   private @Nullable Batch inHand;
@@ -198,6 +199,7 @@ public final class EventOwner {
     this.pending = pending;
     this.evaluator = evaluator;
     this.policy = policy;
+    this.firstOwnEpoch = pending.next();
     this.stored = new StoredGroups(BatchBytes.stored(plans.rulebook().firstSchema()));
     this.kept = new KeptResiduals(roomBytes);
     this.endless = new EndlessGroups(this, evaluator);
@@ -372,6 +374,11 @@ public final class EventOwner {
   /** Whether entries of earlier epochs than the last are unopened, as after a takeover. */
   public boolean hasOldUnopened() {
     return unopened.lowerKey(pending.next() - 1) != null;
+  }
+
+  /** Whether some of the entries that it took over from its predecessor are unopened. */
+  public boolean hasInheritedUnopened() {
+    return unopened.lowerKey(firstOwnEpoch) != null;
   }
 
   public EndlessGroups endless() {

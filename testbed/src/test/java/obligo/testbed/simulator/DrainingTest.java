@@ -1,0 +1,50 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import obligo.monitor.Budget;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Node a has more instances with distant deadlines than node s has room for, and s answers them
+ * steadily. That keeps the room full, but is no reason for them to take turns.
+ */
+class DrainingTest {
+  private static final int A = 0;
+  private static final int S = 1;
+  private static final int ANSWERS_AN_EPOCH = 99;
+  private static final String RULE =
+      "rule long on r: req at a expect eventually[0,864000] ack(k == r.k) at s";
+
+  @Test
+  void aBacklogThatFlowsThroughAFullPeerKeepsUpWithItsAnswers() {
+    var cluster = new SmallCluster(List.of("a", "s"), RULE, withShortSteps(64), 50);
+    cluster.failOver(S, withShortSteps(16));
+    cluster.idle(20, A, S);
+    for (int epoch = 0; epoch < 50; epoch++) {
+      long first = epoch * 1_000L;
+      cluster.seal(A, SmallCluster.events(REQ, 1_000, i -> first + i));
+      cluster.idle(1, S);
+    }
+    cluster.idle(100, A, S);
+
+    int mostBehind = 0;
+    for (int epochs = 1; epochs <= 300; epochs++) {
+      long first = (epochs - 1) * 100L; // One in a hundred is never answered.
+      cluster.seal(S, SmallCluster.events(ACK, ANSWERS_AN_EPOCH, i -> first + i));
+      cluster.idle(1, A);
+      int judged = cluster.verdictsOf("long").size() / ANSWERS_AN_EPOCH;
+      mostBehind = Math.max(mostBehind, epochs - judged);
+    }
+
+    assertThat(mostBehind).isLessThan(20);
+  }
+
+  /** They leave epochs partly opened, as large epochs do with steps of the usual length. */
+  private static Budget withShortSteps(long heapMib) {
+    return new Budget(heapMib << 20, 2_000, 80_000, 32_000);
+  }
+}
