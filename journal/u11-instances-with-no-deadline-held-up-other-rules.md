@@ -31,19 +31,24 @@ the instances with no deadline while that room is short, and declares them from 
 `PostponementTest` adds a small log, restarts, a close and an abandoned rule, and `ExactlyOnceTest` sends such records through lost packets, new leases and snapshots.
 
 That costs capacity: instances with no deadline used to be judged until the room was full, and now wait from about half of the node's, or once an eighth of the log's is left.
-A postponed instance also waits for those of its epoch that have a deadline. A record and a pending set say what is postponed, which changed `verdict-records`.
+A record and a pending set say what is postponed, which changed `verdict-records`.
 
 **Two faults of that fix.** At first an owner judged the log's room by its own window, which is narrow where many nodes share a partition. Of 50 nodes, one began to postpone with six sevenths of the log's room free,
 and its later instances then got no verdict, where before they were on time. Now each acknowledgement says whether the log is short, and windows leave some room over for the time that this word takes.
 And the log says so only in answer to a record, so a node whose ledger was silent or closed never learnt that another had made room, and its postponed instances waited for good. It now asks twice a second.
 `PostponementTest.noneIsPostponedWhileMostOfTheLogsRoomIsFree` and `aNodeWithNothingToReportLearnsThatAnotherHasMadeRoom` fail without these. A window is up to half as wide when the log is nearly full.
 
+**A third: one distant deadline held them all up.** Postponed epochs are resumed in order, and each waited until its instances with a deadline were decided, since an epoch's entries had to be in the order of their events.
+So one distant deadline, or one wait for a silent ledger, held up all later postponed instances though there was room, and even if their rule was abandoned.
+Now they join the pending epoch as further entries, as a slice does. Only two places relied on that order: a compacted epoch may now step back, and a checkpoint's group finds its entry by its rules as well as its event.
+`oneThatIsMetGetsItsVerdictThoughItsEpochHasAnInstanceWithADistantDeadline`, `theyCanBeAbandonedThoughTheirEpochsWaitForASilentLedger` and `successorsKeepBothEntriesOfAnEventApart` fail without this.
+The cost is that of a slice: the epoch's groups that are partly decided are opened anew, and ask again. That is done at once, since among the unopened they were 2 s late beside a silent node. The bytes of earlier samples mean what they did.
+
+`status` said of a monitor that postpones that it "cannot work". That line now says "needs attention", whatever the reason.
+
 **What is left.** A postponed instance gets no verdict until earlier ones are decided or abandoned, even if its own events prove one. `PostponementTest.oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen` shows that, and is expected to fail.
 To give exactly one verdict, the log must know which instances are open, and that can be any subset of them. So no bounded heap will do. A cure must keep pending sets on disk, which was not tried.
-
-Postponed epochs are resumed in order, each once its instances with a deadline are decided. So one distant deadline, or one instance that waits for a silent ledger, holds up all later postponed instances though there is room again,
-and even if their rule is abandoned. Before, those were judged as soon as there was room. An epoch's entries must be in the order of their events in records, snapshots and checkpoints, so a cure changes all three.
-`oneThatIsMetGetsItsVerdictThoughItsEpochHasAnInstanceWithADistantDeadline` shows it, and is expected to fail.
+Epochs are still resumed in order, so one with too many open instances for another slice holds up the later ones, even if those instances have a deadline.
 
 The log knows nothing of a postponed instance. So if a local journal is lost and its ledger declares a gap, those of the lost events get no verdict, where open ones get `undecided`.
 The fault check's `loss-gap` reports that under `no-verdict-missing`, in a build that is forced to postpone. `thoseWhoseEventsAreLostWithALocalJournalEndUndecided` shows it, and is expected to fail.

@@ -252,6 +252,8 @@ public final class EventOwner {
     }
     // A local journal that was lost may have been closed before it had these epochs again.
     Batch batch = epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
+    EpochInstances earlier = pending.epochInstances(epoch);
+    BitSet renumbered = earlier == null ? new BitSet() : closePartlyDecided(earlier);
     int firstEntry = prepareForEntries(epoch);
     EpochInstances epochInstances = pending.resume(batch.events(), batch.through(), mostInstances);
     earliestOriginMs = Math.min(earliestOriginMs, policy.originMs());
@@ -259,7 +261,9 @@ public final class EventOwner {
       endless.add(epoch, firstEntry, epochInstances.size());
       sweepIfAbandoned(epoch);
     }
-    return 1L + batch.events().size();
+    // Those had room, and their deadlines may be near, so they do not queue with the unopened.
+    return batch.events().size()
+        + (earlier == null || renumbered.isEmpty() ? 1 : openSome(earlier, renumbered));
   }
 
   /** Returns the number that the first new entry of an epoch will have. */
@@ -269,7 +273,10 @@ public final class EventOwner {
       unopened.remove(epoch); // Earlier entries are all closed, and their numbers are free.
       return 0;
     }
-    putOffPartlyDecided(earlier);
+    BitSet closed = closePartlyDecided(earlier);
+    if (!closed.isEmpty()) {
+      putOff(earlier, closed);
+    }
     return earlier.size();
   }
 
@@ -611,7 +618,7 @@ public final class EventOwner {
   }
 
   /** The next slice renumbers the slots of these groups, so they must be opened anew. */
-  private void putOffPartlyDecided(EpochInstances epochInstances) {
+  private BitSet closePartlyDecided(EpochInstances epochInstances) {
     LoadedEpoch loadedEpoch = loadedEpochs.get(epochInstances.epoch());
     var closed = new BitSet();
     for (TriggerInstances group :
@@ -621,9 +628,7 @@ public final class EventOwner {
         evaluator.close(group);
       }
     }
-    if (!closed.isEmpty()) {
-      putOff(epochInstances, closed);
-    }
+    return closed;
   }
 
   private boolean mayOpenMore(long room) {

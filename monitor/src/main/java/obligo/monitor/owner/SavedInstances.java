@@ -119,6 +119,7 @@ final class SavedInstances {
   /** Reads the groups of a checkpoint, and stores those that the pending set still has open. */
   static void load(ByteReader in, PendingInstances pending, Plans plans, StoredGroups stored) {
     long versionId = 0;
+    EntriesByEvent entries = null;
     while (in.readBool()) {
       long epoch = in.readVarint();
       versionId = in.readBool() ? in.readLong() : versionId;
@@ -126,10 +127,15 @@ final class SavedInstances {
         return; // A restore has changed the rules of this epoch, and so of all that follow.
       }
       int start = in.position();
-      int index = stored.read(plans.inForceAt(epoch), in).index();
+      StoredGroups.Group group = stored.read(plans.inForceAt(epoch), in);
       EpochInstances epochInstances = pending.epochInstances(epoch);
-      int entry = epochInstances == null ? -1 : entryOf(epochInstances, index);
-      if (epochInstances != null && entry >= 0 && epochInstances.isOpen(entry)) {
+      if (epochInstances == null) {
+        continue;
+      }
+      if (entries == null || entries.epoch() != epoch) {
+        entries = new EntriesByEvent(epochInstances);
+      }
+      for (int entry : entries.of(group.index(), group.residuals().keySet())) {
         stored.add(epoch, entry, in.bytesSince(start));
       }
     }
@@ -146,19 +152,5 @@ final class SavedInstances {
       }
     }
     return !group.hasTravellingParts();
-  }
-
-  private static int entryOf(EpochInstances epochInstances, int index) {
-    int low = 0;
-    int high = epochInstances.size() - 1;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (epochInstances.index(middle) < index) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return epochInstances.index(low) == index ? low : -1;
   }
 }

@@ -22,6 +22,10 @@ class PostponementTest {
   private static final int B = 1;
   private static final int RATE = 20;
   private static final int EPOCHS = 900;
+
+  /** The key of a request in the middle of a postponed epoch. */
+  private static final int LATE = RATE * (EPOCHS - 2) + RATE / 2;
+
   private static final Budget SMALL = Budget.forHeap(512 << 10);
   private static final String PROMPT =
       "rule prompt on r: req at a expect always[0,2] not ack(k == r.k) at here\n";
@@ -166,7 +170,6 @@ class PostponementTest {
   }
 
   @Test
-  @KnownBug("U11")
   void oneThatIsMetGetsItsVerdictThoughItsEpochHasAnInstanceWithADistantDeadline() {
     String distant =
         "\nrule distant on r: req(k == %d) at a expect always[0,864000] not ack at here"
@@ -177,6 +180,40 @@ class PostponementTest {
     cluster.idle(1_500, A, B);
 
     assertThat(cluster.verdictsOf("long").size()).isEqualTo(RATE * EPOCHS);
+  }
+
+  @Test
+  void theyCanBeAbandonedThoughTheirEpochsWaitForASilentLedger() {
+    String silent = "\nrule silent on r: req(k == %d) at a expect eventually[0,900] ack at b";
+    SmallCluster cluster = overfilled(SmallHeap.BOTH, LONG + silent.formatted(LATE));
+
+    cluster.change(PROMPT + silent.formatted(LATE), "long");
+    cluster.idle(300, A);
+
+    assertThat(cluster.verdictsOf("silent")).isEmpty();
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * EPOCHS).containsOnly(Verdict.UNDECIDED);
+  }
+
+  /** The journals are trimmed meanwhile, so each entry needs its own part of the checkpoint. */
+  @Test
+  void successorsKeepBothEntriesOfAnEventApart() {
+    String distant =
+        "\nrule distant on r: req(k == %d) at a expect always[0,864000] not ack(k == -1) at b"
+            .formatted(LATE);
+    SmallCluster cluster = overfilled(SmallHeap.BOTH, LONG + distant);
+    // The two that stay open are that event's and the one before it.
+    cluster.seal(B, events(ACK, RATE * EPOCHS - 2, i -> i < LATE - 1 ? i : i + 2));
+    cluster.idle(3_000, A, B);
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * EPOCHS - 2);
+    assertThat(cluster.virtual.journal(A).first()).isGreaterThan(EPOCHS);
+
+    cluster.restartAll();
+    cluster.seal(B, events(ACK, 2, i -> LATE - i));
+    cluster.seal(B, events(ACK, 1, _ -> -1));
+    cluster.idle(50, A, B);
+
+    assertThat(cluster.verdictsOf("long")).hasSize(RATE * EPOCHS).containsOnly(Verdict.MET);
+    assertThat(cluster.verdictsOf("distant")).containsExactly(Verdict.BROKEN);
   }
 
   @Test

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.model.VerdictSink;
 
 /**
  * The open entries of an {@link EpochInstances}, as bytes. Closed entries leave only their count,
@@ -13,6 +14,8 @@ import obligo.formats.ByteWriter;
  * epoch = size instances entry...
  * entry = entries-skipped [instances-skipped] index-step count (2 * rule-step + is-open)...
  * </pre>
+ *
+ * The step of an index is taken modulo 2^32, since it goes back where an epoch was resumed.
  */
 final class CompactedEpoch {
   /** Takes an open entry. Each slot is twice its rule's number, plus one if it is open. */
@@ -29,7 +32,7 @@ final class CompactedEpoch {
   private CompactedEpoch(byte[] bytes) {
     var in = new ByteReader(bytes);
     this.bytes = bytes;
-    size = (int) in.readAtMost(EpochInstances.MAX_ENTRIES);
+    size = (int) in.readAtMost(EpochInstances.MAX_SIZE);
     instances = (int) in.readAtMost(EpochInstances.MAX_INSTANCES);
   }
 
@@ -124,7 +127,8 @@ final class CompactedEpoch {
     if (entry > last + 1) {
       out.writeVarint(first - entries.firstInstance()[last + 1]);
     }
-    out.writeVarint(entries.indices()[entry] - (last < 0 ? -1L : entries.indices()[last]));
+    int lastIndex = last < 0 ? -1 : entries.indices()[last];
+    out.writeVarint(Integer.toUnsignedLong(entries.indices()[entry] - lastIndex));
     int[] rules = entries.rules();
     out.writeVarint(entries.slots(entry));
     for (int slot = 0, at = entries.firstRule()[entry]; slot < entries.slots(entry); slot++, at++) {
@@ -143,7 +147,10 @@ final class CompactedEpoch {
       int skipped = in.readBelow(size - entry);
       entry += skipped;
       instance += skipped == 0 ? 0 : in.readBelow(instances - instance);
-      index += (int) in.readAtMost(Integer.MAX_VALUE - (long) index);
+      index += (int) in.readAtMost(Integer.toUnsignedLong(-1));
+      if (index < VerdictSink.NONE) {
+        throw in.bad("an entry has a negative index");
+      }
       int[] slots = readSlots(in);
       int left = instances - instance - slots.length;
       if (left < 0 || (left > 0 && entry == size - 1)) {

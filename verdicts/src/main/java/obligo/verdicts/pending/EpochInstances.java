@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
  * <b>entry</b> is a triggering event with at least one rule, and a <b>slot</b> is a place among
  * those rules. At a hub there is one entry, with no index.
  *
+ * <p>Entries are in the order of their events. If a postponed epoch is resumed while it is pending,
+ * that order begins again, so one event may have two entries, with no rule in common.
+ *
  * <p>One that stays open for long, as when a node is away, is kept as a {@link CompactedEpoch}
  * until it is next used. Otherwise one open entry would hold the memory of all the closed ones.
  */
 public final class EpochInstances {
   public static final int MAX_ENTRIES = 1 << 24;
+
+  /** With those that are added when it is resumed. */
+  static final int MAX_SIZE = 2 * MAX_ENTRIES;
 
   static final int MAX_INSTANCES = 1 << 30;
 
@@ -74,7 +80,7 @@ public final class EpochInstances {
     return entries().size();
   }
 
-  /** The index of an open entry's event in its epoch. That of a closed one only keeps the order. */
+  /** The index of an open entry's event in its epoch. That of a closed one means nothing. */
   public int index(int entry) {
     return entries().indices()[entry];
   }
@@ -147,7 +153,7 @@ public final class EpochInstances {
   }
 
   private void join(EpochInstances earlier, EpochInstances slice) {
-    if (slice.size() > MAX_ENTRIES - earlier.size()
+    if (slice.size() > MAX_SIZE - earlier.size()
         || slice.instances() > MAX_INSTANCES - earlier.openInstances()) {
       throw new BadInput("One epoch of a node has too many entries or open instances");
     }

@@ -148,19 +148,15 @@ public final class PendingInstances {
     return postponed;
   }
 
-  /**
-   * Whether there is a postponed epoch that can be {@linkplain #resume resumed}. Its instances with
-   * a deadline must be decided first, since the others come in new entries.
-   */
+  /** Whether there is a postponed epoch that can be {@linkplain #resume resumed}. */
   public boolean mayResume() {
-    return postponed.first() < firstIncomplete()
-        && (postponed.restFrom() > 0 || epochInstances(postponed.first()) == null);
+    return postponed.first() < firstIncomplete();
   }
 
   /**
    * Declares the instances with no deadline of the first postponed epoch, or its next slice of
-   * them. The changes must have been cut. The epochs after it, up to {@code through}, hold no
-   * events.
+   * them, in entries behind those that it has. The changes must have been cut. The epochs after it,
+   * up to {@code through}, hold no events.
    */
   public @Nullable EpochInstances resume(List<Event> events, long through, int mostInstances) {
     long epoch = postponed.first();
