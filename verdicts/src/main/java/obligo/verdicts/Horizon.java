@@ -129,6 +129,16 @@ final class Horizon {
         .toList();
   }
 
+  /** Tells every other partition this one's promise again, and so its version. */
+  void repeat() {
+    for (int other = 0; other < promised.length; other++) {
+      if (other != partition) {
+        replicas[other] = UNKNOWN;
+        tell(other, 0);
+      }
+    }
+  }
+
   /** Returns when to call again. */
   long step(long nowMs) {
     if (nowMs >= dueMs) {

@@ -50,6 +50,9 @@ public final class VerdictLogServer {
   /** How long a request for prompt acknowledgements lasts. */
   private static final int PROMPT_MS = 2_000;
 
+  /** How long a partition that has told the others nothing new waits to tell them again. */
+  private static final int REMIND_MS = 5_000;
+
   private static final int FULL_COMMAND_BYTES = 1 << 19;
   private static final int BULK_BYTES = 1 << 16;
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -101,6 +104,7 @@ public final class VerdictLogServer {
   private long lastMs;
   private long proposedMs = Long.MIN_VALUE;
   private long lastRecordMs = Long.MIN_VALUE;
+  private long remindAtMs = Long.MAX_VALUE;
   private Message.@Nullable Prepare polled;
   private long polledAtMs = Long.MIN_VALUE;
 
@@ -272,6 +276,10 @@ public final class VerdictLogServer {
 
   /** Returns when to call again. */
   private long checkForRestore(Message.ChangeStatus own, long nowMs) {
+    if (nowMs >= remindAtMs) {
+      remindAtMs = nowMs + REMIND_MS;
+      remindOthers(own);
+    }
     if (comparison.isDone()) {
       if (cold != null) {
         cold.whenChecked().run();
@@ -280,8 +288,21 @@ public final class VerdictLogServer {
       }
       held.release(this::gather).ifPresent(nonce -> comparison.begin(layout.partitions(), nonce));
     }
-    long nextMs = comparison.step(nowMs);
+    long nextMs = Math.min(comparison.step(nowMs), remindAtMs);
     return cold == null ? Math.min(nextMs, audit.step(nowMs)) : nextMs;
+  }
+
+  /**
+   * A partition that is put back with its memory and all its nodes has no reason to ask for the
+   * versions that it has lost. If it is back in an attempt, partition 0 takes that to be over.
+   */
+  private void remindOthers(Message.ChangeStatus own) {
+    if (!versions.isEmpty()) {
+      horizon.repeat();
+    }
+    if (partition != 0 && own.isOpen()) {
+      move(0, own);
+    }
   }
 
   /**
@@ -442,7 +463,10 @@ public final class VerdictLogServer {
         }
       }
       case Message.Compare compare -> answer(owner, compare);
-      case Message.Promise own -> horizon.stand(own, lastMs);
+      case Message.Promise own -> {
+        remindAtMs = lastMs + REMIND_MS;
+        horizon.stand(own, lastMs);
+      }
       case Message.CannotAdopt(int version) -> comparison.cannotAdopt(version);
       case Message.LeaseStands _ -> audit.passed(owner);
       case Message.Grant grant -> {

@@ -125,6 +125,30 @@ class HorizonTest implements Conditions {
         .hasMessageContaining("from the same copy");
   }
 
+  /** The simulator starts a new hub, so what that says at first is lost: the old one would not. */
+  @Test
+  void aPartitionThatIsPutBackIntoTheMidstOfAChangeLearnsHowItEnded() {
+    cluster.trade(10);
+    cluster.rest();
+    cluster.virtual.leader(1).orElseThrow().pause(14_000);
+    silenceSecondHub();
+    cluster.propose(RULE.replace("expect sale", "expect paid"));
+    cluster.virtual.runFor(1_000);
+    Copy prepared = cluster.copy(1);
+    lost.clear();
+    cluster.rest();
+    assertThat(cluster.virtual.rulebook(1).version()).isEqualTo(2);
+
+    silenceSecondHub();
+    cluster.restore(MemoryPartition::restoreWithMemory, prepared);
+    cluster.virtual.runFor(1_000);
+    lost.clear();
+    cluster.trade(200);
+
+    assertThat(cluster.virtual.rulebook(1).version()).isEqualTo(2);
+    assertPrompt(1, 10);
+  }
+
   @Override
   public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
     boolean isNear = LAYOUT.partitionOf(from.participant()) == LAYOUT.partitionOf(to.participant());
@@ -153,6 +177,12 @@ class HorizonTest implements Conditions {
         .orElseThrow()
         .monitor()
         .awaitedPartitions();
+  }
+
+  private void silenceSecondHub() {
+    for (int replica = 0; replica < Address.REPLICAS; replica++) {
+      lost.add(List.of(hub(1, 0), hub(0, replica)));
+    }
   }
 
   private void cut(Address one, Address other) {

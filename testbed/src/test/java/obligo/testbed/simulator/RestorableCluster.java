@@ -20,6 +20,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
+import obligo.model.Position;
 import obligo.model.Topology;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
@@ -99,6 +100,12 @@ final class RestorableCluster {
       save(1, SALE, epoch);
       save(BANK, PAID, epoch - 2);
       virtual.runFor(msAnEpoch);
+    }
+  }
+
+  void closeLedgers() {
+    for (int node = 0; node <= BANK; node++) {
+      virtual.save(node, Batch.closing(new Position(epoch, 0)));
     }
   }
 

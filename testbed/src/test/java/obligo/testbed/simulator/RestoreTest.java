@@ -11,12 +11,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import obligo.backtest.MemoryPartition;
 import obligo.model.Verdict;
+import obligo.model.VerdictSink;
 import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
 import obligo.testbed.simulator.RestorableCluster.Copy;
+import obligo.testbed.simulator.RestorableCluster.Logged;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All or some of the verdict log is put back from a copy, and the journals are not. */
@@ -292,6 +295,31 @@ class RestoreTest {
     assertThat(cluster.verdicts("paid", partition, 0, start))
         .hasSize((int) start)
         .containsOnly(MET);
+  }
+
+  /**
+   * Its nodes sleep as above. No epoch has ended, or the hub that the simulator starts anew would
+   * ask for promises, which one with its memory has no need to do.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, u, t1", "1, t, bank"})
+  void andSoDoesOneWhoseLedgersHaveAllClosed(int partition, String ruleOfItsHub, String awake) {
+    var cluster = new RestorableCluster(paidWithin(2));
+    cluster.closeLedgers();
+    cluster.rest();
+    Copy copy = cluster.copy(partition);
+    List<Integer> nodes = partition == 0 ? List.of(0, BANK) : List.of(1);
+    nodes.forEach(node -> cluster.virtual.leader(node).orElseThrow().pause(60_000));
+    String added = "rule %s on start expect eventually refund at %s".formatted(ruleOfItsHub, awake);
+    long start = cluster.change(paidWithin(2) + added);
+    cluster.rest();
+    var verdict = new Logged(partition, ruleOfItsHub, VerdictSink.NONE, start, UNDECIDED);
+    assertThat(cluster.logged()).containsOnlyOnce(verdict);
+
+    cluster.restore(MemoryPartition::restoreWithMemory, copy);
+    cluster.rest();
+
+    assertThat(cluster.logged()).containsOnlyOnce(verdict);
   }
 
   @ParameterizedTest
