@@ -6,7 +6,7 @@
 computing, with a tenth of a core. Its successor had the same entries to apply.
 
 **Fix.** `Stall` does not count time in which the applying thread uses the processor. A thread that waits for a hung disk uses none.
-That holds for a minute of one entry, since a leader whose thread spins, or crawls in a full heap, would otherwise never step down. In one run each, the cluster was on time again after 76 s, and not 108.
+That holds for [a minute of one entry](h34-a-spinning-leader-was-never-deposed.md). In one run each, the cluster was on time again after 76 s, and not 108.
 
 **Test.** `StallTest`.
 

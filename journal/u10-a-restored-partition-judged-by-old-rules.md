@@ -31,16 +31,17 @@ A hub now proposes a record at once unless it has proposed in the last 12 ms. Th
 
 An attempt to break the horizon found no wrong verdict, and four faults of waiting.
 
-- **Nothing said why.** If two leaders were cut apart, `status` showed every partition led, and every node behind. A hub now names the partitions that it waits for.
-- **Two histories waited in silence,** if their newest versions had one number and no owner was ahead. A hub now compares then too, and says that they differ.
-- **No change was taken again** until partition 0 failed over, if it adopted a lost version just as a change was proposed. That proposal is now answered as stale. It showed in 1 of 600 random runs with delays and lost packets, and `RuleChangeCoordinatorTest` has the case.
-- **Held records were copied again for each that followed.** Behind 2 MiB of them, 100 small records took 1 GB of copying at each replica. They now wait untouched until the limit moves.
+- [P20](p20-status-did-not-say-why-verdicts-waited.md): nothing said why verdicts waited.
+- [H31](h31-two-histories-waited-in-silence.md): two histories waited in silence.
+- [H32](h32-an-overtaken-proposal-blocked-later-changes.md): no change was taken again.
+- [H33](h33-held-records-were-copied-for-each-new-one.md): held records were copied again for each that followed.
+
+A later one found that [an idle partition never learned of a lost version](an-idle-partition-never-learned-of-a-lost-version.md).
 
 **What is not shown.** No real machine was put back with its memory. The simulator stands in with a hub that does not start cold, and with nodes that sleep from the copy to the restore.
-By reading, a partition that is put back with its memory and all its nodes learns of a lost version only when a ledger next sends. Until then that version's `on start` instances are missing there.
 
 **Tests.** In `RestoreTest`: `andTheRulesOfItsOwnHubGetTheLaterVersionToo` and the two after it, and `noOtherHubStopsIfAllNodesRestartThen`.
-`HorizonTest`, `LeaseTest.recordsThatAreHeldBack...`, and `RandomRestoresTest.soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory`, also with three partitions.
+`HorizonTest`, and `RandomRestoresTest.soDoesEveryEpochIfPartitionsArePutBackWithTheirMemory`, also with three partitions.
 
 **Cost.** With one partition, only the tokens. With several:
 

@@ -1,0 +1,11 @@
+# H34: a leader that was spinning on one entry was never deposed
+
+**How it showed.** In `StallTest`, a leader that used the processor and never finished its entry was never taken to be stalled. So would one be that crawls in a full heap, and its partition would log nothing.
+
+**Cause.** Since [H29's fix](h29-a-slow-leader-deposed-itself.md), any use of the processor by the applying thread counted as progress, however long one entry took.
+
+**Fix.** It counts for a minute of one entry. After that the usual 3 s run, and the leader steps down.
+
+**Test.** `StallTest.butOneThatIsNeverFinishedBecomesOne`.
+
+**Cost.** A leader also steps down if a sound entry takes it over a minute.
