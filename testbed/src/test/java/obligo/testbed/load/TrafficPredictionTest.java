@@ -35,6 +35,10 @@ import org.junit.jupiter.api.io.TempDir;
 class TrafficPredictionTest {
   private static final long FIRST_EPOCH = 17_000_000_000L;
   private static final int PER_EPOCH = 20;
+
+  /** What the digests of its streams add to the average message, rounded down. */
+  private static final int DIGEST_BYTES = 3;
+
   private static final int MEMBERS = 6;
 
   private static final String PAID =
@@ -85,8 +89,9 @@ class TrafficPredictionTest {
   void whatNoJoinAccountsForDoesNotGrowWithTheEvents() throws IOException {
     TrafficPrediction few = predict(shop("few", PAID + PACKED, 60));
     TrafficPrediction many = predict(shop("many", PAID + PACKED, 60, 10 * PER_EPOCH));
+    long moreDigestBytes = DIGEST_BYTES * (many.messages() - few.messages());
 
-    assertThat(many.watermarkBytes() - few.watermarkBytes())
+    assertThat(many.watermarkBytes() - few.watermarkBytes() - moreDigestBytes)
         .isLessThan((joinBytes(many) - joinBytes(few)) / 20);
   }
 
