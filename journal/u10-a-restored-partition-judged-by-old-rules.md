@@ -36,7 +36,7 @@ An attempt to break the horizon found no wrong verdict, and four faults of waiti
 - [H32](h32-an-overtaken-proposal-blocked-later-changes.md): no change was taken again.
 - [H33](h33-held-records-were-copied-for-each-new-one.md): held records were copied again for each that followed.
 
-A later one found that [an idle partition never learned of a lost version](an-idle-partition-never-learned-of-a-lost-version.md).
+A later one found that [an idle partition never learned of a lost version](w24-an-idle-partition-never-learned-of-a-lost-version.md).
 
 **What is not shown.** No real machine was put back with its memory. The simulator stands in with a hub that does not start cold, and with nodes that sleep from the copy to the restore.
 

@@ -1,4 +1,4 @@
-# An instance was put aside for counts that were gone, again and again
+# H35: an instance was put aside for counts that were gone, again and again
 
 **How it showed.** An instance with a dense look-back got no verdict, and `status` did not name it as costly. Its settlers read their journals for it every 66 ms.
 
