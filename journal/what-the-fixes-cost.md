@@ -31,3 +31,22 @@ The same runs, of `79f4c43` and `3558e33`:
 
 So the fixes now cost about 21% more processor time on Meridian and 12% on `orders`, with ranges that do not overlap, and busy nodes send 13 to 17% more packets. No verdict was wrong or late.
 Which fix costs what was not measured. The extra commit of U10 and the credit of H6 each add work to a healthy cluster.
+
+## With the horizon and the digests
+
+The same runs, of `79f4c43` and `891fd07`:
+
+| | | `79f4c43` | `891fd07` |
+| --- | --- | --- | --- |
+| Meridian | cores | 2.76 (2.76 to 3.03) | 4.43 (3.51 to 4.48) |
+| | share of bytes | 4.42% | 4.50% |
+| | share of messages | 1.34% | 1.72% |
+| | delay p99.9, ms | 326 (324 to 333) | 325 (320 to 336) |
+| `orders` | cores | 4.54 (4.29 to 4.61) | 5.51 (5.32 to 5.96) |
+| | share of bytes | 10.6% | 11.0% |
+| | share of messages | 4.3% | 5.6% |
+| | delay p99.9, ms | 370 (370 to 398) | 395 (390 to 457) |
+| | longest delay, ms | 494 (443 to 505) | 507 (502 to 557) |
+
+All the fixes together now cost about 60% more processor time on Meridian and 21% on `orders`, and about 30% more packets. The figure for Meridian is uncertain: its range is wide, and the virtual machine waited longer for its host in the runs of `891fd07`.
+The busiest process of the log takes some 60 to 75% more. A hub now proposes records sooner and renews the horizon, but which fix costs what was not measured. No verdict was wrong.

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
+import obligo.golden.KnownBug;
 import obligo.monitor.Address;
 import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
@@ -36,6 +37,16 @@ class HorizonTest implements Conditions {
       assertPrompt(partition, 30);
       cluster.virtual.lead(hub(1 - partition, term % Address.REPLICAS), term);
     }
+  }
+
+  @Test
+  @KnownBug("P22")
+  void aPartitionThatIsAwayForLongerHoldsUpNoOther() {
+    assertPrompt(0, 20);
+
+    cluster.stopHub(1);
+
+    assertPrompt(0, 100);
   }
 
   @ParameterizedTest
