@@ -10,8 +10,8 @@ If any of these does not fit, the stream begins afresh before the segment is rea
 
 Each piece of an owner's records has such a digest too, and the log ends the lease if it does not fit. An owner gives up its lease if the log acknowledges more than it has written.
 
-**What is left.** A digest has 16 bits, so one check in 65,000 passes by chance. A stream that went back is noticed only when one of its ends next sends. The tests make the copy at a stream's start, and no real machine was put back.
+**What is left.** A digest has 31 or 32 bits, like the checksums on the disks, so one check in two billion passes by chance. It first had 16, which `ReliableStreamTest` and `StreamDigestTest` show to be too few. A stream that went back is noticed only when one of its ends next sends. The tests make the copy at a stream's start, and no real machine was put back.
 
 **Tests.** `TransportTest.theyAlsoBeginAfreshIfOneIsPutBackWithItsMemoryAndSoKeepsItsToken` and the three after it, and `LeaseTest.andOfOneThatWasPutBackFurtherThanTheLog`.
 
-**Cost.** Three or four more bytes in a packet between monitors, up to three with each piece of records, and one pass over the bytes at each end, or two for an owner. `monitor-packets` and `verdict-records` changed.
+**Cost.** Five to eight more bytes in a packet between monitors, five with each piece of records, and one pass over the bytes at each end, or two for an owner. `monitor-packets` and `verdict-records` changed.

@@ -5,17 +5,17 @@ package obligo.verdicts;
  * back with its memory writes other bytes at the same offsets, and cannot know it.
  */
 final class StreamDigest {
-  /** The greatest prime that fits in two bytes. Every digest is below it. */
-  static final int MODULUS = 65_521;
+  /** A prime. Every digest is below it. */
+  static final int MODULUS = Integer.MAX_VALUE;
 
-  private static final int BASE = 257;
+  private static final long BASE = 257;
 
   private StreamDigest() {}
 
   static int extend(int digest, byte[] bytes, int from, int end) {
     int extended = digest;
     for (int at = from; at < end; at++) {
-      extended = (extended * BASE + (bytes[at] & 0xFF)) % MODULUS;
+      extended = (int) ((extended * BASE + (bytes[at] & 0xFF)) % MODULUS);
     }
     return extended;
   }

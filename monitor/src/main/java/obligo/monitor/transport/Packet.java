@@ -35,7 +35,7 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
       long to,
       int generation,
       long acknowledged,
-      short digest,
+      int digest,
       long confirmed,
       Request request) {}
 
@@ -53,7 +53,7 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
    *
    * @param follows the digest of all segments before it
    */
-  record Segment(long number, short follows, boolean endsMessage, byte[] payload) {}
+  record Segment(long number, int follows, boolean endsMessage, byte[] payload) {}
 
   private static final int HAS_LOG = 1;
   private static final int HAS_STREAM = 2;
@@ -133,12 +133,17 @@ record Packet(List<byte[]> logMessages, @Nullable Header stream, @Nullable Segme
     return new Packet(log, stream, segment);
   }
 
-  private static void writeDigest(short digest, ByteWriter out) {
-    out.writeByte(digest >> Byte.SIZE);
-    out.writeByte(digest);
+  private static void writeDigest(int digest, ByteWriter out) {
+    for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      out.writeByte(digest >> shift);
+    }
   }
 
-  private static short readDigest(ByteReader in) {
-    return (short) (in.readByte() << Byte.SIZE | (in.readByte() & 0xFF));
+  private static int readDigest(ByteReader in) {
+    int digest = 0;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      digest = digest << Byte.SIZE | (in.readByte() & 0xFF);
+    }
+    return digest;
   }
 }

@@ -59,8 +59,7 @@ final class ReliableStream {
       int to = Math.min(message.length, from + SEGMENT_BYTES);
       byte[] payload =
           to - from == message.length ? message : Arrays.copyOfRange(message, from, to);
-      unsent.add(
-          new Packet.Segment(written++, (short) writtenDigest, to == message.length, payload));
+      unsent.add(new Packet.Segment(written++, (int) writtenDigest, to == message.length, payload));
       writtenDigest = extend(writtenDigest, payload);
       writtenMs.enqueue(nowMs);
       from = to;
@@ -108,8 +107,8 @@ final class ReliableStream {
     return next != null && next.follows() != takenDigest();
   }
 
-  short takenDigest() {
-    return (short) takenDigest;
+  int takenDigest() {
+    return (int) takenDigest;
   }
 
   /** Returns whether this is news. */
@@ -197,13 +196,13 @@ final class ReliableStream {
     return taken;
   }
 
-  private short digestBefore(long number) {
+  private int digestBefore(long number) {
     for (Packet.Segment each : number < written - unsent.size() ? unacknowledged : unsent) {
       if (each.number() == number) {
         return each.follows();
       }
     }
-    return (short) writtenDigest;
+    return (int) writtenDigest;
   }
 
   private static long extend(long digest, byte[] payload) {

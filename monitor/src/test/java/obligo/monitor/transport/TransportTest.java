@@ -415,9 +415,8 @@ class TransportTest {
   }
 
   private static byte[] damagedPacket(SplittableRandom random) {
-    var header = new Packet.Header(3, 1, random.nextInt(2), 0, (short) 0, 0, Packet.Request.REPLY);
-    var segment =
-        new Packet.Segment(random.nextInt(3), (short) 0, random.nextBoolean(), new byte[4]);
+    var header = new Packet.Header(3, 1, random.nextInt(2), 0, 0, 0, Packet.Request.REPLY);
+    var segment = new Packet.Segment(random.nextInt(3), 0, random.nextBoolean(), new byte[4]);
     byte[] packet = new Packet(List.of(new byte[2]), header, segment).toBytes();
     if (random.nextBoolean()) {
       packet[random.nextInt(packet.length)] = (byte) random.nextInt();

@@ -112,9 +112,9 @@ final class Network implements Conditions {
         var _ = in.readVarint();
       }
       // The digest of what was taken, the segment's number, and the digest that it follows.
-      var _ = in.readRaw(Short.BYTES);
+      var _ = in.readRaw(Integer.BYTES);
       var _ = in.readZigzag();
-      var _ = in.readRaw(Short.BYTES);
+      var _ = in.readRaw(Integer.BYTES);
       if (in.hasMore()) {
         packet[packet.length - in.remaining()] = -1;
       }

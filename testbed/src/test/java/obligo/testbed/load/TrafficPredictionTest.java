@@ -37,7 +37,7 @@ class TrafficPredictionTest {
   private static final int PER_EPOCH = 20;
 
   /** What the digests of its streams add to the average message, rounded down. */
-  private static final int DIGEST_BYTES = 3;
+  private static final int DIGEST_BYTES = 6;
 
   private static final int MEMBERS = 6;
 
