@@ -12,3 +12,5 @@ Instances that were about to be answered then left memory, and waited for turns 
 **Test.** `DrainingTest`. Its verdicts were up to 91 epochs behind their answers, and are now up to 8. It does not show the last two conditions on their own.
 
 **Cost.** A successor whose instances fit in its own room, but not in a peer's, takes no turns. Its new epochs wait for that peer, as its predecessor's did.
+
+**What reading found since.** Turns never begin with fewer than 30 open instances, or while any obligation stays deferred. The node's other rules then wait, as they did before [P2](p2-failover-with-many-open-instances.md)'s turns. Neither has been reproduced.

@@ -15,3 +15,5 @@ Each piece of an owner's records has such a digest too, and the log ends the lea
 **Tests.** `TransportTest.theyAlsoBeginAfreshIfOneIsPutBackWithItsMemoryAndSoKeepsItsToken` and the three after it, and `LeaseTest.andOfOneThatWasPutBackFurtherThanTheLog`.
 
 **Cost.** Five to eight more bytes in a packet between monitors, five with each piece of records, and one pass over the bytes at each end, or two for an owner. `monitor-packets` and `verdict-records` changed.
+
+The digests have made `MessagesFuzzTest` a little weaker. A damaged message still reaches its decoder, but if that accepts it the stream begins afresh, so later messages are no longer read against what it left behind.
