@@ -42,7 +42,7 @@ The bugs are matched by their symptoms, from outside. One run of `jabs` with rou
 ## After the first fixes, at ffec0c9
 
 `return` held, and so did a short run of `jabs` with random rules and racing operators. `log-outage`, with the same events as above, and `restore-partition` gave
-no wrong or missing verdict. Both **failed** `on-time-again`, with waits of 6 and 13 s, in spells in which another cluster filled the same cores. Alone, with fresh seeds, both [held at d91ac8d](../docs/faults.md#the-latest-runs).
+no wrong or missing verdict. Both **failed** `on-time-again`, with waits of 6 and 13 s, in spells in which another cluster filled the same cores. Alone, with fresh seeds, both [held at d91ac8d](earlier-fault-runs.md#before-those).
 
 ## The review of these changes
 

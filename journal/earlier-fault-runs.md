@@ -1,9 +1,9 @@
 # Earlier runs of the fault check
 
-These runs are all from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
+But for [the last section](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
 less here than it does now. [docs/faults.md](../docs/faults.md) has the latest runs.
 
-Only the sections at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
+Only that section and those at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
 is `e7836e7`. There, `--rendezvous ALWAYS` made hubs answer for groups.
 
 ## What it found
@@ -244,3 +244,88 @@ Ten nodes and three log processes on 13 two-core virtual machines, with the clie
 
 With replicated journals, verdicts were late for up to 4.0 s after one machine lost power, was paused, cut off or destroyed, for up to
 5.3 s at a time behind the slow disk, and for 6.5 to 8.1 s after all lost power and were started again 1 to 3 s later.
+
+## From d91ac8d to c64710b, 5 January 2027
+
+What is called open here was open then.
+
+### The last of them
+
+These were made on 5 January 2027, each once, with a fresh seed and four cores of its own on one busy machine.
+**No event was lost, no process died, and no verdict was wrong, early, reversed or repeated.** None was missing in a run that reached its end. The runs in bold failed.
+
+| commit | runs, with the seeds that were given to `--scenario suite --only` |
+| --- | --- |
+| fa6ea66 | **`relapse` 457188** |
+| e58f5b8 | `log-outage` 254612, `log-outage-local` 253399, `replace-running` 903309, `links` 88276, `restore-partition` 634263, `silent-ledger` 62901 |
+| 3b39bf1 | **`disk` 637818**, **`crash` 200063**, **`hubs` 241602**, `huge-epochs` 845951, `restore-log-rules` 832953, `long-deadlines` 722193, **`busy-restart` 93286**, `loss` 488915, **`storm` 847428**, **`amend-rivals` 615593**, **`calm --timed` 527963** |
+| c64710b | `restore` 476357, `return` 436118, `restore-partition` 617176, `replace` 434484 |
+
+| run | what failed |
+| --- | --- |
+| `busy-restart` | after its failovers, the busy node [refused its ledger for want of room for its states](h27-a-node-had-no-room-for-its-states-past.md), and had not caught up 120 s later. This has since been fixed |
+| `relapse`, `hubs`, `disk`, `amend-rivals` | just after the cold start and before any fault, verdicts took up to 7.6, 6.9, 5.8 and 9.9 s, where 5 are allowed. All were in time after every fault (P8) |
+| `crash` | after everything was killed, one node's verdicts took up to 6.9 s. It was the only node whose lead was handed back while it caught up (P8) |
+| `storm` | verdicts took up to 11.6 s after the cold start, and 8.8 s after the storm, with 11 processes (P8) |
+| `calm --timed --nodes 5 --rate 200 --lean --crowded`, which is in no suite | 22 of 5,307 verdicts took up to 0.89 s in the first 2.2 s, and one took 523 ms at 8 s (P8) |
+
+Leads are no longer handed back so early. [Run again](p8-five-epochs.md#a-lead-that-was-handed-back-too-early-fixed), most of these seeds held, but `storm`, `amend-rivals` and `calm --timed` were still late.
+The cores were at least 93% busy whenever verdicts were late. In each cold start that took over 5 s, a lead was handed back to its first seat in the first seconds of the load.
+Cold starts do not seem to have become slower: with the load of `partition`, in turns, three took 1.7, 1.5 and 4.9 s at 4bc91d4, and three took 2.6, 1.0 and 1.1 s at 6b7bc85. Only the slowest of each three had a hand-back.
+
+In `replace-running` the old machine and its successor never both answered. That also held at 3b39bf1, by hand, when one seat of the log kept the old file and still heard the old machine.
+In `links`, verdicts that needed the lost link took up to 3.7 s. `log-outage` held narrowly, with 4.99 s. With local journals and seed 5151 it [was late](w5-replaced-machine-wakes-up.md).
+
+### Before those
+
+Before those, 30 runs were made, each once, with a fresh seed and four cores of its own on one busy machine. They had 8,032,791 events and 5,790,624 instances.
+**No event was lost, no process died, and no verdict was wrong, early, reversed, repeated or stuck.** None was missing, but for those of events lost to a declared gap.
+The runs in bold failed. Of the rest of the suite only what this page lists was run, and nothing on separate machines.
+
+| commit | runs, with the seeds that were given to `--scenario suite --only` |
+| --- | --- |
+| d91ac8d | `restore-partition` 2322, `log-outage` 586802, `replace` 496940 |
+| a66200b | `return` 704093, `busy-restart` 470924, `hubs` 782268, `silent-ledger` 421875, `crash-hurried` 755020, `far-sites` 486337 |
+| 97b008b | `jabs-random` 958106, `restore-log-rules` 676738, `hot-key` 141364, **`storm-routers` 172997** |
+| 7318a02 | `change-after-burst` 283256, `cut-source` 879132, `long-deadlines` 696697, **`calm --timed` 688040**, `revoke` 778762, `loss-gap` 466154, `full` 727092 |
+| 3cff4eb | `restore-log-closed` 554592, **`huge-epochs` 127197**, `amend-rivals` 22121, `disk` 187652 |
+| e02b797 | `restore-log` 211103, `restore` 890736, `huge-texts` 126985, `loss-random` 890991 |
+| 913e0c9 | `strangers` 18728, `loss` 22039 |
+
+| run | what failed | now |
+| --- | --- | --- |
+| `storm-routers` | after two of three storms, 18,651 verdicts took up to 5.5 s, where 5 are allowed. Three nodes had taken no batch for up to 28 s, and the cores were 98% busy while they caught up. Each time a node's lead was handed back to its first seat meanwhile, and that node finished last | the same seed held once a stand-in kept its lead while catching up (P8) |
+| `calm --timed --nodes 5 --rate 400 --crowded`, which is in no suite | 16 of 8,503 verdicts took up to 0.87 s, all in the first 2 s after a cold start | open (P8) |
+| `huge-epochs` | the check was wrong: it expected evidence to show a field that no rule file declares | the check now reads the declarations, and the same record passes |
+
+At e02b797, 300 simulated runs from seed 628824 also held.
+
+Then the scenarios below were run in the same way, with 2,314,564 events and 2,356,559 instances. All held but `partition`.
+
+| commit | runs |
+| --- | --- |
+| 5383b3e | `first-epoch` 628060 |
+| fee4550 | `odd-keys` 34219, `leap` 319199, `closing` 68824, `deep-nesting` 162344, `overload` 374720, `dense-windows` 115514 |
+| 451508e | `loss-blackout` 796427, `flap` 594839 |
+| 4bc91d4 | `depose` 194247, `amnesia` 142054 |
+| fa6ea66 | **`partition` 447932** |
+
+In `partition`, 152 verdicts of the first 47 epochs took up to 6.9 s, where 5 are allowed. That was just after the cold start and before any fault, on full cores, while one node's lead was handed back to its first seat (P8).
+Four earlier runs with that load took 2.5 to 4.5 s there. No verdict was wrong or missing, and none was late after a fault.
+
+[The chores](../faultcheck/README.md#chores) held at 5383b3e. Two failed at first, and the checks were wrong: `retire` sealed an epoch that it took for a gap, and `watch` forbade writes to the verdict log, where the promise is of journals.
+Someone else has reviewed both corrections, and found them as strict as their promises. `watch` had left out `./obligo alert`, `explain` and `find`. It now has them, and held.
+The journal has the runs of [six irregular workloads under overload](u2-verdicts-owed-at-full-size.md), and those of H1 to H5 with heaps of 3 GiB.
+
+### What faults cost then
+
+These are from the 30 earlier runs, at 200 to 1,000 payment events a second. No check fails for a figure under 5 s.
+
+| | measured | target |
+| --- | --- | --- |
+| a leader was killed, paused or cut off, until verdicts that needed it were back within 5 epochs (5 failures) | 1.0 to 1.7 s, and up to 2.7 s in later runs | 3 s at the median, 5 s at worst |
+| slowest verdict that did not need it | 0.39 to 0.93 s, and up to 1.4 s in later runs | 0.5 s, and 1 s to route round it |
+| one of a group's disks was full | at most 0.37 s | 500 ms |
+| everything was killed, and started again 2 s later | 14 to 17 s late after the attacks, and 30 s in `crash-hurried`, with its heavier load | |
+| the log was away for 55 s, from when all was healthy again | at most 3.3 s, and 4.99 s in the latest run | 5 s |
+| a subscription outlived its token (16) | at most 0.25 s | 1 s |
