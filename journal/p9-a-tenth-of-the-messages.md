@@ -43,3 +43,5 @@ up to 20 ms from the margin that real processes need ([P8](p8-five-epochs.md)). 
 `messagesStayBelowATenthWhereNodesAreNotBusy` is still expected to fail.
 
 **Cost.** The median delay is 15 to 35 ms longer, since such records now use the time that they are allowed. The longest is about the same. A hub of quiet nodes relays more: on `orders`, up to a fifth more work.
+
+The horizon and the other later fixes have raised the figure for Meridian at 250 to 25.8% of messages and 28.8% of bytes. The rates from which the promise holds were not measured again, and are probably a little higher.
