@@ -23,20 +23,37 @@ import picocli.CommandLine.Option;
 
 /** The options of the commands that make a cluster. */
 public final class ClusterOptions {
+  /**
+   * What local gains, why it is off and when to use it: {@link Settings#journal}, and
+   * journal/delay-tail.md.
+   */
   @Option(
       names = "--journal",
       paramLabel = "MODE",
       description = "replicated (the default) or local.")
   @Nullable JournalMode journal;
 
+  /**
+   * What it gains, why it is off and when to use it: {@link Settings#undeclaredTypes}, and
+   * journal/changing-rules.md.
+   */
   @Option(
       names = "--allow-undeclared",
       description = "Let events of undeclared types through, as payload.")
   boolean undeclaredTypes;
 
+  /**
+   * Spares the links their UDP sockets and handshakes: their thread took 259 ms a second at 40
+   * nodes, against 274 to 290. It is off because a packet then costs 129 bytes beyond its payload,
+   * and not 47 (journal/datagrams.md). Turn it on where UDP is forbidden or often lost.
+   */
   @Option(names = "--no-datagrams", description = "Send all packets between monitors by TCP.")
   boolean noDatagrams;
 
+  /**
+   * What it gains, why it is off and when to use it: {@link
+   * obligo.node.deployment.ProcessSpec#busy}, and journal/cold-start.md.
+   */
   @Option(
       names = "--busy",
       paramLabel = "PLACE",

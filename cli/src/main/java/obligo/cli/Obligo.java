@@ -127,6 +127,8 @@ public final class Obligo {
               "obligo: " + describe(file);
           default -> "obligo: " + describe(failure);
         });
+    // A stack trace shows where a defect is. It is off because it buries the message: turn it on to
+    // report a bug. There is no gain to measure, and no journal entry.
     if (System.getenv("OBLIGO_DEBUG") != null) {
       thrown.printStackTrace(err);
     }

@@ -46,7 +46,10 @@ public final class Ledger implements AutoCloseable {
    * @param declaresLossAGap what to do if such a node lacks more than is kept, or if an epoch is
    *     over one of the node's limits: declare those epochs a gap, or else stop with {@link
    *     Refused}, for the caller to send them from its own records. In an epoch that is over a
-   *     limit, only the futures of the batches that are left out fail
+   *     limit, only the futures of the batches that are left out fail. A gap keeps verdicts coming
+   *     with no operator's help. That gain was not measured, and has no journal entry; the limits
+   *     are in journal/limits-at-ingest.md. It is off because a gap gives up those events for good.
+   *     Turn it on if the caller has no records to send them from
    * @param latencyNanos told, for each batch, the time from sending it to its acknowledgement
    */
   public record Options(

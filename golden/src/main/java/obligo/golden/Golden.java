@@ -28,6 +28,8 @@ public final class Golden {
 
   /** Takes a format's {@code id()}. */
   public static Golden of(String formatId) {
+    // Recording writes the samples of a new format. It is off so that a missing sample fails its
+    // test: turn it on after raising a version (journal/format-versions.md). Nothing was measured.
     return new Golden(DATA.resolve(formatId), System.getProperty("golden.record") != null);
   }
 

@@ -15,7 +15,11 @@ package obligo.monitor;
  * @param lagEpochs how far a node may be behind an owner before that stops asking it
  * @param checkpointEpochs how often a monitor usually saves a checkpoint
  * @param routerThreads how many routers each hub runs side by side, or 0 if its monitor routes by
- *     itself
+ *     itself. Threads relieve a full hub without more packets: on {@code ads}, in the simulator,
+ *     two routers at each of 8 hubs sent 4.9% of central forwarding's messages, and 16 hubs sent
+ *     8.5% (journal/routers-on-threads.md). They are off because two cost about 0.7 bytes an event,
+ *     and more cores. Turn them on above 45,000 routed obligations a second for each hub, as {@code
+ *     place} does from its sample
  */
 public record Tuning(
     int epochMs,

@@ -31,6 +31,11 @@ public final class BacktestCommand implements Subcommand {
   @Parameters(paramLabel = "FOLDER", description = "Holds topology.json, the rules and trace/.")
   Path folder = Path.of("");
 
+  /**
+   * Spares filtering a trace first, a gain that was not measured. It is off because a misspelt type
+   * would be taken for an absence. Turn it on if the cluster has undeclared_types, whose price is
+   * in journal/changing-rules.md.
+   */
   @Option(names = "--allow-undeclared", description = "Let events of undeclared types through.")
   boolean allowUndeclared;
 

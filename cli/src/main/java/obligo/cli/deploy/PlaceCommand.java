@@ -53,6 +53,10 @@ public final class PlaceCommand implements Subcommand {
       description = "A machine. Its site is main and its host is its name, unless they are given.")
   List<String> machines = new ArrayList<>();
 
+  /**
+   * What it gains, why it is off and when to use it: {@link Settings#insecure}. It has no journal
+   * entry.
+   */
   @Option(names = "--insecure", description = "Serve clients without TLS, even beyond loopback.")
   boolean insecure;
 

@@ -36,6 +36,11 @@ public final class ReplaceCommand implements Subcommand {
   @Option(names = "--host", description = "The new machine's address, if that is not its name.")
   String host = "";
 
+  /**
+   * Lets a group go on that waits for the lost replica (journal/p6-one-dead-and-one-restart.md).
+   * The time that it saves was not measured. It is off because it can lose saved events. Turn it on
+   * only if a group is halted, and the others' disks are known to be sound.
+   */
   @Option(
       names = "--give-up",
       description = {

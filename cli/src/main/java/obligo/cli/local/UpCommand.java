@@ -32,6 +32,11 @@ public final class UpCommand implements Subcommand {
       description = "Where data is kept.")
   Path data = Path.of("");
 
+  /**
+   * Brings a dead replica back with no operator. That gain was not measured, and has no journal
+   * entry. It is off so that a process which was killed for a trial stays down. Turn it on for a
+   * cluster that runs unattended.
+   */
   @Option(names = "--restart", description = "Start a process again when it ends.")
   boolean restart;
 

@@ -73,11 +73,22 @@ public final class RulesCommand implements Subcommand {
         description = "Refuse unless the rules are at this version.")
     @Nullable Integer base;
 
+    /**
+     * Lets a change look further back than journals have kept (journal/changing-rules.md). There is
+     * no gain to measure. It is off because the whole change then starts as much later, which would
+     * surprise. Turn it on once that wait is acceptable.
+     */
     @Option(
         names = "--allow-late-start",
         description = "Apply rules that look over 600 epochs further back, and so start as late.")
     boolean allowLateStart;
 
+    /**
+     * Frees the room and time that a rule's open instances take (journal/p3-removing-a-rule-did-
+     * not-free-its-node.md), a gain that was not measured. It is off because verdicts that the
+     * events could prove are then lost (journal/w4-a-change-of-rules-gave-up-instances.md). Turn it
+     * on when status or a refusal names the rule, and its verdicts can be spared.
+     */
     @Option(
         names = "--abandon",
         paramLabel = "RULE",

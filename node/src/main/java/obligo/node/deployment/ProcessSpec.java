@@ -8,7 +8,11 @@ import java.net.URI;
  *
  * @param host the address that it listens on, and that others reach it at
  * @param data its own folder on its machine
- * @param busy whether it deserves a large heap and the optimising compiler
+ * @param busy whether it deserves a large heap and the optimising compiler. With that compiler the
+ *     engine took 335,000 events a second, against 238,000 (journal/cold-start.md). It is off
+ *     because the compiler costs each process 1 to 2.5 s and 16 to 30 MiB just to start
+ *     (journal/many-small-jvms.md). Turn it on from 10,000 events a second, as {@code place} does
+ *     from its sample
  * @param generation how often its machine has been replaced. Only a certificate of this generation
  *     holds its seats
  */

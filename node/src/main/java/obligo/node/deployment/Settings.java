@@ -8,12 +8,27 @@ import obligo.monitor.Tuning;
 /**
  * What all processes of a deployment share. A file may leave any of them out.
  *
+ * @param journal {@code LOCAL} saves the journals' copies: at full size on Meridian, all bytes came
+ *     to 12.3% of central forwarding, against 120% (journal/delay-tail.md). It is off because one
+ *     lost disk then loses acknowledged events, and a node has no stand-in. Turn it on where bytes
+ *     are dear and each ledger can send its events again
  * @param journalRetentionEpochs how long a journal keeps an epoch that no monitor needs, so that a
  *     batch sent again can be compared with it
- * @param verdictRetentionMib how much of each partition's verdicts is kept; 0 keeps everything
- * @param undeclaredTypes whether events of undeclared types pass as payload
- * @param clientTls whether the HTTP API is served over TLS
- * @param insecure whether it may be served beyond loopback without TLS
+ * @param verdictRetentionMib how much of each partition's verdicts is kept; 0 keeps everything. A
+ *     limit bounds the disk: with 32 MiB, six replicas' archives stayed under 290 MiB in all
+ *     through 237 million verdicts (journal/running-for-hours.md). It is off because it deletes
+ *     verdicts that a subscriber may not have read. Turn it on once they are kept elsewhere
+ * @param undeclaredTypes whether events of undeclared types pass as payload. That spares a ledger
+ *     from filtering its events, a gain that was not measured. It is off because a misspelt type is
+ *     then taken for an absence, and no event can be added later (journal/changing-rules.md). Turn
+ *     it on if ledgers cannot filter and the events are final
+ * @param clientTls whether the HTTP API is served over TLS, which hides tokens and events on their
+ *     way. It is off so that {@code curl} needs no certificate on loopback. Turn it on for any
+ *     other address, as {@code place} does. Its gain and cost were not measured, and it has no
+ *     journal entry
+ * @param insecure whether it may be served beyond loopback without TLS, which spares clients the
+ *     certificate. That gain was not measured, and has no journal entry. It is off because anybody
+ *     on the way could read a token. Turn it on only if something else encrypts the traffic
  * @param datagrams whether monitors' packets may go by UDP, which costs fewer bytes
  */
 public record Settings(

@@ -73,9 +73,18 @@ public final class SimulateCommand implements Subcommand {
       description = "With --workload: how long news may wait for company. Default: 100.")
   int patience = Tuning.DEFAULT.patiencePercent();
 
+  /**
+   * Spares the hubs their routing, a gain that was not measured. It is off because Meridian's bytes
+   * then rose from 8.9% to 18.0% of central forwarding (journal/keys-routes-and-flushing.md). Turn
+   * it on to see what relaying saves on a workload.
+   */
   @Option(names = "--no-relay", description = "With --workload: send every flow direct.")
   boolean noRelay;
 
+  /**
+   * Gains nothing: it counts 129 bytes beyond each payload, and not 47 (journal/datagrams.md). It
+   * is off because clusters use datagrams. Turn it on to predict one that cannot.
+   */
   @Option(names = "--no-datagrams", description = "With --workload: count every packet as TCP.")
   boolean noDatagrams;
 
