@@ -205,7 +205,7 @@ final class ReliableStream {
     return (int) writtenDigest;
   }
 
-  private static long extend(long digest, byte[] payload) {
+  static long extend(long digest, byte[] payload) {
     var checksum = new CRC32C();
     checksum.update(payload);
     return HashCommon.murmurHash3(digest + checksum.getValue() + 1);

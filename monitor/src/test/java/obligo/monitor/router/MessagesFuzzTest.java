@@ -27,6 +27,7 @@ import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.StructuredKey;
 import obligo.monitor.plan.Subformula;
 import obligo.monitor.plan.Template;
+import obligo.monitor.transport.Forger;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -96,7 +97,7 @@ class MessagesFuzzTest {
   @FuzzTest(maxDuration = "60s")
   void anyDamagedMessageIsReadOrRefused(byte[] choice) {
     var cluster = new RoutedCluster(TUNING, 1, new Budget(1 << 24, 100, 800, 1), PLANS);
-    cluster.damage = new Damage(choice);
+    cluster.forger = new Forger(new Damage(choice));
     for (int epoch = 0; epoch < OLD_EPOCHS + EPOCHS; epoch++) {
       for (int node = 0; node < RoutedCluster.SETTLERS; node++) {
         cluster.journal(node).epochs.add(List.of(event(epoch % 2, (epoch + node) % KEYS)));

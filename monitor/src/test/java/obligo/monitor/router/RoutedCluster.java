@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Layout;
@@ -23,7 +22,9 @@ import obligo.monitor.protocol.Session;
 import obligo.monitor.protocol.Sessions;
 import obligo.monitor.settler.Settler;
 import obligo.monitor.time.FlushPolicy;
+import obligo.monitor.transport.Forger;
 import obligo.monitor.transport.Relay;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some settlers, a node that only asks, and routers, joined by real sessions. The test moves time
@@ -211,8 +212,8 @@ final class RoutedCluster {
     }
   }
 
-  /** What becomes of each packet on its way. */
-  UnaryOperator<byte[]> damage = UnaryOperator.identity();
+  /** Changes packets on their way. */
+  @Nullable Forger forger;
 
   private final Plans plans;
   private final Tuning tuning;
@@ -274,11 +275,9 @@ final class RoutedCluster {
       if (journals.get(Math.min(each.from, each.to)).isCutOff) {
         inFlight.add(each);
       } else {
-        participants
-            .get(each.to)
-            .sessions
-            .transport()
-            .receive(new Address(each.from, 0), damage.apply(each.packet));
+        byte[] packet =
+            forger == null ? each.packet : forger.forge(each.from, each.to, each.packet);
+        participants.get(each.to).sessions.transport().receive(new Address(each.from, 0), packet);
       }
     }
     participants.forEach(Participant::step);
