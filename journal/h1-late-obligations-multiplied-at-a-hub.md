@@ -1,5 +1,7 @@
 # H1: late obligations multiplied at a hub
 
+Found by the review of `79f4c43`.
+
 **How it showed.** After a restart of everything, each hub's leader ran out of heap, and then its successor. After the log had been away for 60 s, hubs
 that were usually 27% busy took 450 s to catch up.
 

@@ -1,5 +1,7 @@
 # H10: sending many small batches again blocked a node's ingest
 
+Found by the review of `79f4c43`.
+
 **How it showed.** An epoch of 60,000 events, one to a line, was saved in a moment. The same request again got 503 after 20 s, each retry queued the same work, and the node took nothing else.
 A request that alternated between tiny epochs of two large commands did the same.
 

@@ -1,5 +1,7 @@
 # H11: followers filled their disks to the last byte
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Two followers had small disks. The leader acknowledged events until both were full. They stopped and could not start, so no epoch could be ended, and nothing could be trimmed.
 
 **Cause.** Only the leader's disk was compared with `min_free_disk_mib`.

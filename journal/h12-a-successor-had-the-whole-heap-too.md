@@ -1,5 +1,7 @@
 # H12: a failover killed the process that took over
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Three nodes were full, and one was killed. The process that then led two of them died of a full heap, which left every journal without a majority.
 
 **Cause.** Each monitor had the shares of the whole heap. A successor also opened all the instances of its checkpoint at once, whatever the room.

@@ -1,5 +1,7 @@
 # H14: the tables of a rendezvous killed the log's leaders
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Twelve rules that look back an hour at a group, each by another field, killed the hubs and then their successors.
 
 **Cause.** Each rendezvous kept up to 2^21 fed events, however many there were and however small the heap. The fed keys of a state had no bound at all.

@@ -1,5 +1,7 @@
 # H15 and U4: one saved epoch killed its node
 
+Found by the review of `79f4c43`.
+
 **How it showed.** An epoch of 480,000 events within all limits, with 24 obligations each, killed every replica. So did one of 300,000 events under 2,000 rules that were added after it was saved.
 
 **Cause.** An owner checked its room before an epoch, and then opened all of it. Ingest counts instances under the rules that it knows. Just after a takeover those are the first rules, and it

@@ -1,5 +1,7 @@
 # H16: accepted rules and settings that a message could not carry
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A monitor threw at every start, when it wrote a message: for a state in a window over 4 × 10^12 epochs ahead, for over 4,095 event types
 in one join, and for `lag_epochs` above 131,072.
 

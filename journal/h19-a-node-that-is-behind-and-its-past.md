@@ -1,5 +1,7 @@
 # H19: a node that was behind never answered about a new index
 
+Found by the review of `79f4c43`.
+
 **How it showed.** While a node was behind with its own instances, a question about an event type that nobody had asked about got no answer. One such
 question also tipped a node that was 88% busy into an overload that did not end.
 

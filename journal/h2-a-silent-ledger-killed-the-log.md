@@ -1,5 +1,7 @@
 # H2 and U3: pending sets outgrew the heap of the log
 
+Found by the review of `79f4c43`.
+
 **How it showed.** While one ledger was silent, all three replicas of the log died of a full heap at the same snapshot, and again after a restart (H2).
 Fifty nodes with ordinary open instances could do the same with no fault (U3).
 

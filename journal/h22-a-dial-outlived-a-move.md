@@ -1,5 +1,7 @@
 # H22: a dial that was under way outlived its peer's move
 
+Found by the build, in a test that failed now and then.
+
 **How it showed.** `DeposedLeaderTest` cuts a leader off by giving it other ports. In about one run of fifty the leader stayed, and no successor came.
 
 **Cause.** When the deployment file moved a process, its peers hung up the connection that they had. A dial that had begun just before went on to the old address, and was then kept for good.

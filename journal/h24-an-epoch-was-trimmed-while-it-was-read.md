@@ -1,5 +1,7 @@
 # H24: a settler could read an epoch just as it was trimmed
 
+Found by a developer who read the code.
+
 **How it showed.** It was read in the code. With a journal that is trimmed at that moment, the monitor threw, and had to start again.
 
 **Cause.** A pass of a rendezvous is rounded outwards, and a new history loads more than is asked, so both can read epochs that have been released. So can the search for an obligation that has just ended.

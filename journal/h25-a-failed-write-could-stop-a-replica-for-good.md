@@ -1,5 +1,7 @@
 # H25: a failed write could stop a replica until its process restarted
 
+Found by a developer, in a test that failed now and then.
+
 **How it showed.** The test of P11 takes away the file that a follower is writing. In about one run of twenty the replica never came back.
 
 **Cause.** On such a failure Ratis closes itself, from the thread that writes its log. It holds the log's lock while it waits for the thread that evicts the cache, which may be waiting for that lock.

@@ -1,5 +1,7 @@
 # H27: a node had no room for the past of its states
 
+Found by a tester who ran the fault check.
+
 **How it showed.** `./faultcheck/run --scenario suite --only busy-restart --seed 93286`, at 3b39bf1. The busy node turns 600 keys on in each epoch, and off 200 epochs later.
 Its leader was killed five times. From 11 s after the last hand-back, its ledger got 429: its keys "with their past" took 76 to 104 MiB, where 76 are allowed.
 In the next 125 s only 222 epochs were taken, and none in the last 70 s. Nothing was lost, and no verdict was wrong.

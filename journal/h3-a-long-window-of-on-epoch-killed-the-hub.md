@@ -1,5 +1,7 @@
 # H3: a rule of `on epoch` with a long window killed the log's leader
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Under `on epoch expect eventually[0,36000] hold(amount > 1000)`, the hub's heap grew with the square of the time, and its successors died too.
 
 **Cause.** Every block of 512 epochs had its own obligation for its whole window, so 70 of them were sent each event. Each kept all that it was sent,

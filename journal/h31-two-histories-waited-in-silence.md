@@ -1,5 +1,7 @@
 # H31: two histories with the same newest number waited for each other in silence
 
+Found by a reviewer of the fix for U10.
+
 **How it showed.** A partition was put back with its memory from a copy that had another version 2 of the rules than the other partition. No owner was ahead of the log. Verdicts stopped, and nothing said why.
 
 **Cause.** A promise for [the horizon](u10-a-restored-partition-judged-by-old-rules.md) counts only if it is for the same version, so neither horizon moved. But a promise led to a comparison only if its version had a higher number.

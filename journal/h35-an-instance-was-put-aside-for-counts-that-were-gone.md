@@ -1,5 +1,7 @@
 # H35: an instance was put aside for counts that were gone, again and again
 
+Found by a reviewer of the fix for P19.
+
 **How it showed.** An instance with a dense look-back got no verdict, and `status` did not name it as costly. Its settlers read their journals for it every 66 ms.
 
 **Cause.** One answer brought more counts than the owner's whole share. They were dropped at once, but stayed in its total until their readers were woken. Before that, the owner found itself too full,

@@ -1,5 +1,7 @@
 # H4: sixty requests about one busy key killed every replica
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A ledger that was some seconds late sent 60 requests about a key with 300,000 events in their window. The processes ran out of heap, and so did their successors.
 
 **Cause.** Each obligation got its own copy of the key's past. One copy was bounded if it came from the journal, and not at all if it came from memory. Nothing bounded their sum, at the settler, the router or the owner.

@@ -1,5 +1,7 @@
 # H5: open instances were charged a fixed size
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Triggering events with long texts, or with hundreds of rules, killed each replica in turn, and ingest never refused anything.
 
 **Cause.** A triggering event counted as 260 bytes, whatever its texts, slots and residuals took. A checkpoint was limited by the number of events in it, and is copied

@@ -1,5 +1,7 @@
 # H6, and the second half of U11: backpressure refused the epochs that would free the room
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A ledger that paused for 10 s got 429 for ever, though the hub was full of obligations that only its epochs could end. So did a settler that
 triggered no rule, because other nodes' subformulas counted as its own instances. A node whose instances wait for its own events, or two that wait for each other, stuck in the same way.
 

@@ -1,5 +1,7 @@
 # H7: cancelled obligations for a dead node piled up
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Under "captured at the primary or the backup", a dead primary ran its asker out of heap. With a group, it filled the hub's room and got the asker refused with nothing open.
 
 **Cause.** The backup met every instance at once, so nothing ever waited for the primary and it was not found to lag. Its obligations were cancelled, but left `Asker`'s queue only when a message was

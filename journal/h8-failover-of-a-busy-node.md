@@ -1,5 +1,7 @@
 # H8: one failover stalled a busy node's verdicts for over 90 s
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A node with 100,000 events a second was asked about 200 indexes, each with its own look-back. After one `kill -9`, the verdicts that
 needed it stopped for more than 90 s. Before, the same load had taken under half a core.
 

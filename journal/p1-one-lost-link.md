@@ -1,5 +1,7 @@
 # P1: one lost link stalls a node's verdicts, and no alert fires
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A node's leader and its partition's leader lost each other, and both reached everybody else. The node's verdicts stopped until the link was back. None was lost. Only "waiting on it" in `status` showed anything.
 
 **Cause.** Both keep their lead, since each has its majority, and packets had no other way. How far a node is behind counted the epochs that it had started, and not those that were logged.

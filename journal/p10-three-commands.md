@@ -1,5 +1,7 @@
 # P10: `fmt`, `up` and `feed`
 
+Found by the review of `79f4c43`.
+
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | `fmt` left a file truncated when its write failed | it wrote into the file itself | it writes a draft with the same mode, and renames that | `CommandsTest.fmtNeverWritesIntoTheOnlyCopyOfAFile` |

@@ -1,5 +1,7 @@
 # P14: `status` went blank when very many instances waited
 
+Found by a developer, on real processes.
+
 **How it showed.** With heaps of 3 GiB and a silent ledger, `status` gave `?` for the two nodes whose instances waited, and said that nothing waited on the silent one.
 
 **Cause.** A monitor counted its waiting instances one by one, looking up each one's rule by name. With tens of millions in memory that took seconds. The report gave up after one,

@@ -1,5 +1,7 @@
 # P15: a link's first probe could be sent before its socket was open
 
+Found by a developer, in a test that failed now and then.
+
 **How it showed.** On busy cores `DatagramsTest.whenDatagramsVanishTcpCarriesEverything` failed in about one run of twenty: the link had given up on datagrams without having sent one.
 
 **Cause.** A datagram session began as soon as it had its keys, but its socket opens one turn of the port's thread later. A frame that came in between set off the probe, which was dropped and then taken for lost.

@@ -1,5 +1,7 @@
 # P16: a router could keep a node's close untold
 
+Found by a developer, in the simulator.
+
 **How it showed.** In the simulator's healthy seed 8001034, instances that only a closed node could have met were undecided 1.6 s late, when the other ledgers closed too.
 
 **Cause.** A router's watermark that covers an obligation which the node has yet to answer stays below the epoch at which that is due. While new obligations kept coming there was always such a one,

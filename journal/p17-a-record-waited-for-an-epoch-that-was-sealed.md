@@ -1,5 +1,7 @@
 # P17: a record waited for the end of an epoch that was already sealed
 
+Found by a developer, in the simulator.
+
 **How it showed.** `./obligo simulate --mode healthy --seed 8002029` logged a verdict after 507 ms.
 
 **Cause.** The owner's own events decided the instance, so its record counted as fresh news, and could wait for company. But an answer that was still on its way had made it decidable three epochs before.

@@ -1,5 +1,7 @@
 # P19: instances that were judged in slices waited for an absent node
 
+Found by a reviewer of the fixes for H3 and H4.
+
 **How it showed.** The slices of H3 and H4 brought three faults. None gave a wrong verdict.
 
 - An epoch was read only once all nodes had answered for it. So while one ledger was silent, no rule of a sliced event got a verdict, even if it did not read that node or the others proved it.

@@ -1,5 +1,7 @@
 # P2: a failover with many open instances stalls other rules
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Node `a` had a million open holds at node `s`. When either's process was killed, a quick rule between the same two got no verdicts for 6 to 15 s or more.
 
 **Causes.** There were three.

@@ -1,5 +1,7 @@
 # P20: `status` did not say why verdicts waited at the horizon
 
+Found by a reviewer of the fix for U10.
+
 **How it showed.** If the leaders of two partitions were cut apart, all verdicts stopped. `status` showed every partition led, and every node behind.
 
 **Cause.** Each waited for the other's promise to move its [horizon](u10-a-restored-partition-judged-by-old-rules.md), and only the hubs knew that.

@@ -1,5 +1,7 @@
 # P21: a backlog that was draining took turns
 
+Found by a tester who ran the fault check.
+
 **How it showed.** In the fault check's `long-deadlines` (seeds 976307 and 904948), node `r0` had 750,000 instances with a day's deadline, many more than `s0` had room for. Their verdicts came at 49,000 a second, and then, before any fault,
 in lumps of some 5,000 every 2 s. So over 100,000 were still open when everything was killed. After the restart they were up to 11.6 s late, which failed `on-time-again`. None was wrong or lost.
 

@@ -1,5 +1,7 @@
 # P22: an absent partition holds up the verdicts of all the others
 
+Found by a reviewer of the fix for U10.
+
 **Open, by choice: a right answer comes before availability.**
 
 **How it shows.** If one partition of the log has no leader, or is cut off, for over four seconds, no partition logs verdicts until it is back. Those that need nothing of it wait too.

@@ -1,5 +1,7 @@
 # P3: a 429 advised removing a rule, and that freed nothing
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A node that was full of instances with a deadline of a day went on refusing every event after their rule was removed.
 
 **Cause.** Open instances finish under their own version, and nothing could end them unless their rule happened to be late.

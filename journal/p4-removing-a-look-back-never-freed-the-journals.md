@@ -1,5 +1,7 @@
 # P4: removing a long look-back never freed the journals
 
+Found by the review of `79f4c43`.
+
 **How it showed.** After a rule that looked back 30 days was removed, journals still began at epoch 0, restarts included.
 
 **Cause.** `Plans` kept the longest look-back of every version that it had compiled, and a monitor always compiles the first.

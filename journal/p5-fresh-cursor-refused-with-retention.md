@@ -1,5 +1,7 @@
 # P5: with retention, a cursor that had just been given was refused
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Old verdicts had been dropped. A read with no cursor was resumed from its first line, and got 410.
 
 **Cause.** Its cursors said 0 for each partition that had sent no verdict yet, and verdict 0 was gone. The Java subscriber did the same if its first stream failed early.

@@ -1,5 +1,7 @@
 # P6: one dead replica and the restart of a second halt their group
 
+Found by the review of `79f4c43`.
+
 **Open, by choice: safety comes before availability.**
 
 **How it shows.** With one of three replicas dead, a second that restarts waits at [the gate](../docs/storage.md#the-gate), and the group takes nothing until an operator acts.

@@ -1,5 +1,7 @@
 # P7: a verdict that a restate decided missed the five epochs
 
+Found by the review of `79f4c43`.
+
 **How it showed.** In the simulator, with no fault and no limit on the processor, a `broken` came after 564 ms: `--seed 8107256 --mode healthy`.
 The rule counted the nodes of a group at which a state is on.
 

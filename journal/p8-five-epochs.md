@@ -1,5 +1,7 @@
 # P8: verdicts miss five epochs on real processes
 
+Found by the review of `79f4c43`.
+
 **Partly fixed.** A process no longer says that it serves before its monitors are ready. A lead is no longer handed back in the first seconds of load, or while its monitor catches up. What is left is want of processor time.
 
 **How it showed.** At `79f4c43`: up to 2.3 s just after a start, 608 ms later on, and 1.2 to 145 s at full size. H8, H19 and W3 were part of it, and are fixed.

@@ -1,5 +1,7 @@
 # P9: messages are over a tenth where nodes are not busy
 
+Found by the review of `79f4c43`.
+
 **Partly fixed.** `orders` at 1,250 events a second for each node now keeps the promise. Slower nodes still do not, and bytes are as they were.
 
 **How it showed.** At `79f4c43`, messages were 28% of central forwarding's on Meridian at 250 events a second for each node, and 11% on `orders` at 1,250. Bytes were 21 to 84% on all workloads but Meridian.

@@ -1,5 +1,7 @@
 # U1: an unreadable message silenced its sender for ever
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A message that its receiver could not decode once lost verdicts with no fault
 ([recovering-from-overload.md](recovering-from-overload.md)). That defect of the coder was mended, but any other would have done the same.
 

@@ -1,5 +1,7 @@
 # U10: a partition that was put back with its memory judged by old rules
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A partition was copied, the rules were changed, and the copy was put back with the memory of its machines. Its hub's rules of `on epoch`, and the nodes
 that were put back with it, were then judged by the old rules in epochs of the new. [The earlier fixes](u10-one-leader-two-histories.md) all waited for a sign of the restore, and these owners give none.
 

@@ -1,5 +1,7 @@
 # U10: one leader's id could stand for two histories
 
+Found by the review of `79f4c43`.
+
 **How it showed.** It was only read, and `ArchiveTest` now shows it. A cursor named its history by a random id of the leader. Machines that are put back with
 their memory keep that leader, so a cursor of the undone verdicts was accepted once the log had grown again, and its subscriber missed verdicts. Likewise
 the verdicts of the last 300 ms before a crash have no checksum in the log. A build that read those entries otherwise served other verdicts at the same cursors.

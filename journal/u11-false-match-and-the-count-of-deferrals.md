@@ -1,5 +1,7 @@
 # U11: a false match left an obligation counted as deferred
 
+Found by the review of `79f4c43`.
+
 **How it showed.** It was found by reading. An owner stops catching up while it counts 50,000 obligations as deferred.
 
 **Cause.** The answer that ends a deferral may fail the check of its fingerprint. The obligation is then asked again, which clears its flag, but its table was not

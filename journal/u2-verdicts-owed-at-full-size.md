@@ -1,5 +1,7 @@
 # U2: five full-size runs ended with verdicts owed
 
+Found by the review of `79f4c43`.
+
 **Settled as far as one machine can.** Those runs, at `9527d58`, were stopped while nodes were still catching up. The two after a pause fit H8, `orders` fits H19, and the run of `ads` that was two verdicts short fits W3.
 All three are fixed, but nothing proves that they were the causes, and no run has been made at full size since. No test shows it, because it has never been reproduced on one machine.
 

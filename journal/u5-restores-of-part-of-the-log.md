@@ -1,5 +1,7 @@
 # U5: restores of part of the log, and from a copy that is too old
 
+Found by the review of `79f4c43`.
+
 **Some partitions.** The docs asked for a restart of every process, and without one verdicts did stop. The log numbers each owner's leases, so a restore
 gave out numbers again that running monitors remembered. They ignored the new monitor as an old one, or took it for the one that they had a stream with.
 

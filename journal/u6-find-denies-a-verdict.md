@@ -1,5 +1,7 @@
 # U6: `find` said "no verdict" of an instance that had one
 
+Found by the review of `79f4c43`.
+
 **How it showed.** It was read in the code. The console called such an instance open.
 
 **Cause.** The log has no index, so the search stops after ten million verdicts or two seconds, which include its wait behind other inquiries. Old verdicts may also have been dropped.

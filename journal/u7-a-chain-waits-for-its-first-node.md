@@ -1,5 +1,7 @@
 # U7: a chain that has travelled waits for its first node
 
+Found by the review of `79f4c43`.
+
 **Open.** `ChainTest.aChainThatHasTravelledIsFinishedByItsSecondNode` shows it, and is expected to fail.
 
 **How it shows.** A chain is sent to its first node, which takes its step and then stops. The second node's event would decide the instance, but the verdict waits. Had the owner asked for

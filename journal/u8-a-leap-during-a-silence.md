@@ -1,5 +1,7 @@
 # U8: a leap while all other ledgers are silent delays changes of rules
 
+Found by the review of `79f4c43`.
+
 **Open.** No fix is possible in the throttle, or without a change to what a version of the rules means.
 
 **How it shows.** If one ledger's clock leaps while no other is sending, its owner follows it at once. A change of rules begins after the last epoch that any owner has started, so it may then wait for up to `max_lead_epochs`, or 28 hours. No verdict is wrong or lost.

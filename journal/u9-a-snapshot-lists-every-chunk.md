@@ -1,5 +1,7 @@
 # U9: a snapshot listed every chunk of the archive
 
+Found by the review of `79f4c43`.
+
 **How it showed.** It was read in the code. With no retention a partition's snapshot grew by 20 MB for a million chunks. They were written again with each snapshot, and took several times that in the heap.
 
 **Cause.** The snapshot named each chunk with its checksum, and the machine's state held the history id at the end of each.

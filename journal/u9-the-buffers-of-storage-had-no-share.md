@@ -1,5 +1,7 @@
 # U9: the storage layer's buffers had no share of the heap (partly fixed)
 
+Found by the review of `79f4c43`.
+
 **How it showed.** With tiny entries, each replica of a journal held 30 to 45 MiB whatever the heap. A leader also kept up to 4 MiB of commands for its monitor, counted as they are stored. Decoded, small events take over twenty times that.
 
 **Cause.** The bounds were fixed numbers, and one was in the wrong unit.

@@ -1,5 +1,7 @@
 # W1: a restarted node passed an old state off as a later one
 
+Found by the review of `79f4c43`.
+
 **How it showed.** One `kill -9` turned 188 of 200 `met` into `broken`, with default settings. The restart of a closed node gave false `met`.
 The rule read a state at a group, through a rendezvous.
 

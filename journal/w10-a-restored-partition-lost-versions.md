@@ -1,5 +1,7 @@
 # W10: a restored partition never got later versions of the rules back
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Partition 1 was put back to before a rule was added. Its node went on under version 1, the added rule got no verdicts there,
 `status` showed nothing, and every later `apply` failed.
 

@@ -1,5 +1,7 @@
 # W11: an instance about a hot key's past never got a verdict
 
+Found by the review of `79f4c43`.
+
 **How it showed.** Under `once[0,36000] ack(k == r.k, n > r.n)`, a request about a key with two million acks waited for ever on a healthy cluster. So did an instance
 of a cheap rule that shared its obligation.
 

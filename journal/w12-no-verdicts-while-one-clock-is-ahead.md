@@ -1,5 +1,7 @@
 # W12: no verdicts while one ledger's clock was ahead
 
+Found by the review of `79f4c43`.
+
 **How it showed.** With one ledger steadily 100 epochs ahead, a rule that read 150,000 events of another gave no verdicts, though that one had sealed every epoch that they read.
 
 **Cause.** A group of instances with over 100,000 matches was put aside until its lagging node no longer lagged. With a steady offset that is never. It counted even the lagging node's own matches, which waiting does not lessen.

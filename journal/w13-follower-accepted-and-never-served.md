@@ -1,5 +1,7 @@
 # W13: followers got 200, and then neither a verdict nor an error
 
+Found by the review of `79f4c43`.
+
 **How it showed.** On a healthy cluster, 120 subscribers followed the log at three nodes. The leaders had room for 53. The other 67 got 200 and nothing more.
 
 **Cause.** A leader's 429 or 401 counted as a replica that is down, and a followed read tries those for ever, behind its keep-alives.

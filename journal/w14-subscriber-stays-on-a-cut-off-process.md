@@ -1,5 +1,7 @@
 # W14: subscribers stayed with a process that was cut off
 
+Found by the review of `79f4c43`.
+
 **How it showed.** `obligo alert` and `verdicts --follow` were given all three log processes. The one that they read from was cut off from the others for 25 s, and they were silent throughout.
 
 **Cause.** The process sent keep-alives whether or not it reached any partition, so the stream looked like a log with nothing new.

@@ -1,5 +1,7 @@
 # W15: the Java ledger lost an empty `restate` in a restore
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A ledger sent `restate` on a batch with no events, and it was acknowledged. The cluster was restored from a copy made just
 before. The ledger sent the rest again without that batch, so a state stayed on, and `met` became `broken`.
 

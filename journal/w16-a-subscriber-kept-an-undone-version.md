@@ -1,5 +1,7 @@
 # W16: a subscriber kept a version of the rules that a restore had undone
 
+Found by the review of `79f4c43`.
+
 **How it showed.** The rules were changed, and a copy from before was put back. No verdict had been logged in between, so a follower's cursor stayed
 good. It went on to report a `broken` for a rule that the cluster did not have.
 

@@ -1,5 +1,7 @@
 # W18: a deposed leader answered with old rules
 
+Found by the review of `79f4c43`.
+
 **How it showed.** While leaders of the log were being cut off, 0.2 s after version 10 of the rules was acknowledged, the cluster said that they were at version 9.
 
 **Cause.** `/v1/rules` answered from any replica of partition 0 that believed it led. A leader that is cut off believes so for a while after its successor has begun.

@@ -1,5 +1,7 @@
 # W19: a dead process's late request for the lease cut an idle node off
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A closed node with a local journal ran and could be reached, but was never heard again, and the verdicts that needed it never came.
 
 **Cause.** All processes of such a node ask for the lease in term 0, so the log cannot tell that a request is a dead one's, and gave the lease to it.

@@ -1,5 +1,7 @@
 # W2: a fit that crossed a new subscription gave a wrong `broken`
 
+Found by the review of `79f4c43`.
+
 **How it showed.** With no fault, in 51 of 80 timings at 10 to 40 ms of latency. The rule read two events and a state at one group, and the
 rendezvous of one of the events was open already.
 

@@ -1,5 +1,7 @@
 # W20: a restore of the log gave the number of a saved event's type to another
 
+Found by the developer of W7's fix.
+
 This has the cause of [W7](w7-nodes-judged-by-an-undone-version.md), and was found while looking for more of it.
 
 **How it showed.** A version declared `refund`, and a node saved one. The log was put back, and the next version declared `chargeback`, which got the same

@@ -1,5 +1,7 @@
 # W3: an instance about a group slept through its last watermark
 
+Found by the review of `79f4c43`.
+
 **How it showed.** An instance got no verdict, even after every node had closed. If epochs went on, a checkpoint woke it 30 to 60 s later.
 
 **Cause.** An instance that reads a group node by node was woken when a sum of watermarks changed. A node's first gap or close changed which

@@ -1,5 +1,7 @@
 # W4: a change of rules gave up instances that the events decide
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A routine change logged 81,861 of 100,000 provable `broken` as `undecided`, while `status` named no rule. Seed 1312 of `changing_healthy` showed the same.
 
 **Cause.** An owner abandoned a changed or removed rule's instances if one of them had been 300 ms late, in the minute before the change or at any time after it.

@@ -1,5 +1,7 @@
 # W5: a replaced machine woke up, and acknowledged events were lost
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A machine hung, was replaced, and woke. After some pauses a node's position went from 30 back to 10, and other events for epoch 10 got 200.
 
 **Cause.** A link admitted any certificate with the right name. The old and the new process both held the seat, each with one of the other two members: two majorities.

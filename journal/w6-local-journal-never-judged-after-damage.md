@@ -1,5 +1,7 @@
 # W6: after one flipped bit, a local journal acknowledged batches and never judged them
 
+Found by the review of `79f4c43`.
+
 **How it showed.** With `journal: local`, one bit was flipped in the oldest log file of a trimmed journal. The ledger sent everything again, and the monitor failed at every start.
 
 **Cause.** A snapshot held the checkpoint only if the log no longer did. Damage early in the log took all checkpoints away, and the monitor began at epoch 0, which was trimmed.

@@ -1,5 +1,7 @@
 # W7: nodes judged by a version of the rules that a restore had undone
 
+Found by the review of `79f4c43`.
+
 **How it showed.** The log was put back under running nodes, which undid version 2, and another version 2 was applied. Twenty of twenty paid sales were `broken`.
 
 **Cause.** A version was named by its number alone, and a restore frees numbers. The process's cache of plans gave the undone plan for the new version.

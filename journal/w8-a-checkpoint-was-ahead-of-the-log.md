@@ -1,5 +1,7 @@
 # W8: a monitor threw at every start after the log was restored
 
+Found by the review of `79f4c43`.
+
 **How it showed.** One event triggered two rules. The log was copied, one instance was decided, and the node took a checkpoint. With the copy put back,
 the node's monitor threw a `NullPointerException` at every start.
 

@@ -1,5 +1,7 @@
 # W9: a quiet node never learnt that the log had lost its verdicts
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A node closed, and the log was put back to before its last verdicts. They stayed lost, and `status` said that every instance had its verdict in the log.
 
 **Cause.** The log noticed a restore only in a node's next record, and this node had none to send.

@@ -1,5 +1,7 @@
 # X2: every entry of a journal takes heap, and any reader could write entries
 
+Found by the review of `79f4c43`.
+
 ## Entries that anybody could write
 
 **How it showed.** A reader asked for a node's position 250,000 times, and the journal's replicas ran out of heap, again after each restart.

@@ -1,5 +1,7 @@
 # X3: a stranger could fill the heap with tiny bodies
 
+Found by the review of `79f4c43`.
+
 **How it showed.** With no token, 500 connections each sent 16 pipelined requests with a body of one byte. They held 484 MiB.
 
 **Cause.** `RequestBody` took 64 KiB for the first byte of a body, before any token had been checked.

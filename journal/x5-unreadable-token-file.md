@@ -1,5 +1,7 @@
 # X5: a revoked token outlived a token file that could not be read
 
+Found by the review of `79f4c43`.
+
 **How it showed.** A new `secrets/tokens` arrived with the wrong mode, one request came, and the mode was put right. The revoked token went on being accepted.
 
 **Cause.** `Tokens` noted the file as seen although reading it had failed, and kept the old tokens. Mending a mode changes neither a file's time nor its size. `Directory` did the same with the deployment file.

@@ -1,5 +1,7 @@
 # X6: one `find` over large texts killed the node's process
 
+Found by the review of `79f4c43`.
+
 **How it showed.** 200 events each had a text of a million characters. `find --limit 200` for their account filled a heap of 3 GiB.
 
 **Cause.** A search counted its hits and not their bytes, and each hit held its event whole. The process that gathered the nodes' answers also kept every hit of every node until the last had come.
