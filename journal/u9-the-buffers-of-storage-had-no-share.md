@@ -14,6 +14,9 @@ Under a flood of empty epochs, a lone replica was weighed at 38 MiB with files o
 
 **Cost.** With replicated journals and a heap under 3,000 MiB, a journal has up to four times as many files. A monitor that is over some 150,000 small events behind decodes them from the journal, and sooner in a small heap.
 
-**Still open.** A replica may take 20 MiB however small the heap is, and a leader keeps the last command that it decoded. A partition's bound of 64 MiB for waiting proposals was left as it is. Its leader steps down there,
-and what owners may have in flight does not shrink with the heap, so a lower bound could make every new leader step down in turn.
+**Proposals.** A hub let 16 MiB of records wait for a slow log, whatever its heap, and they are copied on their way. The storage layer's 64 MiB, at which a leader steps down, is only a backstop behind that.
+The hub now takes 1% of the heap, divided among its seats, within 4 and 16 MiB. It drops the rest as before, and owners send that again after 700 ms. So in a small heap, bursts of several owners at once can be that much later.
+`SlowLogTest` shows the bound.
+
+**Still open.** A replica may take 20 MiB however small the heap is, and a leader keeps the last command that it decoded. A partition lets 4 MiB of proposals wait, which is one owner's window.
 `DecodedEventsTest.theyKeepToThatPartOfATinyShareToo` shows that the buffers stop shrinking, and is expected to fail.

@@ -87,6 +87,14 @@ public record Budget(
   }
 
   /**
+   * What a hub may have on its way into the log. That is copied about three times, and comes out of
+   * what the shares leave free.
+   */
+  long proposalBytes() {
+    return percent(1) / heap.seats();
+  }
+
+  /**
    * An epoch with more instances is declared in slices of so many. With a heap of 512 MiB or more,
    * one that the default limits of ingest allow is declared whole.
    */

@@ -90,7 +90,13 @@ public final class HubMonitor implements Monitor {
     plans = new Plans(context.rulebook(), context.planCache(), context.spare());
     producer = Reports.open(context);
     logServer =
-        new VerdictLogServer(layout, layout.partitionOf(self), tuning.epochMs(), partition, host);
+        new VerdictLogServer(
+            layout,
+            layout.partitionOf(self),
+            tuning.epochMs(),
+            context.budget().proposalBytes(),
+            partition,
+            host);
     sessions =
         new Sessions(layout, self, plans, policy, gaps, tuning.fingerprintBits(), wire, host);
     transport = sessions.transport();

@@ -58,11 +58,14 @@ public final class VerdictLogServer {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 3 << 18;
 
-  /** While this much waits for a slow log, more is dropped. Its owners will send it again. */
-  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+  /** With less room than one owner's window, a lone burst would have to be sent twice. */
+  private static final long LEAST_ROOM_BYTES = 4 << 20;
+
+  private static final long MOST_ROOM_BYTES = 16 << 20;
 
   private final Layout layout;
   private final int partition;
+  private final long roomBytes;
   private final Partition log;
   private final Listener listener;
 
@@ -108,8 +111,13 @@ public final class VerdictLogServer {
   private Message.@Nullable Prepare polled;
   private long polledAtMs = Long.MIN_VALUE;
 
+  /**
+   * While about {@code roomBytes} wait for a slow log, more is dropped. Its owners will send it
+   * again.
+   */
   public VerdictLogServer(
-      Layout layout, int partition, int epochMs, Partition log, Listener listener) {
+      Layout layout, int partition, int epochMs, long roomBytes, Partition log, Listener listener) {
+    this.roomBytes = Math.clamp(roomBytes, LEAST_ROOM_BYTES, MOST_ROOM_BYTES);
     this.layout = layout;
     this.partition = partition;
     this.log = log;
@@ -340,7 +348,7 @@ public final class VerdictLogServer {
   }
 
   private boolean hasRoom() {
-    return uncommittedBytes <= MAX_UNCOMMITTED_BYTES;
+    return uncommittedBytes <= roomBytes;
   }
 
   private void gather(Envelope envelope) {

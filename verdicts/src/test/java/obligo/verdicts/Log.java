@@ -104,7 +104,8 @@ final class Log {
           public void leased(int holder, int replica, long fencingToken) {}
         };
     Partition partition = (command, onReply) -> onReply.accept(apply(tamper.apply(command)));
-    var logServer = new VerdictLogServer(Samples.LAYOUT, 0, 100, partition, listener);
+    var logServer =
+        new VerdictLogServer(Samples.LAYOUT, 0, 100, Long.MAX_VALUE, partition, listener);
     producer.resendNow();
     do {
       producer.drain(0, message -> logServer.receive(owner, 0, message, 0));

@@ -63,6 +63,7 @@ public final class RecordsBenchmark implements VerdictLogServer.Listener {
             layout,
             0,
             Tuning.DEFAULT.epochMs(),
+            Long.MAX_VALUE,
             (command, onReply) -> {
               long start = System.nanoTime();
               byte[] reply =
