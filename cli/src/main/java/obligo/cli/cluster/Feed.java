@@ -4,6 +4,7 @@ import static obligo.cli.Words.counted;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -35,11 +36,20 @@ public final class Feed {
   private static final Duration PATIENCE = Duration.ofDays(1);
   private static final Ledger.Options BUFFERS = Ledger.Options.DEFAULT.withBufferBytes(4 << 20);
 
+  /** About so many saved batches and events are compared at a time. */
+  private static final int GROUP_SIZE = 10_000;
+
   /** One node's batches, of which the first has been read. */
   private record Trace(int node, @Nullable Batch first, Iterator<Batch> rest) {
-    /** Whether its first batch ends at or before this position. A close is always sent again. */
+    /**
+     * Whether this position shows that its first batch is saved. It never shows that of a close, or
+     * of an empty batch that begins there.
+     */
     boolean beginsWithSaved(Position position) {
-      return first != null && !first.close() && !first.next().isAfter(position);
+      return first != null
+          && !first.close()
+          && position.isAfter(first.start())
+          && !first.next().isAfter(position);
     }
 
     Trace withoutFirst() {
@@ -125,32 +135,53 @@ public final class Feed {
 
   /**
    * Sends the batches that the node has already, so that it refuses any that differ, and gives the
-   * others. If they begin before what the node still keeps, they are passed over.
+   * others. Those that the node no longer keeps are passed over.
    */
   private Trace resendSaved(Trace trace, Clock clock) throws InterruptedException {
-    Ledger ledger = open(trace);
-    Position saved = ledger.position();
+    Position saved;
+    try (Ledger ledger = open(trace)) {
+      saved = ledger.position();
+    }
     Trace left = trace;
-    try {
-      for (; left.beginsWithSaved(saved); left = left.withoutFirst()) {
-        send(Objects.requireNonNull(left.first()), ledger, clock);
+    boolean keepsAll = true;
+    while (left.beginsWithSaved(saved)) {
+      List<Batch> group = new ArrayList<>();
+      for (long size = 0; size < GROUP_SIZE && left.beginsWithSaved(saved); ) {
+        group.add(take(Objects.requireNonNull(left.first()), clock));
+        size += 1 + group.getLast().events().size();
+        left = left.withoutFirst();
       }
+      keepsAll &= resendKept(trace, group);
+    }
+    if (!keepsAll) {
+      System.err.printf(
+          "%s no longer keeps its first epochs, so those are not compared%n", nameOf(trace));
+    }
+    return left;
+  }
+
+  /** Returns whether the node keeps them all. It refuses a request whole, so they are halved. */
+  private boolean resendKept(Trace trace, List<Batch> batches) {
+    Ledger ledger = open(trace);
+    try {
+      batches.forEach(
+          batch -> {
+            var _ = ledger.send(batch);
+          });
       ledger.flush();
+      return true;
     } catch (Refused refused) {
       long firstEpoch = connection.deployment().settings().timetable().firstEpoch();
-      if (!refused.isExpired() || clock.firstEpoch() < firstEpoch) {
+      if (!refused.isExpired() || batches.getFirst().epoch() < firstEpoch) {
         throw refused;
-      }
-      System.err.printf(
-          "%s no longer keeps its first epochs, so what it has saved is not compared%n",
-          nameOf(trace));
-      while (left.beginsWithSaved(saved)) {
-        left = left.withoutFirst();
       }
     } finally {
       ledger.abort();
     }
-    return left;
+    int half = batches.size() / 2;
+    return half > 0
+        && resendKept(trace, batches.subList(half, batches.size()))
+        && resendKept(trace, batches.subList(0, half));
   }
 
   private void sendRest(Trace trace, Clock clock) throws InterruptedException {
@@ -158,7 +189,7 @@ public final class Feed {
     try {
       boolean closed = false;
       for (Trace left = trace; left.first() != null; left = left.withoutFirst()) {
-        send(left.first(), ledger, clock);
+        var _ = ledger.send(take(left.first(), clock));
         closed |= left.first().close();
       }
       if (close && !closed) {
@@ -170,12 +201,13 @@ public final class Feed {
     }
   }
 
-  private void send(Batch batch, Ledger ledger, Clock clock) throws InterruptedException {
+  /** Waits for a batch's turn, and counts its events. */
+  private Batch take(Batch batch, Clock clock) throws InterruptedException {
     if (pace) {
       clock.awaitEndOf(batch.epoch());
     }
-    var _ = ledger.send(batch);
     events.add(batch.events().size());
+    return batch;
   }
 
   private Ledger open(Trace trace) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import obligo.client.Ledger;
 import obligo.client.Refused;
@@ -71,10 +72,7 @@ class FeedTest {
 
   @Test
   void aTraceCanBeFedAgainAfterItsFirstEpochsAreTrimmed() throws Exception {
-    int epochs = 0;
-    do {
-      feed(++epochs, "");
-    } while (keepsEpochZero());
+    int epochs = feedUntilTrimmed();
 
     feed(epochs + 5, "");
 
@@ -90,6 +88,39 @@ class FeedTest {
     assertThatThrownBy(() -> feed(3, "{'type':'a'}")).hasMessageContaining("contradicts");
   }
 
+  @Test
+  void alsoIfItDiffersOnlyInWhatATrimmedJournalStillKeeps() throws Exception {
+    int epochs = feedUntilTrimmed();
+    List<String> trace = lines(epochs - 1, "");
+    trace.add("{'node':'n','epoch':%d,'events':[{'type':'a'}]}".formatted(epochs - 1));
+
+    assertThatThrownBy(() -> feed(trace)).hasMessageContaining("contradicts");
+  }
+
+  @Test
+  void anEmptyRestateAtTheNodesPositionIsNotTakenForSaved() throws Exception {
+    int epochs = feedUntilTrimmed();
+    List<String> trace = lines(epochs, "");
+    trace.add("{'node':'n','epoch':%d,'end':'more','restate':true}".formatted(epochs));
+    trace.add("{'node':'n','epoch':%d}".formatted(epochs));
+
+    feed(trace);
+
+    // The node would refuse this if it had ended the epoch without the mark.
+    try (Ledger ledger = Ledger.open(connection.replicasOf(0), "n")) {
+      var _ = ledger.send(new Batch(epochs, 0, List.of(), Batch.End.SEAL, epochs, true, false));
+      ledger.flush();
+    }
+  }
+
+  private int feedUntilTrimmed() throws Exception {
+    int epochs = 0;
+    do {
+      feed(++epochs, "");
+    } while (keepsEpochZero());
+    return epochs;
+  }
+
   private boolean keepsEpochZero() {
     try (Ledger ledger = Ledger.open(connection.replicasOf(0), "n")) {
       var _ = ledger.send(Batch.sealed(0, List.of()));
@@ -101,12 +132,19 @@ class FeedTest {
   }
 
   private void feed(int epochs, String events) throws Exception {
+    feed(lines(epochs, events));
+  }
+
+  private static List<String> lines(int epochs, String events) {
+    return IntStream.range(0, epochs)
+        .mapToObj(epoch -> "{'node':'n','epoch':%d,'events':[%s]}".formatted(epoch, events))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private void feed(List<String> lines) throws Exception {
     Files.write(
         folder.resolve("trace/n.jsonl"),
-        IntStream.range(0, epochs)
-            .mapToObj(epoch -> "{'node':'n','epoch':%d,'events':[%s]}".formatted(epoch, events))
-            .map(line -> line.replace('\'', '"'))
-            .toList());
+        lines.stream().map(line -> line.replace('\'', '"')).toList());
     new Feed(connection, WorkloadFolder.load(folder), false, false)
         .run(List.of(0), () -> {}, _ -> {});
   }
