@@ -17,7 +17,8 @@ import obligo.model.Position;
  * recorded, and each epoch is sealed when the clock passes its end. Any thread may record.
  *
  * <p>Epochs never go back. If the clock does, the open epoch lasts until the clock has caught up,
- * and its events are saved meanwhile as usual.
+ * and its events are saved meanwhile as usual. If it misses a whole epoch, because it was paused or
+ * the clock stepped forward, it declares a gap, as it does after a restart.
  */
 public final class WallClockLedger implements AutoCloseable {
   private static final int MAX_BATCH_EVENTS = 10_000;
@@ -51,6 +52,7 @@ public final class WallClockLedger implements AutoCloseable {
   private CompletableFuture<Position> saved = new CompletableFuture<>();
   private long eventsBytes;
   private boolean restated;
+  private boolean needsRestate;
   private boolean closed;
 
   /** Seals an epoch only when told to {@link #tick}, or when an event shows that it is over. */
@@ -61,8 +63,7 @@ public final class WallClockLedger implements AutoCloseable {
     Instant now = clock.instant();
     if (!now.isBefore(timetable.origin()) || !ledger.position().equals(Position.START)) {
       // Nobody watched since the last seal, and that includes the beginning of the present epoch.
-      long downThrough = Math.max(timetable.epochAt(now), ledger.position().epoch());
-      var _ = ledger.endThrough(downThrough, Batch.End.GAP);
+      declareGapThrough(Math.max(timetable.epochAt(now), ledger.position().epoch()));
     }
   }
 
@@ -81,7 +82,7 @@ public final class WallClockLedger implements AutoCloseable {
     if (closed) {
       throw new Unavailable("the ledger was closed");
     }
-    sealPastEpochs();
+    endPastEpochs();
     add(event);
     return saved.copy();
   }
@@ -91,12 +92,18 @@ public final class WallClockLedger implements AutoCloseable {
    * turn on. Record nothing between reading the source's state and this call.
    */
   public synchronized CompletableFuture<Position> restate(List<Event> turningOn) {
-    sealPastEpochs();
+    endPastEpochs();
     restated = true;
+    needsRestate = false;
     turningOn.forEach(this::add);
     CompletableFuture<Position> result = saved.copy();
     send(Batch.End.MORE);
     return result;
+  }
+
+  /** Whether it has declared a gap since the last {@link #restate}, so that states are unknown. */
+  public synchronized boolean needsRestate() {
+    return needsRestate;
   }
 
   /**
@@ -109,7 +116,7 @@ public final class WallClockLedger implements AutoCloseable {
     }
     closed = true;
     try (ledger) {
-      sealPastEpochs();
+      endPastEpochs();
       send(Batch.End.GAP);
     }
   }
@@ -117,7 +124,7 @@ public final class WallClockLedger implements AutoCloseable {
   /** Sends all that is due. Returns false once there will be no more. */
   synchronized boolean tick() {
     if (!closed) {
-      sealPastEpochs();
+      endPastEpochs();
       if (!events.isEmpty()) {
         send(Batch.End.MORE);
       }
@@ -159,12 +166,21 @@ public final class WallClockLedger implements AutoCloseable {
     return left.compareTo(timetable.epochLength()) < 0 ? left : timetable.epochLength();
   }
 
-  private void sealPastEpochs() {
+  private void endPastEpochs() {
     long present = timetable.epochAt(clock.instant());
-    if (present > ledger.position().epoch()) {
+    long open = ledger.position().epoch();
+    if (present == open + 1) {
       send(Batch.End.SEAL);
-      var _ = ledger.endThrough(present - 1, Batch.End.SEAL);
+    } else if (present > open) {
+      // Nobody watched from some time in the open epoch until now.
+      send(Batch.End.GAP);
+      declareGapThrough(present);
     }
+  }
+
+  private void declareGapThrough(long epoch) {
+    needsRestate = true;
+    var _ = ledger.endThrough(epoch, Batch.End.GAP);
   }
 
   private void send(Batch.End end) {

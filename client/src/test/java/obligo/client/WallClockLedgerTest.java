@@ -25,16 +25,29 @@ class WallClockLedgerTest {
   private long nowMillis;
 
   @Test
-  void sealsEachEpochOnceItIsOverAndQuietOnesTogether() {
+  void sealsEachEpochOnceItIsOver() {
     try (WallClockLedger ledger = startAt(-1)) {
       recordAt(ledger, 0);
       recordAt(ledger, 99);
       recordAt(ledger, 100);
-      nowMillis = 550;
-      ledger.tick();
+      for (nowMillis = 299; nowMillis < 499; nowMillis += 100) {
+        ledger.tick();
+      }
     }
     assertThat(saved())
-        .containsExactly("0 SEAL [0, 99]", "1 SEAL [100]", "2-4 SEAL []", "5 GAP []");
+        .containsExactly("0 SEAL [0, 99]", "1 SEAL [100]", "2 SEAL []", "3 SEAL []", "4 GAP []");
+  }
+
+  @Test
+  void aPauseIsAGapWithBothEpochsThatItSawOnlyPartOf() {
+    try (WallClockLedger ledger = startAt(-1)) {
+      recordAt(ledger, 50);
+      recordAt(ledger, 150);
+      recordAt(ledger, 350);
+      recordAt(ledger, 500);
+    }
+    assertThat(saved())
+        .containsExactly("0 SEAL [50]", "1 GAP [150]", "2-3 GAP []", "4 SEAL [350]", "5 GAP [500]");
   }
 
   @Test
@@ -50,6 +63,18 @@ class WallClockLedgerTest {
     assertThat(saved())
         .containsExactly("0 GAP [50]", "1-3 GAP []", "4 MORE [360, 7]", "4 SEAL []", "5 GAP [500]");
     assertThat(journal.saved().get(2).restate()).isTrue();
+  }
+
+  @Test
+  void saysWhenAGapHasMadeStatesUnknown() {
+    try (WallClockLedger ledger = startAt(50)) {
+      assertThat(ledger.needsRestate()).isTrue();
+      var _ = ledger.restate(List.of());
+      recordAt(ledger, 250);
+      assertThat(ledger.needsRestate()).isFalse();
+      recordAt(ledger, 450);
+      assertThat(ledger.needsRestate()).isTrue();
+    }
   }
 
   @Test
