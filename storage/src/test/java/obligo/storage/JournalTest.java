@@ -426,6 +426,47 @@ class JournalTest {
     }
   }
 
+  @Test
+  void aLoneReplicaGoesOnFromTheMiddleOfAnEpochThatItHasTrimmed() throws IOException {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      var _ = send(cluster, List.of(firstEventOf(0)));
+      for (long epoch = 0; epoch < 151; epoch++) {
+        if (epoch == 150) {
+          saveCheckpoint(cluster, new byte[] {1});
+          view(cluster, 0).releaseBefore(60);
+        }
+        var _ = send(cluster, List.of(restOf(epoch), firstEventOf(epoch + 1)));
+      }
+      await("the log is purged", () -> cluster.files(0, "log_0-.*").isEmpty());
+      cluster.kill(0);
+      Files.delete(logFiles(cluster).getFirst());
+      cluster.start(0);
+      Position at = ((Outcome.Saved) position(cluster)).next();
+      assertThat(at).isEqualTo(new Position(59, 1));
+
+      Journal journal = cluster.at(cluster.leader());
+      assertThat(journal.append(List.of(Journals.epoch(59))).join())
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class, it -> assertThat(it.reason()).contains(Batch.EXPIRED));
+      var restate = new Batch(59, 1, List.of(), Batch.End.MORE, 59, true, false);
+      assertThat(journal.append(List.of(restate)).join()).isEqualTo(new Outcome.Saved(at));
+      assertThat(send(cluster, List.of(restOf(59)))).isEqualTo(savedUpTo(60));
+      feed(cluster, 60, 160);
+      assertHolds(cluster, 0, 60, 160);
+    }
+  }
+
+  private static Batch firstEventOf(long epoch) {
+    List<Event> events = Journals.epoch(epoch).events().subList(0, 1);
+    return new Batch(epoch, 0, events, Batch.End.MORE, epoch, false, false);
+  }
+
+  private static Batch restOf(long epoch) {
+    List<Event> events = Journals.epoch(epoch).events();
+    return new Batch(
+        epoch, 1, events.subList(1, events.size()), Batch.End.SEAL, epoch, false, false);
+  }
+
   /** Only the second of its two checkpoints can do without those epochs. */
   private static void trimBefore60(Cluster<Journal> cluster) {
     feed(cluster, 0, 62);

@@ -77,7 +77,8 @@ public final class IngestQuota implements Quota {
   private Usage usageBefore(Position at, Admission.Saved saved) throws IOException {
     if (open == null) {
       Usage usage = Usage.NONE;
-      for (Batch batch : at.offset() == 0 ? List.<Batch>of() : saved.batchesOf(at.epoch())) {
+      boolean hasEvents = at.offset() > 0 && saved.keeps(at.epoch());
+      for (Batch batch : hasEvents ? saved.batchesOf(at.epoch()) : List.<Batch>of()) {
         usage = add(usage, batch);
       }
       open = usage;

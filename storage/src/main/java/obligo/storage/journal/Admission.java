@@ -22,6 +22,11 @@ public final class Admission {
   public interface Saved {
     long first() throws IOException;
 
+    /** After damage to a lone replica, even the open epoch may be one that was trimmed. */
+    default boolean keeps(long epoch) throws IOException {
+      return epoch >= first();
+    }
+
     /** The saved batches that speak of an epoch, in order. */
     List<Batch> batchesOf(long epoch) throws IOException;
   }
@@ -88,6 +93,11 @@ public final class Admission {
               ? "the node has closed"
               : "the batch at " + batch.start() + " skips ahead");
     }
+    if (at.isAfter(batch.start()) && !saved.keeps(batch.epoch())) {
+      throw new Refusal(
+          "epoch %d is %s, or than the deployment's first epoch"
+              .formatted(batch.epoch(), Batch.EXPIRED));
+    }
     if (batch.epoch() < at.epoch()) {
       admitEnded(batch);
     } else {
@@ -105,9 +115,7 @@ public final class Admission {
     List<Event> fresh =
         batch.events().subList(Math.min(known, batch.events().size()), batch.events().size());
     boolean addsToEpoch =
-        !fresh.isEmpty()
-            || batch.end() != End.MORE
-            || (batch.restate() && restated != at.epoch() && !epoch(at.epoch()).restate());
+        !fresh.isEmpty() || batch.end() != End.MORE || (batch.restate() && !isRestated(at.epoch()));
     if (batch.restate()) {
       restated = at.epoch();
     }
@@ -124,16 +132,12 @@ public final class Admission {
     }
   }
 
+  private boolean isRestated(long epoch) throws IOException {
+    return restated == epoch || (saved.keeps(epoch) && epoch(epoch).restate());
+  }
+
   /** The batch begins in an epoch that has ended. It may still reach further, or close the node. */
   private void admitEnded(Batch batch) throws Refusal, IOException {
-    if (batch.epoch() < saved.first()) {
-      throw new Refusal(
-          "epoch "
-              + batch.epoch()
-              + " is "
-              + Batch.EXPIRED
-              + ", or than the deployment's first epoch");
-    }
     Position at = frontier.next();
     if (batch.through() >= at.epoch()) {
       if (at.offset() > 0) {
