@@ -102,6 +102,11 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
 
     @Override
+    boolean awaitsInstances() {
+      return epochInstances == null;
+    }
+
+    @Override
     boolean mayBeScouted() {
       return epochInstances != null;
     }
@@ -154,6 +159,12 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     @Override
     int span() {
       return span;
+    }
+
+    @Override
+    boolean awaitsInstances() {
+      return pending.next() <= anchor + span
+          && pending.rulebook().inForceAt(pending.next()).number() <= plan.version().number();
     }
 
     @Override
@@ -217,9 +228,7 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     }
 
     private void endOrAwait(int slot, GroupProgression progression) {
-      boolean hasSuccessor =
-          pending.rulebook().inForceAt(pending.next()).number() > plan.version().number();
-      if (undecided.isEmpty() && (pending.next() > anchor + span || hasSuccessor)) {
+      if (undecided.isEmpty() && !awaitsInstances()) {
         forget(slot);
       } else {
         // With no instance open it is woken by the next one that is declared.

@@ -113,6 +113,11 @@ abstract class InstanceGroup {
     return true;
   }
 
+  /** Whether its owner has yet to declare some of its instances, which would not wake it aside. */
+  boolean awaitsInstances() {
+    return false;
+  }
+
   /** Puts it in the spill store until one of these nodes is near this epoch. It has been closed. */
   void spill(SpillStore spillStore, NodeSet nodes, long from) {
     spillStore.add(nodes, from, new SpillStore.KeptGroup(this));

@@ -122,7 +122,7 @@ final class SpillStore {
         return awaitedIfOverfull(group);
       }
     }
-    return awaited;
+    return group.awaitsInstances() ? Map.of() : awaited;
   }
 
   void add(NodeSet nodes, long from, Item item) {
