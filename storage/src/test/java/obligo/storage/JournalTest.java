@@ -366,9 +366,37 @@ class JournalTest {
     }
   }
 
+  @Test
+  void aLeaderWhoseDiskHangsWhileItSavesASnapshotStepsDown() throws Exception {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 150);
+      int hung = cluster.leader();
+      Path folder = cluster.files(hung, "raft").getFirst().getParent();
+      var recovered = new CompletableFuture<Void>();
+      try (var _ = stallWritesOf(folder.resolve("snapshot.next"))) {
+        view(cluster, hung).releaseBefore(60);
+        feed(cluster, 150, 151);
+        await("the snapshot is due", () -> view(cluster, hung).first() == 60);
+
+        // The next entry is never applied, as if it waited for the same disk.
+        var _ = cluster.at(hung).epochs(Runnable::run, recovered::join);
+        var _ = cluster.at(hung).append(List.of(Journals.epoch(151)));
+
+        await("another seat leads", () -> cluster.leader() != hung);
+        feed(cluster, 151, 153);
+      } finally {
+        recovered.complete(null);
+      }
+    }
+  }
+
   /** Puts a named pipe in the place of Ratis's draft. Opening that waits for a reader. */
   private static AutoCloseable stallWritesOfTerms(Cluster<?> cluster, int seat) throws Exception {
-    Path draft = cluster.files(seat, "raft-meta").getFirst().resolveSibling("raft-meta.tmp");
+    return stallWritesOf(
+        cluster.files(seat, "raft-meta").getFirst().resolveSibling("raft-meta.tmp"));
+  }
+
+  private static AutoCloseable stallWritesOf(Path draft) throws Exception {
     assertThat(new ProcessBuilder("mkfifo", draft.toString()).start().waitFor()).isZero();
     return () -> {
       try (var _ = new RandomAccessFile(draft.toFile(), "rw")) {

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The thread that looks after one replica: starts it, takes it through the gate, saves and fetches
- * its snapshots, and starts it again when its disk has failed.
+ * its snapshots, and starts it again when its disk has failed. A second thread watches for a leader
+ * that is stuck, since the first may be waiting for the same disk.
  */
 public final class Keeper implements Archive.Repairs, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
@@ -64,6 +65,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
    */
   public void start(Members members, Supplier<Gate> gates, Consumer<UnreadableData> onUnreadable) {
     Replica.threads("keeper", peers).newThread(() -> run(members, gates, onUnreadable)).start();
+    Replica.threads("watchdog", peers).newThread(this::watch).start();
   }
 
   Optional<Member> member() {
@@ -116,6 +118,27 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     }
   }
 
+  private void watch() {
+    while (!isClosing()) {
+      member().ifPresent(this::stepDownIfStuck);
+      pause(roundNanos());
+    }
+  }
+
+  private void stepDownIfStuck(Member running) {
+    try {
+      succession.stepDownIfStuck(running);
+    } catch (IOException e) {
+      LOG.debug("{} could not step down", peers, e);
+    } catch (RuntimeException e) {
+      running.fail(e);
+    }
+  }
+
+  private long roundNanos() {
+    return settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT;
+  }
+
   private void keep(Members members, Gate gate) throws IOException {
     while (!isClosing()) {
       Optional<Snapshot> fetched;
@@ -152,7 +175,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
         return fetched;
       }
       fetcher.scrub();
-      keepVigil(running, settings.electionTimeout().toNanos() / ROUNDS_IN_ELECTION_TIMEOUT);
+      keepVigil(running, roundNanos());
     }
     return Optional.empty();
   }

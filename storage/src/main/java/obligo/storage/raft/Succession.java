@@ -32,17 +32,23 @@ final class Succession {
     this.catchingUpNanos = CATCHING_UP_IN_ELECTION_TIMEOUTS * electionTimeout.toNanos();
   }
 
-  void review(Member member, boolean roomy) {
+  /** It touches no file, and has a thread to itself, so it goes on while the disk hangs. */
+  void stepDownIfStuck(Member member) throws IOException {
     member
         .tenure()
         .filter(tenure -> isStuck(member, tenure))
         .ifPresent(tenure -> tenure.end("it commits nothing"));
     member.reviewLeadership();
+    if (member.leadsInVain()) {
+      member.handOver(OptionalInt.empty());
+    }
+  }
+
+  void review(Member member, boolean roomy) {
+    member.reviewLeadership();
     long ledNanos = member.tenure().map(Tenure::ageNanos).orElse(0L);
     try {
-      if (member.leadsInVain()) {
-        member.handOver(OptionalInt.empty());
-      } else if (!roomy) {
+      if (!roomy) {
         handToFirstFit(member, peers.others(), 0);
       } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
         handToFirstFit(member, List.of(0), steadyNanos);
