@@ -121,6 +121,9 @@ public final class Ledger implements AutoCloseable {
   /** How many batches still go in a request each, so as to find the one that is over a limit. */
   private int sendSingly;
 
+  /** How many batches fit in a request, since one was too large for the node's heap. */
+  private int mostInARequest = Integer.MAX_VALUE;
+
   /** The refusal of the last epoch that was full. Its position is where that epoch is cut off. */
   private @Nullable Refused full;
 
@@ -312,6 +315,9 @@ public final class Ledger implements AutoCloseable {
       while (true) {
         List<Entry> entries;
         synchronized (this) {
+          if (backlog.isEmpty()) {
+            mostInARequest = Integer.MAX_VALUE;
+          }
           await(() -> !backlog.isEmpty(), Seeker.FOREVER);
           entries = backlog.oldest(sendSingly > 0 ? 0 : REQUEST_BYTES);
         }
@@ -319,7 +325,7 @@ public final class Ledger implements AutoCloseable {
         if (cutOff != null && isCutOff(entries.getFirst(), cutOff)) {
           leaveOut(entries.getFirst(), cutOff);
         } else {
-          deliver(entries);
+          deliver(entries.subList(0, Math.min(entries.size(), mostInARequest)));
         }
       }
     } catch (RuntimeException e) {
@@ -340,7 +346,9 @@ public final class Ledger implements AutoCloseable {
       Call call = Call.repeatable("/v1/batches", request, SILENCE_BEFORE_PROBING);
       seeker.text(call.probing(positionPath), Seeker.FOREVER);
     } catch (Refused refusal) {
-      if (!refusal.isEpochFull()) {
+      if (refusal.isRequestTooLarge() && entries.size() > 1) {
+        mostInARequest = entries.size() / 2;
+      } else if (!refusal.isEpochFull()) {
         catchNodeUp(refusal);
       } else if (entries.size() > 1) {
         sendSingly = entries.size();

@@ -1,5 +1,6 @@
 package obligo.client;
 
+import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import obligo.formats.Json;
@@ -46,6 +47,11 @@ public final class Refused extends BadInput {
   /** Whether an epoch has no room for a batch's events. It can still be ended as a gap. */
   boolean isEpochFull() {
     return limit != null && limit.startsWith("max_epoch_") && position != null;
+  }
+
+  /** Whether the same batches may be taken in smaller requests. */
+  boolean isRequestTooLarge() {
+    return status == HttpURLConnection.HTTP_ENTITY_TOO_LARGE && limit == null;
   }
 
   /** Whether a batch was too old for its node to compare it with what was saved. */

@@ -62,6 +62,30 @@ class LedgerTest {
   }
 
   @Test
+  void sendsLessAtATimeIfWhatHasQueuedUpIsTooLargeForItsNode() throws InterruptedException {
+    journal.takeAtMost(3);
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      CountDownLatch arrived = new CountDownLatch(1);
+      CountDownLatch release = holdBatches(arrived);
+      send(ledger, 0, 1);
+      arrived.await();
+      send(ledger, 1, 11);
+      release.countDown();
+    }
+    assertThat(journal.saved()).isEqualTo(epochs(0, 11));
+    assertThat(journal.requestSizes()).containsExactly(1, 10, 5, 2, 2, 2, 2, 2);
+  }
+
+  @Test
+  void stopsIfOneBatchIsTooLarge() {
+    journal.takeAtMost(0);
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      send(ledger, 0, 1);
+      assertThatThrownBy(ledger::flush).hasMessageContaining("413");
+    }
+  }
+
+  @Test
   void blocksWhileItsBufferIsFull() throws InterruptedException {
     try (Ledger ledger = open(Options.DEFAULT.withBufferBytes(TWO_BATCHES_BYTES))) {
       CountDownLatch release = holdBatches(new CountDownLatch(1));

@@ -28,6 +28,7 @@ final class StubJournal implements HttpHandler {
   private List<Batch> saved = List.of();
   private final List<Integer> requestSizes = new ArrayList<>();
   private Vocabulary vocabulary = VOCABULARY;
+  private int mostBatches = Integer.MAX_VALUE;
 
   static Event paid(long amount) {
     return new Event(0, new long[] {amount}, Event.NO_TEXTS);
@@ -46,6 +47,11 @@ final class StubJournal implements HttpHandler {
   synchronized Vocabulary takeTexts() {
     vocabulary = SchemaJson.fromText(SchemaJson.toText(VOCABULARY).replace("\"int\"", "\"text\""));
     return vocabulary;
+  }
+
+  /** A request with more batches gets a 413. */
+  synchronized void takeAtMost(int batches) {
+    mostBatches = batches;
   }
 
   synchronized void loseDisk() {
@@ -71,7 +77,15 @@ final class StubJournal implements HttpHandler {
     switch (exchange.getRequestURI().getPath()) {
       case "/v1/schema" -> StubProcess.answer(exchange, 200, SchemaJson.toText(vocabulary));
       case "/v1/nodes/r0/position" -> answer(exchange, 200);
-      default -> answer(exchange, save(exchange) ? 200 : 409);
+      default -> {
+        if (save(exchange)) {
+          answer(exchange, 200);
+        } else if (requestSizes.getLast() > mostBatches) {
+          StubProcess.answer(exchange, 413, "{\"detail\": \"send less at a time\"}");
+        } else {
+          answer(exchange, 409);
+        }
+      }
     }
   }
 
@@ -79,6 +93,9 @@ final class StubJournal implements HttpHandler {
   synchronized boolean save(HttpExchange exchange) throws IOException {
     var request = new BatchRequest(vocabulary).read(exchange.getRequestBody().readAllBytes());
     requestSizes.add(request.size());
+    if (request.size() > mostBatches) {
+      return false;
+    }
     List<Batch> after = new ArrayList<>(saved);
     for (NodeBatch named : request) {
       Batch batch = named.batch();
