@@ -1,7 +1,6 @@
 package obligo.monitor.owner;
 
 import static java.util.stream.Collectors.joining;
-import static obligo.model.Epochs.FOREVER;
 import static obligo.model.Epochs.plus;
 
 import java.util.ArrayList;
@@ -66,7 +65,7 @@ final class Reasons {
             && nodeAnswer.gaps().meets(Math.max(0, first), last)) {
           parts.add(name + " has a gap or is closed");
         }
-        for (long epoch : epochs(nodeAnswer.series(), query, first, last)) {
+        for (long epoch : epochs(nodeAnswer, query, first, last)) {
           if (found.size() <= MOST_ITEMS) {
             found.add((nodeAnswers.length > 1 ? name + " " : "") + offset(epoch, anchor));
           }
@@ -124,12 +123,17 @@ final class Reasons {
   }
 
   /** The first few epochs of the query's events, or those from which its state was on. */
-  private static List<Long> epochs(MatchSeries series, AtomQuery query, long first, long last) {
+  private static List<Long> epochs(NodeAnswer answer, AtomQuery query, long first, long last) {
+    MatchSeries series = answer.series();
     List<Long> epochs = new ArrayList<>();
     for (int i = 0; i < series.size() && epochs.size() <= MOST_ITEMS; i++) {
       long epoch = series.epoch(i);
       if (query.index().ofState()) {
-        long end = i + 1 < series.size() ? series.epoch(i + 1) : FOREVER;
+        // The last value is known only as far as its node has answered.
+        long end =
+            i + 1 < series.size()
+                ? series.epoch(i + 1)
+                : plus(Math.max(epoch, answer.through()), 1);
         if (series.amount(i) == MatchSeries.ON && end > first && epoch <= last) {
           epochs.add(Math.max(epoch, first));
         }

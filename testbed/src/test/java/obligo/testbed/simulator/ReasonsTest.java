@@ -1,6 +1,5 @@
 package obligo.testbed.simulator;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -59,20 +58,37 @@ class ReasonsTest {
     assertThat(reasonOf(formula, Map.of("capture", 3, "release", 20))).isEqualTo("capture at +3");
   }
 
+  @Test
+  void aStateIsNotOnInEpochsThatItsNodeHasYetToAnswerFor() {
+    List<String> reasons = new ArrayList<>();
+    VirtualCluster cluster =
+        start(
+            """
+            event up(id: int) event down(id: int) state primary(id) from up to down
+            rule r on epoch expect nodes(primary(id == 7) at all) <= 1
+            """,
+            reasons);
+    for (int epoch = 0; epoch <= 12; epoch++) {
+      for (int node = 0; node < 4; node++) {
+        boolean isPromoted = node == 2 ? epoch == 0 : node < 2 && epoch == 12;
+        var up = new Event(0, new long[] {7}, Event.NO_TEXTS);
+        if (node != 2 || epoch < 10) {
+          cluster.save(node, Batch.sealed(epoch, isPromoted ? List.of(up) : List.of()));
+        }
+      }
+      cluster.runFor(Ledger.EPOCH_MS);
+    }
+    cluster.runFor(1_000);
+
+    assertThat(reasons).singleElement().asString().matches("primary at [ab] \\+0, [ab] \\+0");
+  }
+
   /** A hold comes in epoch 0, and each other event in the given epoch, at a node of its own. */
   private static String reasonOf(String formula, Map<String, Integer> epochs) {
     var text = new StringBuilder("rule r on h: hold at a expect " + formula);
     EVENTS.forEach(name -> text.append(" event ").append(name).append("(id: int)"));
-    var rules = Rules.compile(text.toString(), new Topology(List.of("a", "b", "c", "d"), Map.of()));
-    var layout = new Layout(List.of(0, 0, 0, 0), 1);
     List<String> reasons = new ArrayList<>();
-    var cluster =
-        new VirtualCluster(
-            new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, false),
-            new VirtualTime(),
-            new Conditions() {},
-            (_, _, _, _, _, evidence) -> reasons.add(requireNonNull(evidence).reason()));
-    cluster.start();
+    VirtualCluster cluster = start(text.toString(), reasons);
     for (int epoch = 0; epoch < 100; epoch++) {
       for (int node = 0; node < EVENTS.size(); node++) {
         boolean happens = epoch == epochs.getOrDefault(EVENTS.get(node), node == 0 ? 0 : -1);
@@ -83,5 +99,22 @@ class ReasonsTest {
     }
     assertThat(reasons).hasSize(1);
     return reasons.getFirst();
+  }
+
+  private static VirtualCluster start(String text, List<String> reasons) {
+    var rules = Rules.compile(text, new Topology(List.of("a", "b", "c", "d"), Map.of()));
+    var layout = new Layout(List.of(0, 0, 0, 0), 1);
+    var cluster =
+        new VirtualCluster(
+            new VirtualCluster.Plan(rules, layout, Tuning.DEFAULT, 0, false),
+            new VirtualTime(),
+            new Conditions() {},
+            (_, _, _, _, _, evidence) -> {
+              if (evidence != null) {
+                reasons.add(evidence.reason());
+              }
+            });
+    cluster.start();
+    return cluster;
   }
 }
