@@ -89,10 +89,15 @@ public final class WallClockLedger implements AutoCloseable {
 
   /**
    * Makes every state known again after a gap: each key is off, but for those that these events
-   * turn on. Record nothing between reading the source's state and this call.
+   * turn on. Record nothing between reading the source's state and this call. If the open epoch has
+   * events, it is sealed early, so call this less often than once an epoch.
    */
   public synchronized CompletableFuture<Position> restate(List<Event> turningOn) {
     endPastEpochs();
+    if (!events.isEmpty() || ledger.position().offset() > 0) {
+      // Keys are turned off as an epoch begins, so its earlier events would turn some on again.
+      send(Batch.End.SEAL);
+    }
     restated = true;
     needsRestate = false;
     turningOn.forEach(this::add);

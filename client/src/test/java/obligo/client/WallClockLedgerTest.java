@@ -56,12 +56,12 @@ class WallClockLedgerTest {
       recordAt(ledger, 50);
     }
     try (WallClockLedger ledger = startAt(350)) {
-      recordAt(ledger, 360);
       var _ = ledger.restate(List.of(paid(7)));
+      recordAt(ledger, 360);
       recordAt(ledger, 500);
     }
     assertThat(saved())
-        .containsExactly("0 GAP [50]", "1-3 GAP []", "4 MORE [360, 7]", "4 SEAL []", "5 GAP [500]");
+        .containsExactly("0 GAP [50]", "1-3 GAP []", "4 MORE [7]", "4 SEAL [360]", "5 GAP [500]");
     assertThat(journal.saved().get(2).restate()).isTrue();
   }
 
@@ -75,6 +75,21 @@ class WallClockLedgerTest {
       recordAt(ledger, 450);
       assertThat(ledger.needsRestate()).isTrue();
     }
+  }
+
+  /** The mark turns keys off as its epoch begins, so earlier events of that would outlast it. */
+  @Test
+  void aRestatementBeginsAnEpoch() {
+    try (WallClockLedger ledger = startAt(-1)) {
+      recordAt(ledger, 10);
+      var _ = ledger.restate(List.of(paid(7)));
+      var _ = ledger.restate(List.of());
+    }
+    assertThat(saved())
+        .containsExactly("0 SEAL [10]", "1 MORE [7]", "1 SEAL []", "2 MORE []", "2 GAP []");
+    assertThat(journal.saved())
+        .map(Batch::restate)
+        .containsExactly(false, true, false, true, false);
   }
 
   @Test
