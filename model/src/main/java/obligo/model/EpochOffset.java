@@ -63,7 +63,15 @@ public record EpochOffset(long firstEpoch) {
 
     @Override
     public Batch read(long epoch) {
-      Batch saved = journal.read(offset.external(epoch));
+      return internal(epoch, journal.read(offset.external(epoch)));
+    }
+
+    @Override
+    public Batch readSoFar(long epoch) {
+      return internal(epoch, journal.readSoFar(offset.external(epoch)));
+    }
+
+    private Batch internal(long epoch, Batch saved) {
       return new Batch(
           epoch,
           saved.offset(),

@@ -1,5 +1,6 @@
 package obligo.model;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -28,6 +29,13 @@ public interface SavedEpochs {
    * through}. The end is {@code MORE} only for an epoch that a close left open.
    */
   Batch read(long epoch);
+
+  /** The same for an epoch that may still be open, as far as it is saved. No monitor reads one. */
+  default Batch readSoFar(long epoch) {
+    return epoch < next()
+        ? read(epoch)
+        : new Batch(epoch, 0, List.of(), Batch.End.MORE, epoch, false, false);
+  }
 
   /**
    * False only if the test fails on all the bytes that an epoch's events are stored in. This is far

@@ -33,6 +33,11 @@ public record TranslatedEpochs(SavedEpochs journal, UnaryOperator<Batch> transla
   }
 
   @Override
+  public Batch readSoFar(long epoch) {
+    return translation.apply(journal.readSoFar(epoch));
+  }
+
+  @Override
   public boolean mayHold(long epoch, Predicate<byte[]> stored) {
     return journal.mayHold(epoch, stored);
   }

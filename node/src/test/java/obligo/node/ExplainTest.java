@@ -251,6 +251,14 @@ class ExplainTest {
     assertThat(explain(MET).subformulas()).isNull();
   }
 
+  @Test
+  @Order(Order.DEFAULT + 4)
+  void anEventIsFoundWhileItsEpochIsOpen() {
+    send("c", "'epoch':" + next + ",'end':'more','events':[" + ask(4711) + "]");
+
+    assertThat(find("key=4711&node=c").events()).extracting("epoch").containsExactly(next);
+  }
+
   private static String ask(int id) {
     return "{'type':'ask','id':%d,'tag':'tag %d'}".formatted(id, id);
   }

@@ -105,20 +105,20 @@ public final class Search {
   }
 
   /**
-   * Searches these epochs from the newest back, and asks {@code mayGoOn} before each. Long texts
-   * are cut as in evidence.
+   * Searches these epochs from the newest back, even one that is open, and asks {@code mayGoOn}
+   * before each. Long texts are cut as in evidence.
    */
   public Result in(
       SavedEpochs journal, JournalAnswer.Span epochs, int limit, BooleanSupplier mayGoOn) {
     List<Hit> hits = new ArrayList<>();
     long bytes = 0;
-    long epoch = Math.min(epochs.to(), journal.next() - 1);
+    long epoch = Math.min(epochs.to(), journal.next());
     for (; epoch >= Math.max(epochs.from(), journal.first()); epoch--) {
       if (!mayGoOn.getAsBoolean()) {
         return new Result(journal.first(), epoch, hits);
       }
       List<Event> events =
-          journal.mayHold(epoch, stored::occurIn) ? journal.read(epoch).events() : List.of();
+          journal.mayHold(epoch, stored::occurIn) ? journal.readSoFar(epoch).events() : List.of();
       for (int index = events.size() - 1; index >= 0; index--) {
         if (matches(events.get(index))) {
           if (hits.size() == limit || bytes >= MAX_BYTES) {

@@ -201,6 +201,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
         throw new IllegalArgumentException("epoch " + epoch + " is not whole yet");
       }
       saved.dropRecentBefore(epoch - 1);
+      return readSoFar(epoch);
+    }
+
+    @Override
+    public Batch readSoFar(long epoch) {
       try {
         return Batches.join(epoch, saved.batchesOf(epoch));
       } catch (IOException e) {
