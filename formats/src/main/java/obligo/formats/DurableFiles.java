@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 
 /**
  * Replaces files so that a reader, or a restart after a power loss, finds the old or the new. Only
@@ -16,6 +18,16 @@ import java.nio.file.StandardCopyOption;
  */
 public final class DurableFiles {
   private DurableFiles() {}
+
+  /** Unlike {@link Files#exists}, it does not take a failure of the disk for an absence. */
+  public static boolean exists(Path file) throws IOException {
+    try {
+      var _ = Files.readAttributes(file, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
 
   /** For a file with one writer at a time. */
   public static void replace(Path file, byte[] content) throws IOException {

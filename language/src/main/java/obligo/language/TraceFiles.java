@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import obligo.formats.BatchJson;
+import obligo.formats.DurableFiles;
 import obligo.formats.NodeBatch;
 import obligo.formats.Vocabulary;
 import obligo.model.BadInput;
@@ -32,7 +33,8 @@ public final class TraceFiles implements AutoCloseable {
     refuseStrays(files);
     List<Iterator<Batch>> ledgers = new ArrayList<>();
     for (Path file : files) {
-      ledgers.add(Files.exists(file) ? open(file, ledgers.size()) : Collections.emptyIterator());
+      ledgers.add(
+          DurableFiles.exists(file) ? open(file, ledgers.size()) : Collections.emptyIterator());
     }
     return ledgers;
   }

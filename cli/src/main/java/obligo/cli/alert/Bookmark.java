@@ -28,7 +28,7 @@ record Bookmark(int format, @Nullable String cursor, List<Episode> episodes) {
   }
 
   static Optional<Bookmark> read(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (!DurableFiles.exists(file)) {
       return Optional.empty();
     }
     try {

@@ -54,7 +54,11 @@ public record DataFolder(Path path) {
   }
 
   public boolean holdsCluster() {
-    return Files.exists(deploymentFile());
+    try {
+      return !Files.isRegularFile(path) && DurableFiles.exists(deploymentFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Deployment deployment() {

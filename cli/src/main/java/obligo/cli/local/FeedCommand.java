@@ -53,7 +53,7 @@ public final class FeedCommand implements Subcommand {
   private List<Integer> nodes(WorkloadFolder workload) {
     var topology = workload.topology();
     List<String> withFiles =
-        topology.nodes().stream().filter(node -> Files.exists(workload.traceOf(node))).toList();
+        topology.nodes().stream().filter(node -> !Files.notExists(workload.traceOf(node))).toList();
     return (named.isEmpty() ? withFiles : named)
         .stream()
             .distinct()

@@ -64,7 +64,7 @@ final class FolderClaim {
     Path file = folder.resolve("owner");
     String owner = "obligo " + HexFormat.of().formatHex(clusterDigest) + " " + process;
     try {
-      if (Files.exists(file)) {
+      if (DurableFiles.exists(file)) {
         Optional<Label> found = Label.parse(Files.readString(file, ISO_8859_1));
         if (found.isPresent()) {
           check(folder, found.get(), owner);

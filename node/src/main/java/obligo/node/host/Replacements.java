@@ -108,7 +108,7 @@ final class Replacements implements Generations, IngestLease.Predecessors {
 
   /** Throws {@link BadInput} unless this process may start. */
   void requireCurrent() {
-    if (Files.exists(mark(name, own))) {
+    if (isMarked(name, own)) {
       throw replaced();
     } else if (of(name) != own) {
       throw new BadInput(
@@ -117,12 +117,20 @@ final class Replacements implements Generations, IngestLease.Predecessors {
               .formatted(name, own, of(name)));
     }
     for (ProcessSpec process : directory.deployment().processes()) {
-      if (Files.exists(mark(process.name(), process.generation()))) {
+      if (isMarked(process.name(), process.generation())) {
         throw new BadInput(
             "the deployment file is from before the machine of "
                 + process.name()
                 + " was replaced. Copy the one that `obligo replace` left");
       }
+    }
+  }
+
+  private boolean isMarked(String process, int generation) {
+    try {
+      return DurableFiles.exists(mark(process, generation));
+    } catch (IOException e) {
+      throw new BadInput("cannot tell whether " + process + " has been replaced: " + e, e);
     }
   }
 

@@ -3,7 +3,6 @@ package obligo.node.security;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -52,13 +51,13 @@ final class Authority {
   }
 
   static Authority openOrCreate(Secrets secrets) throws IOException {
-    if (!Files.exists(secrets.authorityCertificate())) {
+    if (!DurableFiles.exists(secrets.authorityCertificate())) {
       Authority authority = new Authority(newKeys());
       DurableFiles.replaceSecret(secrets.authorityKey(), pem(authority.keys.getPrivate()));
       DurableFiles.replaceSecret(secrets.authorityCertificate(), authority.certifyItself());
       return authority;
     }
-    if (!Files.exists(secrets.authorityKey())) {
+    if (!DurableFiles.exists(secrets.authorityKey())) {
       throw new BadInput(
           secrets.authorityKey() + " is needed to make certificates, and is missing");
     }

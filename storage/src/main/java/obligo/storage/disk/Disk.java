@@ -137,7 +137,7 @@ public final class Disk {
   }
 
   private Snapshot load(Damaged damaged) throws IOException {
-    if (!Files.exists(snapshotFile())) {
+    if (!DurableFiles.exists(snapshotFile())) {
       return Snapshot.NONE;
     }
     Optional<Snapshot> intact = Snapshot.decode(Files.readAllBytes(snapshotFile()));

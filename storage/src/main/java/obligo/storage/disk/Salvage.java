@@ -84,7 +84,7 @@ final class Salvage {
   private List<Path> wholeLog() throws IOException {
     List<Path> files = new ArrayList<>(segments(sealed));
     for (Path segment : segments(directory)) {
-      if (Files.exists(sealed.resolve(segment.getFileName()))) {
+      if (DurableFiles.exists(sealed.resolve(segment.getFileName()))) {
         Files.delete(segment);
         DurableFiles.sync(directory);
       } else {

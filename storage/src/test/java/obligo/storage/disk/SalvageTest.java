@@ -60,6 +60,19 @@ class SalvageTest {
   }
 
   @Test
+  void aSnapshotThatCannotBeLookedUpIsNotTakenForAbsent() throws IOException {
+    var disk = new Disk(root, GROUP);
+    var _ = writeLargestEntry();
+    Path afterTheSnapshot = Files.move(segment(), segment().resolveSibling("log_inprogress_9"));
+    // A link to itself fails every look-up, and not with "no such file".
+    Files.createSymbolicLink(disk.snapshotFile(), disk.snapshotFile());
+
+    assertThatThrownBy(disk::recover).isInstanceOf(IOException.class);
+
+    assertThat(afterTheSnapshot).exists();
+  }
+
+  @Test
   void anEntryThatMatchesItsChecksumIsNeverDropped() throws IOException {
     byte[] notAnEntry = {2, -1, -1};
     var checksum = new CRC32C();
