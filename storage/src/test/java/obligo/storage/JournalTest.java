@@ -367,6 +367,26 @@ class JournalTest {
   }
 
   @Test
+  void aFollowerThatIsFarBehindCatchesUpThoughItsLeadersSnapshotIsDamaged() throws IOException {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 1);
+      await("seat 0 leads", () -> cluster.leader() == 0);
+      cluster.kill(2);
+      feed(cluster, 1, 150);
+      view(cluster, 0).releaseBefore(60);
+      feed(cluster, 150, 151);
+      await("the log is purged", () -> cluster.files(0, "log_0-.*").isEmpty());
+      Cluster.flipByte(cluster.files(0, "snapshot").getFirst(), 20);
+
+      cluster.start(2);
+
+      assertHolds(cluster, 2, 60, 151);
+      cluster.kill(1);
+      feed(cluster, 151, 152);
+    }
+  }
+
+  @Test
   void aLeaderWhoseDiskHangsWhileItSavesASnapshotStepsDown() throws Exception {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       feed(cluster, 0, 150);

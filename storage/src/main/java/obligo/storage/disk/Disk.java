@@ -1,6 +1,7 @@
 package obligo.storage.disk;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,16 @@ public final class Disk {
   /** The last snapshot that was saved, without its state. */
   public Snapshot snapshot() {
     return snapshot;
+  }
+
+  /** Reads the whole file. One that cannot be read is as good as damaged. */
+  public boolean isSnapshotIntact() {
+    try (InputStream in = Files.newInputStream(snapshotFile())) {
+      return Snapshot.isIntact(in);
+    } catch (IOException e) {
+      LOG.debug("{} cannot be read", snapshotFile(), e);
+      return snapshot.isNone();
+    }
   }
 
   public long freeBytes() {

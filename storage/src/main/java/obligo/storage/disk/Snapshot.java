@@ -1,7 +1,11 @@
 package obligo.storage.disk;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Optional;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
 import obligo.formats.ByteWriter;
@@ -64,6 +68,14 @@ public record Snapshot(TermIndex last, Catalog catalog, ByteRope state) {
     } catch (BadInput e) {
       throw new UnreadableData("the snapshot", e);
     }
+  }
+
+  /** Checks a file without holding it in memory. */
+  static boolean isIntact(InputStream file) throws IOException {
+    byte[] head = file.readNBytes(Long.BYTES);
+    var rest = new CheckedInputStream(file, new CRC32C());
+    return rest.transferTo(OutputStream.nullOutputStream()) > 0
+        && new ByteReader(head).readLong() == rest.getChecksum().getValue();
   }
 
   private static Snapshot read(ByteReader in) {

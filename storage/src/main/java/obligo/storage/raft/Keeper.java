@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import obligo.formats.UnreadableData;
@@ -44,8 +45,10 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private final Set<Integer> givenUp = ConcurrentHashMap.newKeySet();
   private final CountDownLatch closing = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
+  private final AtomicBoolean isSnapshotWanted = new AtomicBoolean();
   private volatile @Nullable Member member;
   private volatile Room room = Room.AMPLE;
+  private volatile boolean isSnapshotDamaged;
   private String lastComplaint = "";
 
   Keeper(Settings settings, Peers peers, Disk disk) {
@@ -75,6 +78,16 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   /** Whether the disk has more free space than the reserve. */
   boolean isRoomy() {
     return room == Room.AMPLE;
+  }
+
+  /** A leader must have room, and a snapshot for any follower that is far behind. */
+  boolean isFitToLead() {
+    return isRoomy() && !isSnapshotDamaged;
+  }
+
+  /** A follower is fetching the snapshot. Nothing else reads it while the replica runs. */
+  void checkSnapshotSoon() {
+    isSnapshotWanted.set(true);
   }
 
   Absences absences() {
@@ -146,6 +159,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
         started.server().start();
         RatisCache.allowEviction(started.log());
         measureRoom();
+        isSnapshotDamaged = false;
         member = started;
         started.begin();
         fetched = tend(started);
@@ -168,7 +182,8 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
       absences.review(running.status());
       askAround(running);
       reviewHeadStart(running);
-      succession.review(running, isRoomy());
+      checkSnapshot();
+      succession.review(running, isFitToLead());
       cut(running, purger);
       Optional<Snapshot> fetched = fetchIfBehind(running);
       if (fetched.isPresent()) {
@@ -191,9 +206,19 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     room = Room.of(disk.freeBytes(), settings.reserveBytes());
   }
 
+  private void checkSnapshot() {
+    if (isSnapshotWanted.getAndSet(false)) {
+      boolean wasDamaged = isSnapshotDamaged;
+      isSnapshotDamaged = !disk.isSnapshotIntact();
+      if (isSnapshotDamaged && !wasDamaged) {
+        LOG.warn("{} is damaged. Until the next is saved, another seat leads", disk.snapshotFile());
+      }
+    }
+  }
+
   private void askAround(Member running) {
     Gate gate = running.gate();
-    if (gate.covers(running.standing(isRoomy()).last())) {
+    if (gate.covers(running.standing(isFitToLead()).last())) {
       givenUp.clear();
       return;
     }
@@ -227,6 +252,7 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
     Optional<Machine.Cut> cut = running.machine().dueCut();
     if (cut.isPresent()) {
       disk.save(cut.get().snapshot());
+      isSnapshotDamaged = false;
       purger.allowThrough(cut.get().purgeThrough());
     }
     purger.purge(isRoomy());

@@ -140,10 +140,10 @@ public final class Member implements AutoCloseable {
     return last == null ? wholeLog.beforeRatis() : last;
   }
 
-  Standing standing(boolean roomy) {
+  Standing standing(boolean fitToLead) {
     TermIndex last = lastEntry();
     // The term is read after the entry, so that it is never the older of the two.
-    return new Standing(term(), last, phase(), applied().getIndex(), roomy);
+    return new Standing(term(), last, phase(), applied().getIndex(), fitToLead);
   }
 
   ReplicaStatus status() {

@@ -137,11 +137,12 @@ public final class Replica implements AutoCloseable {
       case APPEND -> receiver.append(in, keeper.room()).write(out);
       case VOTE -> receiver.vote(in, out);
       case TAKE_OVER -> receiver.takeOver(in, out);
-      case STANDING -> member.standing(keeper.isRoomy()).write(out);
+      case STANDING -> member.standing(keeper.isFitToLead()).write(out);
       case SNAPSHOT -> {
         // Before the file is read, so that no cut can come between the two unnoticed.
         long last = disk.snapshot().last().getIndex();
         member.senderTo(sender).ifPresent(its -> its.holdFrom(last));
+        keeper.checkSnapshotSoon();
         Fetcher.serve(disk.snapshotFile(), in, out);
       }
       case CHUNK -> Fetcher.serve(disk.archiveFile(in.readInt(), in.readVarint()), in, out);

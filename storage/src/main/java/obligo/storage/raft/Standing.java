@@ -11,9 +11,10 @@ import org.apache.ratis.server.protocol.TermIndex;
  * How far a replica is. It tells this to any other member, even from behind its gate.
  *
  * @param last its last entry
- * @param roomy whether its disk has more free than the reserve
+ * @param fitToLead whether its disk has more free than the reserve, and no snapshot that is known
+ *     to be damaged
  */
-public record Standing(long term, TermIndex last, Phase phase, long applied, boolean roomy) {
+public record Standing(long term, TermIndex last, Phase phase, long applied, boolean fitToLead) {
   static final Standing NOTHING = new Standing(0, TermIndex.INITIAL_VALUE, Phase.DOWN, -1, false);
 
   static Standing ask(Peers peers, int seat) throws IOException {
@@ -34,6 +35,6 @@ public record Standing(long term, TermIndex last, Phase phase, long applied, boo
     TermIndexes.write(last, out);
     out.writeVarint(phase.ordinal());
     out.writeZigzag(applied);
-    out.writeBool(roomy);
+    out.writeBool(fitToLead);
   }
 }

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a leader gives up its lead: when it is stuck or short of room, or seat 0 is fit
+ * Decides when a leader gives up its lead: when it is stuck or its disk is unfit, or seat 0 is fit
  * again.
  */
 final class Succession {
@@ -44,11 +44,11 @@ final class Succession {
     }
   }
 
-  void review(Member member, boolean roomy) {
+  void review(Member member, boolean fitToLead) {
     member.reviewLeadership();
     long ledNanos = member.tenure().map(Tenure::ageNanos).orElse(0L);
     try {
-      if (!roomy) {
+      if (!fitToLead) {
         handToFirstFit(member, peers.others(), 0);
       } else if (peers.seat() != 0 && isTimeToHandBack(ledNanos, member.isHostCatchingUp())) {
         handToFirstFit(member, List.of(0), steadyNanos);
@@ -94,7 +94,7 @@ final class Succession {
     long applied = member.applied().getIndex();
     Standing heir = Standing.ask(peers, seat);
     return heir.phase() == Phase.FOLLOWING
-        && heir.roomy()
+        && heir.fitToLead()
         && heir.applied() >= applied - MAX_LAG_ENTRIES;
   }
 }
