@@ -1,5 +1,6 @@
 package obligo.client;
 
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import obligo.formats.SchemaJson;
@@ -15,8 +16,12 @@ public final class Operator {
 
   private final Endpoints endpoints;
 
+  /** Where the last request ended. A few silent processes can use up all of one's patience. */
+  private volatile URI next;
+
   public Operator(Endpoints endpoints) {
     this.endpoints = endpoints;
+    this.next = endpoints.urls().getFirst();
   }
 
   /** Gets a path, which may have a query, such as {@code /v1/nodes/r000/position}. */
@@ -44,6 +49,12 @@ public final class Operator {
   }
 
   private String text(Call call) {
-    return new Seeker(endpoints).text(call, endpoints.patience());
+    var seeker = new Seeker(endpoints);
+    seeker.goTo(next);
+    try {
+      return seeker.text(call, endpoints.patience());
+    } finally {
+      next = seeker.current();
+    }
   }
 }

@@ -104,6 +104,11 @@ final class Seeker {
     return trouble;
   }
 
+  /** The process that it will try next. */
+  URI current() {
+    return processes.get(current);
+  }
+
   void moveOn() {
     current = (current + 1) % processes.size();
   }
@@ -164,7 +169,7 @@ final class Seeker {
   }
 
   /** The process may be a replacement that we have not heard of. */
-  private void goTo(URI process) {
+  void goTo(URI process) {
     if (!processes.contains(process)) {
       if (processes.size() == endpoints.urls().size() + MAX_LEARNED_PROCESSES) {
         processes.remove(endpoints.urls().size());
