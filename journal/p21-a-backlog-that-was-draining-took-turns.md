@@ -15,4 +15,4 @@ Instances that were about to be answered then left memory, and waited for turns 
 
 **Cost.** A successor whose instances fit in its own room, but not in a peer's, takes no turns. Its new epochs wait for that peer, as its predecessor's did.
 
-**What reading found since.** Turns never begin with fewer than 30 open instances, or while any obligation stays deferred. The node's other rules then wait, as they did before [P2](p2-failover-with-many-open-instances.md)'s turns. Neither has been reproduced.
+**What the fix broke.** In two cases turns never began. That is [H36](h36-turns-that-never-began.md).

@@ -27,6 +27,9 @@ final class InstanceRoom {
   /** If this part of them ends in that time, the rest is better waited for. It takes a minute. */
   private static final int DRAINING_PART = 30;
 
+  /** A settler that is reading its journal is waited for only so long, since it may have died. */
+  private static final int LONGEST_DEFERRAL_MS = 30_000;
+
   private final Budget budget;
   private final InstanceEvaluator evaluator;
   private final LongSupplier stateBytes;
@@ -34,6 +37,7 @@ final class InstanceRoom {
   private long spilledBytes;
   private long borrowedBytes;
   private long clearAtMs = Long.MAX_VALUE;
+  private long stuckSinceMs = Long.MAX_VALUE;
   private long openWhenTimed;
   private boolean clearingHelped;
   private boolean endlessAreWaiting;
@@ -115,10 +119,13 @@ final class InstanceRoom {
     boolean isUsedUp = hasEvicted || heldBytes() >= limit;
     if (!isUsedUp && !endless.areWaiting()) {
       clearAtMs = Long.MAX_VALUE;
+      stuckSinceMs = Long.MAX_VALUE;
     } else if (nowMs >= clearAtMs || (isUsedUp && endless.areWaiting() && clearingHelped)) {
       long keptBytes = endless.turnBytes() + limit / 4 - borrowedBytes;
       endless.makeRoom(keptBytes);
-      if (areDisplaced(owner) && isStuck(open)) {
+      boolean isStuck = areDisplaced(owner) && isStuck(open);
+      stuckSinceMs = isStuck ? Math.min(stuckSinceMs, nowMs) : Long.MAX_VALUE;
+      if (isStuck && !awaitsASettler(nowMs)) {
         // They would hold up all rules until they end.
         endless.includeDistant();
         endless.makeRoom(keptBytes);
@@ -144,8 +151,12 @@ final class InstanceRoom {
    */
   private boolean isStuck(long open) {
     return (hasEvicted || heldBytes() >= limitBytes())
-        && open > openWhenTimed - openWhenTimed / DRAINING_PART
-        && evaluator.deferredObligations() == 0;
+        && (openWhenTimed - open) * DRAINING_PART < openWhenTimed;
+  }
+
+  /** Whether answers that are being read from a journal may soon end them. */
+  private boolean awaitsASettler(long nowMs) {
+    return evaluator.deferredObligations() > 0 && nowMs - stuckSinceMs < LONGEST_DEFERRAL_MS;
   }
 
   private void weigh(PendingInstances pending) {
