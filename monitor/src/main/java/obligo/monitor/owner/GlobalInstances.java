@@ -167,14 +167,12 @@ abstract sealed class GlobalInstances extends InstanceGroup {
           && pending.rulebook().inForceAt(pending.next()).number() <= plan.version().number();
     }
 
-    @Override
-    boolean mayBeScouted() {
-      return false;
-    }
-
+    /** Slices skip no epoch, even if a {@link Scout} has decided the instances that read it. */
     @Override
     long firstRead() {
-      return open == 0 ? FOREVER : Math.clamp(firstOpen() + rule.reach().first(), 0, Epochs.MAX);
+      SlicedWindow slices = slices();
+      long last = slices == null ? Epochs.MAX : Math.min(slices.first(), Epochs.MAX);
+      return open == 0 ? FOREVER : Math.clamp(firstOpen() + rule.reach().first(), 0, last);
     }
 
     @Override
@@ -202,6 +200,22 @@ abstract sealed class GlobalInstances extends InstanceGroup {
         progression.countWork(timeline.work());
       }
       endOrAwait(slot, progression);
+    }
+
+    /**
+     * Decides those that a {@link Scout} has found met or broken. Returns whether there were any.
+     */
+    boolean decideProven(Truths found, GroupProgression progression) {
+      EpochSet proven = found.surely().union(found.possibly().complement());
+      boolean hasAny = !undecided.intersection(proven).isEmpty();
+      decide(found.surely(), CoreFormula.Truth.TRUE, progression);
+      decide(found.possibly().complement(), CoreFormula.Truth.FALSE, progression);
+      return hasAny;
+    }
+
+    /** Whether it has an open instance in this epoch or a later one, or may yet be given one. */
+    boolean mayBeOpenFrom(long epoch) {
+      return awaitsInstances() || undecided.ceiling(epoch) != FOREVER;
     }
 
     /** Those that are met have been decided, and all nodes have answered {@code through}. */

@@ -223,6 +223,7 @@ public final class GlobalOwner {
         group -> {
           group.declared(epochInstances);
           evaluator.wake(group);
+          evaluator.wake(evaluator.frontOf(group)); // A scout may have read its epochs already.
         });
   }
 

@@ -30,7 +30,7 @@ final class HeavyGroups {
    */
   private static final int BLOCKS_IN_THE_ROOM = 4;
 
-  /** A slice takes this part, since a rule has up to three blocks open. */
+  /** A slice takes this part, since a rule has up to three blocks open, and each may have a scout. */
   private static final int SLICES_IN_THE_ROOM = 8;
 
   private static final Comparator<GlobalInstances> OLDEST_FIRST =
@@ -79,7 +79,7 @@ final class HeavyGroups {
 
   /** What the groups that read in slices keep of the earlier ones. */
   long historyBytes() {
-    return sliced.stream().mapToLong(InstanceGroup::historyBytes).sum();
+    return sliced.stream().flatMap(evaluator::withItsScouts).mapToLong(InstanceGroup::historyBytes).sum();
   }
 
   /** Adds the open instances of the groups that are aside or sliced to their rules' counts. */
@@ -104,8 +104,8 @@ final class HeavyGroups {
     return evaluator.matchBytes() + historyBytes();
   }
 
-  private static long bytesOf(GlobalInstances group) {
-    return group.matchBytes() + group.historyBytes();
+  private long bytesOf(GlobalInstances group) {
+    return evaluator.withItsScouts(group).mapToLong(each -> each.matchBytes() + each.historyBytes()).sum();
   }
 
   /**
@@ -122,7 +122,7 @@ final class HeavyGroups {
   /** Light groups all stay, so that cheap rules are on time. */
   private void shed(long mostBytes) {
     List<GlobalInstances> live = all.stream().filter(group -> group.isLive).toList();
-    long average = live.stream().mapToLong(HeavyGroups::bytesOf).sum() / (live.size() + 1);
+    long average = live.stream().mapToLong(this::bytesOf).sum() / (live.size() + 1);
     List<GlobalInstances> heavy =
         live.stream()
             .filter(group -> bytesOf(group) > average / 4)
@@ -150,7 +150,7 @@ final class HeavyGroups {
     long older =
         all.stream()
             .filter(each -> OLDEST_FIRST.compare(each, group) < 0)
-            .mapToLong(HeavyGroups::bytesOf)
+            .mapToLong(this::bytesOf)
             .sum();
     // Groups that share an obligation have each counted it.
     return Math.min(older, heldBytes());

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import obligo.model.Prefetch;
 import obligo.monitor.Budget;
 import obligo.monitor.HeapShare;
@@ -311,6 +312,11 @@ public final class InstanceEvaluator {
     return group.slices() == null ? group : scouts.frontOf(group);
   }
 
+  /** The group, and the scouts that read for it. */
+  Stream<InstanceGroup> withItsScouts(InstanceGroup group) {
+    return scouts.withItsScouts(group);
+  }
+
   /** Whether a group asks again only because each slice of the present has an end. */
   boolean hasCaughtUpInSlices(InstanceGroup group) {
     return group.slices() != null && group.askedAnchor() + group.askedSpan() >= now;
@@ -548,7 +554,7 @@ public final class InstanceEvaluator {
       close(group);
       return;
     }
-    count(group, group.bytes + (group instanceof GlobalInstances ? 0 : group.historyBytes()));
+    count(group, group.bytes + (group.isGlobal() ? 0 : group.historyBytes()));
     SlicedWindow slices = group.slices();
     if (slices != null && slices.advance(progression)) {
       askForASlice(group);

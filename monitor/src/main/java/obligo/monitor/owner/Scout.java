@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import obligo.language.Place;
 import obligo.monitor.logic.CoreFormula;
+import obligo.monitor.logic.Truths;
 import obligo.monitor.plan.Plans;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ final class Scout extends InstanceGroup {
   private final InstanceGroup held;
   private final InstanceEvaluator evaluator;
 
+  /** The block of {@code on epoch} that it reads for, even if that is through other scouts. */
+  private final GlobalInstances.@Nullable OnEpoch block;
+
   /** By slot. Its group cannot say once it has decided one. */
   private final Map<Integer, List<Integer>> ruleNumbers = new HashMap<>();
 
@@ -32,6 +36,7 @@ final class Scout extends InstanceGroup {
     this.held = held;
     this.absent = absent;
     this.evaluator = evaluator;
+    this.block = blockOf(held);
     for (int slot = 0; slot < rules.length; slot++) {
       if (rules[slot] != null) {
         ruleNumbers.put(slot, held.ruleNumbers(slot));
@@ -50,6 +55,10 @@ final class Scout extends InstanceGroup {
   void progress(int slot, GroupProgression progression) {
     if (!isWanted(slot)) {
       forget(slot);
+      return;
+    }
+    if (block != null) {
+      progressBlock(block, slot, progression);
       return;
     }
     partial.set(
@@ -89,6 +98,21 @@ final class Scout extends InstanceGroup {
   }
 
   @Override
+  int span() {
+    return held.span();
+  }
+
+  @Override
+  long firstOpen() {
+    return held.firstOpen();
+  }
+
+  @Override
+  long firstRead() {
+    return block == null ? super.firstRead() : block.firstRead();
+  }
+
+  @Override
   int nodeOf(Place place) {
     return held.nodeOf(place);
   }
@@ -121,6 +145,27 @@ final class Scout extends InstanceGroup {
   /** Its group has counted them. */
   @Override
   void countWaits(long watermark, long late, Map<String, Long> byRule) {}
+
+  private static GlobalInstances.@Nullable OnEpoch blockOf(InstanceGroup group) {
+    return switch (group) {
+      case GlobalInstances.OnEpoch block -> block;
+      case Scout scout -> scout.block;
+      default -> null;
+    };
+  }
+
+  /** A block has one rule, which reads the absent nodes. So what is unknown here stays open. */
+  private void progressBlock(GlobalInstances.OnEpoch of, int slot, GroupProgression progression) {
+    Truths found = requireNonNull(slices()).read(slot, progression);
+    if (of.decideProven(found, progression)) {
+      evaluator.wake(of);
+    }
+    if (of.mayBeOpenFrom(found.firstUnsettled())) {
+      progression.await(this, of.rule.queries(), 0);
+    } else {
+      forget(slot);
+    }
+  }
 
   private boolean isWanted(int slot) {
     return held.isLive

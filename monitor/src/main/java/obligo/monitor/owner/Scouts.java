@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import obligo.monitor.time.FlushPolicy;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +62,12 @@ final class Scouts {
   }
 
   InstanceGroup frontOf(InstanceGroup group) {
-    Scout scout = scoutOf(group);
-    return scout == null || !scout.isLive ? group : frontOf(scout);
+    Scout scout = liveScoutOf(group);
+    return scout == null ? group : frontOf(scout);
+  }
+
+  Stream<InstanceGroup> withItsScouts(InstanceGroup group) {
+    return Stream.iterate(group, each -> each != null, this::liveScoutOf);
   }
 
   void review(InstanceEvaluator evaluator) {
@@ -106,9 +111,10 @@ final class Scouts {
     return nodes;
   }
 
-  private @Nullable Scout scoutOf(InstanceGroup group) {
+  private @Nullable Scout liveScoutOf(InstanceGroup group) {
     Standing standing = byGroup.get(group);
-    return standing == null ? null : standing.scout;
+    Scout scout = standing == null ? null : standing.scout;
+    return scout != null && scout.isLive ? scout : null;
   }
 
   private static void recall(Standing standing, InstanceEvaluator evaluator) {

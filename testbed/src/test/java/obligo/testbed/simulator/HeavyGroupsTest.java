@@ -153,7 +153,6 @@ class HeavyGroupsTest {
 
   /** The nodes that go on have no ack, which breaks the rule whatever n20 has. */
   @Test
-  @KnownBug("H3")
   void aSlicedRuleDoesNotWaitForAnAbsentNodeWhereTheOthersProveAVerdict() {
     SmallCluster cluster = withARuleThatDoesNotFit();
     cluster.idle(100, IntStream.range(0, 20).toArray());
