@@ -18,7 +18,7 @@ With half of all answers made to start slices of 5 to 40 epochs, 490 seeds of te
 **Checked again.** A scout that had ended let its group leave memory, though one of the nodes that it had passed over had come back since the last review. A verdict which that node proved then waited for the other.
 Now the group stays for as long as its last scout is out of date. `aNodeThatComesBackIsReadThoughAScoutHasEndedWithoutIt` failed before.
 
-**Blocks of `on epoch`** got no scout at first. That is [H37](h37-a-sliced-block-waited-for-an-absent-node.md).
+**Blocks of `on epoch`** got no scout at first. That is [H37](h37-a-sliced-block-waited-for-an-absent-node.md). Nor did a group whose slowest node kept moving, which is [P23](p23-a-slow-node-set-the-pace-of-sliced-rules.md).
 
 **Cost.** A scout takes a copy of the histories and one more slice, and what it has read is read again once the node is back. A verdict that does not need an absent node is still late by up to 16 epochs or so for each
-place at which nodes have stopped. A node that is far behind but keeps moving sets the pace. An instance whose own nodes have closed may wait up to 1,024 epochs for its `undecided`. No format changed.
+place at which nodes have stopped. An instance whose own nodes have closed may wait up to 1,024 epochs for its `undecided`. No format changed.

@@ -557,6 +557,7 @@ public final class InstanceEvaluator {
     count(group, group.bytes + (group.isGlobal() ? 0 : group.historyBytes()));
     SlicedWindow slices = group.slices();
     if (slices != null && slices.advance(progression)) {
+      scouts.recallIfOvertaken(group, this);
       askForASlice(group);
       return;
     }

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * and so loses nothing if the scout finds nothing.
  */
 final class Scout extends InstanceGroup {
-  private final BitSet absent;
+  /** The nodes that it passes over, besides those that its group does. Nobody changes them. */
+  final BitSet absent;
+
   private final InstanceGroup held;
   private final InstanceEvaluator evaluator;
 

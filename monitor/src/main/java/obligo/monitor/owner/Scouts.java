@@ -1,6 +1,7 @@
 package obligo.monitor.owner;
 
 import static java.util.Objects.requireNonNull;
+import static obligo.model.Epochs.FOREVER;
 
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -10,7 +11,10 @@ import java.util.stream.Stream;
 import obligo.monitor.time.FlushPolicy;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each sliced group a {@link Scout} for as long as the same nodes hold it in one place. */
+/**
+ * Gives each sliced group a {@link Scout} for as long as the same nodes hold it in one place, or
+ * set its pace from far behind.
+ */
 final class Scouts {
   /** Where a group was at the last review, and who held it there. */
   private static final class Standing {
@@ -19,10 +23,18 @@ final class Scouts {
 
     /** It is kept once it has ended, since another would find no more. */
     @Nullable Scout scout;
+
+    /** Where the group was when that began, and when. */
+    long scoutedFrom;
+
+    long scoutedAtMs;
   }
 
   /** On a healthy cluster, every group moves on between two reviews. */
   private static final int REVIEW_EVERY_EPOCHS = 8;
+
+  /** A new scout knows what slow nodes have said since the last, but reads all their lag again. */
+  private static final int RENEW_EVERY_EPOCHS = 128;
 
   private final LaggingNodes laggingNodes;
   private final FlushPolicy policy;
@@ -57,8 +69,16 @@ final class Scouts {
         && (standing == null
             || standing.scout == null
             || standing.scout.isLive
-            || standing.next != requireNonNull(group.slices()).next()
-            || !standing.absent.equals(nodesThatOwe(group, standing.next)));
+            || standing.scoutedFrom != requireNonNull(group.slices()).next()
+            || !standing.scout.absent.equals(nodesThatOwe(group, standing.scoutedFrom)));
+  }
+
+  /** The group has turned to a later slice. Journals keep no earlier one for its scout. */
+  void recallIfOvertaken(InstanceGroup group, InstanceEvaluator evaluator) {
+    Scout scout = liveScoutOf(group);
+    if (scout != null && scout.askedAnchor() < group.askedAnchor()) {
+      recall(requireNonNull(byGroup.get(group)), evaluator);
+    }
   }
 
   InstanceGroup frontOf(InstanceGroup group) {
@@ -86,14 +106,58 @@ final class Scouts {
   private void review(InstanceGroup group, Standing standing, InstanceEvaluator evaluator) {
     long next = requireNonNull(group.slices()).next();
     BitSet absent = nodesThatOwe(group, next);
-    if (next != standing.next || !absent.equals(standing.absent)) {
-      standing.next = next;
-      standing.absent = absent;
+    boolean standsStill = next == standing.next && absent.equals(standing.absent);
+    standing.next = next;
+    standing.absent = absent;
+    Scout scout = standing.scout;
+    if (scout != null
+        && (standing.scoutedFrom != next || !scout.absent.equals(absent))
+        && !mayGoOn(scout, standsStill || isOld(standing), evaluator)) {
       recall(standing, evaluator);
-    } else if (standing.scout == null && !absent.isEmpty()) {
-      standing.scout = new Scout(group, absent, evaluator);
+    }
+    BitSet passedOver = standsStill ? absent : nodesThatSetThePace(group, next);
+    if (standing.scout == null && !passedOver.isEmpty()) {
+      standing.scout = new Scout(group, passedOver, evaluator);
+      standing.scoutedFrom = next;
+      standing.scoutedAtMs = policy.nowMs();
       evaluator.openScout(standing.scout);
     }
+  }
+
+  /**
+   * Whether a scout is kept though its group has moved. It must be left to reach the present, or
+   * one after another would read the same epochs and never get there.
+   */
+  private boolean mayGoOn(Scout scout, boolean isDueForRenewal, InstanceEvaluator evaluator) {
+    return scout.absent.stream().allMatch(laggingNodes::contains)
+        && (!isDueForRenewal || isReadingThePast(scout, evaluator));
+  }
+
+  private boolean isReadingThePast(Scout scout, InstanceEvaluator evaluator) {
+    Standing standing = byGroup.get(scout);
+    if (standing == null || requireNonNull(scout.slices()).next() == FOREVER) {
+      return false;
+    }
+    return standing.scout == null
+        ? !evaluator.hasCaughtUpInSlices(scout)
+        : isReadingThePast(standing.scout, evaluator);
+  }
+
+  private boolean isOld(Standing standing) {
+    return policy.nowMs() - standing.scoutedAtMs >= (long) RENEW_EVERY_EPOCHS * policy.epochMs();
+  }
+
+  /** Those that are far behind, and have little more than the group has read. */
+  private BitSet nodesThatSetThePace(InstanceGroup group, long next) {
+    var nodes = new BitSet();
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      if (!each.isReleased && !each.obligation.isPassedOver && next != FOREVER) {
+        each.obligation.nodes().stream()
+            .filter(node -> laggingNodes.watermarkOf(node) < next + REVIEW_EVERY_EPOCHS)
+            .forEach(nodes::set);
+      }
+    }
+    return nodes;
   }
 
   /** Those that are reading their journals are not absent, unless they are far behind. */

@@ -151,6 +151,56 @@ class SlicedInstancesTest {
     assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
   }
 
+  /** The last rule needs a req of the slow node, and a much later one of another. */
+  @Test
+  void aNodeThatIsFarBehindButKeepsMovingHoldsUpOnlyTheVerdictsThatNeedIt() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule past on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) == 50000
+            rule other on r: req at n0 expect eventually[0,9000] req(k == 7) at n1
+            rule either on r: req at n0 expect always[0,9000] not req(k == 7) at others
+            rule needs on r: req at n0 expect always[0,600] not req(k == 9) at others
+            rule both on r: req at n0 expect eventually[0,9000] req(k == 6) at n10
+              and eventually[0,9000] req(k == 7) at n1
+            """);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    idleWithASlowNode(cluster, 2_000, OTHERS);
+    cluster.seal(1, events(REQ, 1, _ -> 7));
+    idleWithASlowNode(cluster, 20, OTHERS);
+    assertThat(cluster.verdictsOf("other")).containsExactly(Verdict.MET);
+    assertThat(cluster.verdictsOf("either")).containsExactly(Verdict.BROKEN);
+    assertThat(cluster.verdictsOf("both")).isEmpty();
+
+    cluster.seal(OTHERS, events(REQ, 1, _ -> 6));
+    idleWithASlowNode(cluster, 200, OTHERS);
+    assertThat(cluster.verdictsOf("both")).containsExactly(Verdict.MET);
+    assertThat(cluster.verdictsOf("needs")).isEmpty();
+
+    cluster.seal(OTHERS, events(REQ, 1, _ -> 9));
+    idleWithASlowNode(cluster, 5, OTHERS);
+    assertThat(cluster.verdictsOf("needs")).containsExactly(Verdict.BROKEN);
+  }
+
+  /** The first scout passes over n10, and is held up by n9 before its group is. */
+  @Test
+  void aSlowNodeIsReadBeyondWhereAnotherHasStopped() {
+    SmallCluster cluster =
+        afterADensePast(
+            """
+            rule r on r: req at n0 expect count[-5000,-1](ack(k == r.k) at others) >= 100
+              and eventually[0,1500] req(k == 7) at others
+            """);
+    cluster.seal(ASKER, events(REQ, 1, _ -> 1));
+    idleWithASlowNode(cluster, 400, OTHERS);
+    idleWithASlowNode(cluster, 3_000, OTHERS - 1);
+    assertThat(cluster.verdictsOf("r")).isEmpty();
+
+    cluster.seal(OTHERS, events(REQ, 1, _ -> 7));
+    idleWithASlowNode(cluster, 200, OTHERS - 1);
+    assertThat(cluster.verdictsOf("r")).containsExactly(Verdict.MET);
+  }
+
   /** One answer brings more than the whole share, and its instance is not the oldest. */
   @Test
   void anInstanceIsNotPutAsideForCountsThatHaveBeenDropped() {
@@ -301,6 +351,16 @@ class SlicedInstancesTest {
     }
     cluster.idle(10);
     return cluster;
+  }
+
+  /** The first so many nodes are on time, and n10 seals one epoch in every five. */
+  private static void idleWithASlowNode(SmallCluster cluster, int epochs, int onTime) {
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      if (epoch % 5 == 0) {
+        cluster.seal(OTHERS, List.of());
+      }
+      cluster.idle(1, IntStream.range(0, onTime).toArray());
+    }
   }
 
   private static void sealAll(SmallCluster cluster) {
