@@ -35,7 +35,7 @@ with 200,000 seeds, and runs 1,000. Rules of `on start` are now sliced too.
 
 **Still open.** Epochs that wait for a far later one must be kept by anything that reads each epoch once: in `always[0,n] (a implies eventually[n,n] b)`, where each `a` was. They are packed as bits, but one such set at a time is
 unpacked to be judged, and charged at 16 bytes a run. If that is over the share, the rule is stuck as before. By calculation that takes 50 million runs at 3 GiB, which is four months, or some ten days with the
-hundreds of such parts that a formula may have. `aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged` is expected to fail. A second reader for each such part would need no room, and was not tried.
+hundreds of such parts that a formula may have. `aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged` is expected to fail. At first it looked only at the first instance, which is judged before its block is sliced, and so it passed. A second reader for each such part would need no room, and was not tried.
 To refuse such rules would also refuse the sparse ones of the same shape, which fit.
 
 **Cost.** Each match of such a rule is tested when it comes. Rules that take turns are late, and their settlers read the journal again for them. Blocks stop growing at

@@ -132,7 +132,10 @@ class HeavyGroupsTest {
     assertThat(cluster.verdictsOf("changing")).hasSize(200);
   }
 
-  /** Every second epoch waits for the one req, so none of them is settled before it comes. */
+  /**
+   * Every second epoch waits for the one req, so none of them is settled before it comes. The first
+   * instances are judged by the first answer, before their block is found to be too large.
+   */
   @Test
   @KnownBug("H3")
   void aRuleWithTooManyEpochsThatWaitForALaterOneIsJudged() {
@@ -147,8 +150,10 @@ class HeavyGroupsTest {
       cluster.seal(0, events(ACK, epoch % 2, _ -> 0));
     }
     cluster.seal(0, events(REQ, 1, _ -> 0));
+    IntStream.range(0, 1_000).forEach(_ -> cluster.seal(0, List.of()));
     cluster.idle(300);
-    assertThat(cluster.verdictsOf("waiting", 0, 1)).containsExactly(Verdict.MET);
+    assertThat(cluster.verdictsOf("waiting", 0, 1_000).size()).isEqualTo(1_000);
+    assertThat(cluster.verdictsOf("waiting", 0, 1_000)).containsOnly(Verdict.MET);
   }
 
   /** The nodes that go on have no ack, which breaks the rule whatever n20 has. */
