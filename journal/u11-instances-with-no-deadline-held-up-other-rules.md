@@ -46,11 +46,15 @@ Now they join the pending epoch as further entries, as a slice does. Only two pl
 `oneThatIsMetGetsItsVerdictThoughItsEpochHasAnInstanceWithADistantDeadline`, `theyCanBeAbandonedThoughTheirEpochsWaitForASilentLedger` and `successorsKeepBothEntriesOfAnEventApart` fail without this.
 The cost is that of a slice: the epoch's groups that are partly decided are opened anew, and ask again. That is done at once, since among the unopened they were 2 s late beside a silent node. The bytes of earlier samples mean what they did.
 
+**A fourth: many distant deadlines did so too.** An epoch was resumed only if a whole slice fitted beside its open instances, and those with a deadline could fill that room by themselves.
+Now a slice is as large as there is room for, and resumed ones have an eighth more room. `SlicedEpochTest.thoseThatArePostponedDoNotWaitForTheirEpochsInstancesWithADeadline` fails without this.
+It costs up to 1.6% more of the heap while a slice is added. A successor with a smaller heap than that which declared the epoch may still have to wait for those deadlines.
+
 `status` said of a monitor that postpones that it "cannot work". That line now says "needs attention", whatever the reason.
 
 **What is left.** A postponed instance gets no verdict until earlier ones are decided or abandoned, even if its own events prove one. `PostponementTest.oneThatIsMetGetsItsVerdictThoughTheEarlierOnesStayOpen` shows that, and is expected to fail.
 To give exactly one verdict, the log must know which instances are open, and that can be any subset of them. So no bounded heap will do. A cure must keep pending sets on disk, which was not tried.
-Epochs are still resumed in order, so one with too many open instances for another slice holds up the later ones, even if those instances have a deadline.
+Epochs are still resumed in order, so one with too many of them open for another slice holds up the later ones. `SlicedEpochTest.aPostponedEpochDoesNotWaitForAnEarlierOneThatHasTooManyOpen` shows that, and is expected to fail.
 
 The log knows nothing of a postponed instance. So if a local journal is lost and its ledger declares a gap, those of the lost events get no verdict, where open ones get `undecided`.
 The fault check's `loss-gap` reports that under `no-verdict-missing`, in a build that is forced to postpone. `thoseWhoseEventsAreLostWithALocalJournalEndUndecided` shows it, and is expected to fail.

@@ -115,6 +115,17 @@ public record Budget(
     return openInstances + instancesASlice() <= mostOpenOfAnEpoch();
   }
 
+  /**
+   * How many postponed instances may now join an epoch that has so many open, or 0. They have an
+   * eighth more room, so that those with a deadline cannot keep them out. Each slice copies the
+   * epoch, so none is very small.
+   */
+  int instancesToResume(long openInstances) {
+    int extra = mostOpenOfAnEpoch() / 8;
+    long left = mostOpenOfAnEpoch() + extra - openInstances;
+    return left < extra / 2 ? 0 : (int) Math.min(left, instancesASlice());
+  }
+
   /** What one of so many nodes of a partition may have in flight. */
   long failuresInFlight(int nodes) {
     return Math.ceilDiv(failuresInFlight, Math.clamp(nodes, 1, LEAST_SHARE_OF_FAILURES));

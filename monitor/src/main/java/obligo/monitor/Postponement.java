@@ -49,7 +49,8 @@ final class Postponement {
    */
   long resumeSome(EventOwner owner, long settled, long nowMs) {
     PendingInstances pending = producer.pending();
-    if (!mayResume()
+    int mostInstances = instancesToResume();
+    if (mostInstances == 0
         || pending.postponed().first() > settled
         || producer.congested()
         || !producer.logHasRoom()
@@ -58,15 +59,15 @@ final class Postponement {
     }
     producer.writeNews(nowMs);
     long before = pending.openEntries();
-    long work = owner.resume(budget.instancesASlice());
+    long work = owner.resume(mostInstances);
     endlessEntries += pending.openEntries() - before;
     return work;
   }
 
-  private boolean mayResume() {
+  private int instancesToResume() {
     PendingInstances pending = producer.pending();
     return pending.mayResume()
-        && budget.hasRoomForASlice(pending.openInstances(pending.postponed().first()));
+        ? budget.instancesToResume(pending.openInstances(pending.postponed().first())) : 0;
   }
 
   /** Whether its own instances with no deadline could keep its later slices waiting for good. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import obligo.golden.KnownBug;
 import obligo.model.Batch;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -90,6 +91,42 @@ class SlicedEpochTest {
     cluster.seal(1, events(REQ, 1, _ -> 0));
     cluster.idle(300, 0, 1);
     assertThat(cluster.verdictsOf("open19")).hasSize(EVENTS).containsOnly(Verdict.MET);
+  }
+
+  /** Those with a deadline wait for s, and are too many for a whole slice to join them. */
+  @Test
+  void thoseThatArePostponedDoNotWaitForTheirEpochsInstancesWithADeadline() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "s", "t"),
+            "rule first on r: ack at a expect ack at s\n"
+                + copies(32, "distant", "on r: req at a expect eventually[0,864000] ack at s")
+                + "\n"
+                + copies(20, "open", "on r: req at a expect eventually req at t"),
+            Budget.forHeap(HEAP));
+    cluster.seal(0, events(ACK, 1, _ -> 0));
+    cluster.idle(200, 0, 2);
+    cluster.seal(0, events(REQ, 2_000, i -> i));
+    cluster.idle(50, 0, 2);
+    cluster.seal(2, events(REQ, 1, _ -> 0));
+    cluster.idle(300, 0, 2);
+
+    assertThat(cluster.verdictsOf("open19").size()).isEqualTo(2_000);
+    assertThat(cluster.verdictsOf("open19")).containsOnly(Verdict.MET);
+  }
+
+  /** Both epochs are postponed. The first is resumed in part, and none of that ever ends. */
+  @Test
+  @KnownBug("U11")
+  void aPostponedEpochDoesNotWaitForAnEarlierOneThatHasTooManyOpen() {
+    SmallCluster cluster =
+        withALargeEpoch(copies(20, "open", "on r: req at a expect eventually req(k == r.k) at s"));
+    cluster.seal(0, events(REQ, EVENTS, _ -> -1));
+    cluster.idle(10, 0, 1);
+    cluster.seal(1, events(REQ, 1, _ -> -1));
+    cluster.idle(3_000, 0, 1);
+
+    assertThat(cluster.verdictsOf("open19").size()).isEqualTo(EVENTS);
   }
 
   @Test
