@@ -59,5 +59,20 @@ Epochs are still resumed in order, so one with too many of them open for another
 The log knows nothing of a postponed instance. So if a local journal is lost and its ledger declares a gap, those of the lost events get no verdict, where open ones get `undecided`.
 The fault check's `loss-gap` reports that under `no-verdict-missing`, in a build that is forced to postpone. `thoseWhoseEventsAreLostWithALocalJournalEndUndecided` shows it, and is expected to fail.
 
+One cure was tried: not to postpone if the journal is local. The test still failed, and more verdicts were missing. An owner with a full pending set declares nothing, so the lost epochs then take the instances of all its rules with them.
+These are the verdicts that came in that test, of 18,000 for each rule:
+
+| small heap | postponing | no deadline | with a deadline |
+| --- | --- | --- | --- |
+| the log's, or both | yes | 3,840 | 18,000 |
+| | no | 4,360 | 4,360 |
+| the node's | yes | 6,000 | 17,980 |
+| | no | 8,300 | 8,300 |
+
+So postponing stays. It loses only those instances that would have fitted in the room which it keeps for the other rules.
+No cure within the log's heap can be whole: a verdict names its instance, the lost ones can be any subset of the events, and their number has no bound.
+A bare list of them would only move the limit, and not far, since a compacted entry takes just 4 or 5 bytes. To refuse the ledger instead can stop the cluster with no fault at all, as said above.
+What remains is to keep that list on the log's disks, and to give it back to an owner that finds a gap. That needs a new kind of file in snapshots, copies and restores, and was not tried.
+
 A peer that their obligations fill stops the owner until `RoomAtPeers` has shrunk their turns enough, by an eighth every 2 s. With a peer of 512 KiB its other rules were up to 7 s late, where before they stopped for good.
 `theOtherRulesKeepUpThoughAPeerIsFilled` shows that, and is expected to fail.
