@@ -12,4 +12,7 @@ Found by a review of the fix of [P19](p19-sliced-instances-waited-for-an-absent-
 **Tests.** `HeavyGroupsTest.aSlicedRuleDoesNotWaitForAnAbsentNodeWhereTheOthersProveAVerdict` failed before. So did `SlicedWindowTest.whileNodesAreAbsentAndOnceTheyAreBack`,
 which holds each epoch's verdict to that of a large heap, while two nodes are away and after their return.
 
+**Checked again,** together with [P23](p23-a-slow-node-set-the-pace-of-sliced-rules.md). With all blocks and many other groups made to read in slices of 5 to 40 epochs, 530 seeds of seven of the simulator's modes found no verdict wrong, missing or doubled.
+Ten runs of 7,000 epochs, with silent, dead and slow nodes and restarts of the hub, gave the same verdicts with 8 MiB as with 3 GiB, both before the nodes' return and after it.
+
 **Cost.** Such a verdict is some 16 epochs late for each place at which nodes have stopped. Each scout takes one more slice of the hub's room, so heavy rules may take turns sooner while a node is away. No format changed.

@@ -67,7 +67,8 @@ final class Postponement {
   private int instancesToResume() {
     PendingInstances pending = producer.pending();
     return pending.mayResume()
-        ? budget.instancesToResume(pending.openInstances(pending.postponed().first())) : 0;
+        ? budget.instancesToResume(pending.openInstances(pending.postponed().first()))
+        : 0;
   }
 
   /** Whether its own instances with no deadline could keep its later slices waiting for good. */

@@ -30,7 +30,9 @@ final class HeavyGroups {
    */
   private static final int BLOCKS_IN_THE_ROOM = 4;
 
-  /** A slice takes this part, since a rule has up to three blocks open, and each may have a scout. */
+  /**
+   * A slice takes this part, since a rule has up to three blocks open, and each may have a scout.
+   */
   private static final int SLICES_IN_THE_ROOM = 8;
 
   private static final Comparator<GlobalInstances> OLDEST_FIRST =
@@ -79,7 +81,10 @@ final class HeavyGroups {
 
   /** What the groups that read in slices keep of the earlier ones. */
   long historyBytes() {
-    return sliced.stream().flatMap(evaluator::withItsScouts).mapToLong(InstanceGroup::historyBytes).sum();
+    return sliced.stream()
+        .flatMap(evaluator::withItsScouts)
+        .mapToLong(InstanceGroup::historyBytes)
+        .sum();
   }
 
   /** Adds the open instances of the groups that are aside or sliced to their rules' counts. */
@@ -105,7 +110,10 @@ final class HeavyGroups {
   }
 
   private long bytesOf(GlobalInstances group) {
-    return evaluator.withItsScouts(group).mapToLong(each -> each.matchBytes() + each.historyBytes()).sum();
+    return evaluator
+        .withItsScouts(group)
+        .mapToLong(each -> each.matchBytes() + each.historyBytes())
+        .sum();
   }
 
   /**

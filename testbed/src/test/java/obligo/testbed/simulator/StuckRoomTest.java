@@ -59,7 +59,8 @@ class StuckRoomTest {
 
   private static void openLargeInstances(SmallCluster cluster, int count) {
     for (int key = 0; key < count; key++) {
-      cluster.seal(A, List.of(new Event(NOTE, new long[] {key}, new String[] {"x".repeat(60_000)})));
+      cluster.seal(
+          A, List.of(new Event(NOTE, new long[] {key}, new String[] {"x".repeat(60_000)})));
       cluster.idle(1, S, T);
     }
     cluster.idle(10, A, S, T);
