@@ -391,9 +391,9 @@ class JournalTest {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       feed(cluster, 0, 150);
       int hung = cluster.leader();
-      Path folder = cluster.files(hung, "raft").getFirst().getParent();
+      Path draft = cluster.files(hung, "raft").getFirst().resolveSibling("snapshot.next");
       var recovered = new CompletableFuture<Void>();
-      try (var _ = stallWritesOf(folder.resolve("snapshot.next"))) {
+      try (var _ = stallWritesOf(draft)) {
         view(cluster, hung).releaseBefore(60);
         feed(cluster, 150, 151);
         await("the snapshot is due", () -> view(cluster, hung).first() == 60);
