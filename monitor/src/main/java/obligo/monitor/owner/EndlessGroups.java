@@ -54,7 +54,11 @@ public final class EndlessGroups {
 
   private final Queue<Turn> turns = new ArrayDeque<>();
   private long turnBytes;
-  private long lastGroupBytes;
+
+  /** What the next is guessed to take: as much as the last that left. */
+  private long guessedBytes;
+
+  private long halveGuessAtMs;
   private boolean includesDistant;
 
   // The turns go round the waiting entries, and have come this far.
@@ -92,7 +96,7 @@ public final class EndlessGroups {
    * those evicted, since it is older, and they might never be judged.
    */
   public boolean nextFitsIn(long bytes) {
-    return !owner.hasGroupsInMemory() || evaluator.bytes() + lastGroupBytes <= bytes;
+    return !owner.hasGroupsInMemory() || evaluator.bytes() + guessedBytes <= bytes;
   }
 
   /** Has groups whose deadlines are all distant take turns as well, until none waits. */
@@ -118,6 +122,7 @@ public final class EndlessGroups {
   /** Takes out those whose turn is over. Once none waits, the others may stay. */
   public void endTurns(long nowMs) {
     includesDistant &= areWaiting();
+    reviewGuess(nowMs);
     while (!turns.isEmpty() && isOver(turns.element(), nowMs)) {
       Turn turn = turns.remove();
       TriggerInstances group = turn.group;
@@ -178,6 +183,16 @@ public final class EndlessGroups {
     return waiting;
   }
 
+  /** Only a turn corrects the guess, so one that keeps all turns from beginning must fade. */
+  private void reviewGuess(long nowMs) {
+    if (!turns.isEmpty()) {
+      halveGuessAtMs = nowMs + TURN_MS;
+    } else if (nowMs >= halveGuessAtMs) {
+      guessedBytes /= 2;
+      halveGuessAtMs = nowMs + TURN_MS;
+    }
+  }
+
   private static boolean isOver(Turn turn, long nowMs) {
     return !turn.group.isLive || turn.sinceMs + TURN_MS <= nowMs;
   }
@@ -186,7 +201,7 @@ public final class EndlessGroups {
     add(group.anchor, group.entry, group.entry + 1);
     long before = evaluator.bytes();
     evaluator.close(group);
-    lastGroupBytes = before - evaluator.bytes();
+    guessedBytes = before - evaluator.bytes();
   }
 
   private boolean needsMoreTime(Turn turn) {

@@ -1,0 +1,66 @@
+package obligo.testbed.simulator;
+
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import obligo.model.Event;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import org.junit.jupiter.api.Test;
+
+/** Instances with a day's deadline keep most of a node's room, and the others take turns. */
+class LargeTurnTest {
+  private static final String RULES =
+      """
+      rule day on r: req(n == 0) at a expect eventually[0,864000] ack(k == r.k) at here
+      rule small on r: req(n == 1) at a expect eventually ack(k == r.k) at here
+      rule large on r: req(n == 2) at a
+        expect always count[-36000,0](ack(k == r.k, n > r.n) at here) <= 5000000
+      """;
+  private static final long SMALL_KEY = -1;
+  private static final long HOT_KEY = -2;
+
+  private final SmallCluster cluster =
+      new SmallCluster(List.of("a"), RULES, Budget.forHeap(16 << 20));
+
+  @Test
+  void aLargeInstanceThatHasLeftDoesNotStopTheTurnsOfSmallOnes() {
+    int held = fillTheRoom();
+    save(events(ACK, held / 4, i -> i));
+    cluster.idle(30, 0);
+    save(List.of(event(REQ, SMALL_KEY, 1)));
+    save(List.of(event(REQ, HOT_KEY, 2)));
+    for (int epoch = 0; epoch < 120; epoch++) {
+      save(Collections.nCopies(320, event(ACK, HOT_KEY, 5)));
+    }
+    cluster.idle(50, 0);
+
+    save(List.of(event(ACK, SMALL_KEY, 0)));
+    cluster.idle(600, 0);
+
+    assertThat(cluster.verdictsOf("small")).containsExactly(Verdict.MET);
+  }
+
+  private int fillTheRoom() {
+    for (int held = 0; ; held += 100) {
+      long first = held;
+      if (!cluster.offer(0, events(REQ, 100, i -> first + i))) {
+        return held;
+      }
+      cluster.tick();
+    }
+  }
+
+  private void save(List<Event> events) {
+    cluster.seal(0, events);
+    cluster.tick();
+  }
+
+  private static Event event(int type, long key, long n) {
+    return new Event(type, new long[] {key, n}, Event.NO_TEXTS);
+  }
+}
