@@ -11,7 +11,7 @@ number. A rule then took the saved refund for a chargeback, and was `met`. Inges
 
 **Fix.** Journals hold a type that was added after the start by a code, a 31-bit digest of its name and fields (`AddedTypes`). Readers turn that into the
 number that the declaration has now. If it has none, the event is undeclared until the same declaration comes again. `apply` refuses the rare pair of declarations with one
-code. Ingest takes its list of events from the process's replicas whenever they have another version.
+code. Ingest takes its list of events from the process's replicas whenever they have another version. That [was not enough](w30-an-event-was-saved-by-an-undone-declaration.md).
 
 **Test.** `UndoneEventsTest`.
 

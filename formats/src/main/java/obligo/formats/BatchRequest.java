@@ -36,6 +36,11 @@ public final class BatchRequest {
     this.fingerprint = fingerprint(vocabulary);
   }
 
+  /** A digest of the declarations and the nodes. */
+  public long fingerprint() {
+    return fingerprint;
+  }
+
   /** A body of one node's batches, each from {@link BatchBytes#encode}. */
   public byte[] write(int node, List<byte[]> encodedBatches) {
     ByteWriter out = new ByteWriter(32 + encodedBatches.stream().mapToInt(b -> b.length).sum());

@@ -50,8 +50,10 @@ paths:
       x-role: token
       parameters:
         - {name: confirm, in: query, description: "Ask the log, since this process may not have heard of the newest events.", schema: {type: boolean}}
+        - {name: unless, in: query, description: "The fingerprint of a schema that the asker has, in 16 hexadecimal digits. Processes use it among themselves.", schema: {type: string}, example: "0000000000000000"}
       responses:
         "200": {description: The schema., content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}
+        "204": {description: The schema has that fingerprint.}
         "503": {$ref: "#/components/responses/Refused"}
         4XX: {$ref: "#/components/responses/Refused"}
 

@@ -3,13 +3,20 @@ package obligo.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import obligo.formats.Json;
+import obligo.node.deployment.Deployment;
+import obligo.node.deployment.DeploymentFile;
+import obligo.node.deployment.Placement;
+import obligo.node.deployment.ProcessSpec;
 import obligo.node.deployment.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +36,8 @@ class UndoneEventsTest {
           + " rule charged on q: ask at b expect once[0,500] chargeback(id == q.id) at a"
           + " rule claimed on q: ask at b expect once[0,500] claim(of == q.id) at a"
           + " rule refunded on q: ask at b expect once[0,500] refund(id == q.id) at a";
+
+  private static final List<String> LOGS = List.of("log-0", "log-1", "log-2");
 
   @TempDir Path folder;
 
@@ -61,6 +70,54 @@ class UndoneEventsTest {
   }
 
   @Test
+  void aNodeThatIsCutOffFromTheLogSavesNothingByAnUndoneDeclaration() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, FIRST).startAll()) {
+      cluster.whileTheLogIsStopped(data -> LocalServers.copy(data, copyOf(data)));
+      apply(cluster, UNDONE);
+      save(cluster, "{'node':'a','epoch':0,'events':[{'type':'claim','id':0}]}");
+      LOGS.parallelStream().forEach(cluster::stop);
+      for (String log : LOGS) {
+        Path data = Path.of(cluster.deployment().process(log).data());
+        Files.move(data, data.resolveSibling(data.getFileName() + ".undone"));
+        Files.move(copyOf(data), data);
+      }
+      Path logsFile = folder.resolve("logs.json");
+      Deployment whole = withTheLogOnOtherPorts(cluster.deployment());
+      DeploymentFile.write(whole.withProcesses(UndoneEventsTest::misplacedIfANode), logsFile);
+      LOGS.forEach(log -> cluster.start(log, logsFile));
+      long start = apply(cluster, whole.process("log-0").url(whole.settings()), SECOND);
+
+      String claim = "{'node':'a','epoch':2,'events':[{'type':'claim','id':1,'of':7}]}";
+      save(cluster, "{'node':'a','epoch':1,'events':[{'type':'ask','id':1}]}");
+      assertThat(cluster.post("a", claim).statusCode()).isEqualTo(503);
+      assertThat(cluster.post("a", claim.replace("'id':1,", "")).statusCode())
+          .as("nor does it refuse by that declaration")
+          .isEqualTo(503);
+
+      DeploymentFile.write(whole, cluster.file);
+      DeploymentFile.write(whole, logsFile);
+      save(cluster, claim);
+      save(cluster, "{'node':'a','epoch':3,'through':%d}".formatted(start + 3));
+      save(cluster, "{'node':'b','epoch':0,'through':%d}".formatted(start + 2));
+      save(
+          cluster, "{'node':'b','epoch':%d,'events':[{'type':'ask','id':7}]}".formatted(start + 3));
+      Await.until("all are judged", () -> verdicts(cluster).size() == 3);
+      assertThat(verdicts(cluster)).contains("claimed met");
+    }
+  }
+
+  @Test
+  void aChangeThatDeclaresAnEventOutlastsWhatNodesWereToldBeforeIt() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, FIRST).startAll()) {
+      long beforeNanos = System.nanoTime();
+      apply(cluster, UNDONE);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - beforeNanos))
+          .isGreaterThan(Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
   void aRestoredFirstPartitionSaysNothingOfTheRulesUntilItHasThemBack() throws IOException {
     try (var cluster = new LocalServers(folder, Settings.DEFAULT, FIRST).startAll()) {
       String first = "partition-" + cluster.deployment().layout().hub(0);
@@ -89,6 +146,21 @@ class UndoneEventsTest {
     }
   }
 
+  private static Deployment withTheLogOnOtherPorts(Deployment deployment) {
+    Deployment other =
+        Placement.onThisMachine(".", List.of("a", "b", "c"), Set.of(), deployment.settings());
+    return deployment.withProcesses(
+        it -> LOGS.contains(it.name()) ? it.withPorts(other.process(it.name()).ports()) : it);
+  }
+
+  /** Nothing listens on such low ports. */
+  private static ProcessSpec misplacedIfANode(ProcessSpec process) {
+    int port = 3 * (process.name().charAt(0) - 'a') + 1;
+    return LOGS.contains(process.name())
+        ? process
+        : process.withPorts(new ProcessSpec.Ports(port, port + 1, port + 2));
+  }
+
   private static Path copyOf(Path data) {
     return data.resolveSibling(data.getFileName() + ".copy");
   }
@@ -110,12 +182,20 @@ class UndoneEventsTest {
 
   /** Makes version 2, and returns its first epoch. */
   private static long apply(LocalServers cluster, String rules) {
+    Deployment deployment = cluster.deployment();
+    return apply(cluster, deployment.process("c").url(deployment.settings()), rules);
+  }
+
+  private static long apply(LocalServers cluster, URI process, String rules) {
     String body =
         "{'base':1,'topology':{'nodes':['a','b','c']},'files':[{'name':'r.obl','text':'%s'}]}"
             .formatted(rules)
             .replace('\'', '"');
     var request =
-        cluster.request("c", "/v1/rules", cluster.token).POST(BodyPublishers.ofString(body));
+        cluster
+            .request("c", "/", cluster.token)
+            .uri(process.resolve("/v1/rules"))
+            .POST(BodyPublishers.ofString(body));
     List<HttpResponse<String>> answers = new ArrayList<>();
     Await.until(
         "the log can take a change",

@@ -203,14 +203,6 @@ public final class Host implements AutoCloseable {
         .ruleSet();
   }
 
-  /** The last version that the log has told a replica here of. Empty if it has told none. */
-  public Optional<Rulebook.Version> loggedVersion() {
-    return replicas.values().stream()
-        .filter(Replica::hasHeardFromTheLog)
-        .map(replica -> replica.rulebook().versions().getLast())
-        .max(Comparator.comparingInt(Rulebook.Version::number));
-  }
-
   public String name() {
     return name;
   }

@@ -12,7 +12,6 @@ import obligo.formats.AddedTypes;
 import obligo.language.Rulebook;
 import obligo.model.Batch;
 import obligo.model.EpochOffset;
-import obligo.model.Epochs;
 import obligo.model.Position;
 import obligo.model.SavedEpochs;
 import obligo.model.Schema;
@@ -239,12 +238,6 @@ public final class JournalReplica extends Replica {
     return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
         ? monitor.pressure().rulebook()
         : cluster.rulebook();
-  }
-
-  @Override
-  boolean hasHeardFromTheLog() {
-    return monitors.monitor().orElse(null) instanceof NodeMonitor monitor
-        && monitor.pressure().nextEpoch() != Epochs.FOREVER;
   }
 
   @Override

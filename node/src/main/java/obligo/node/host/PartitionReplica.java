@@ -141,11 +141,6 @@ public final class PartitionReplica extends Replica {
   }
 
   @Override
-  boolean hasHeardFromTheLog() {
-    return status().serving();
-  }
-
-  @Override
   ReplicaStatus status() {
     return log.status();
   }

@@ -54,9 +54,6 @@ public abstract sealed class Replica permits JournalReplica, PartitionReplica {
   /** The versions of the rules that it has heard of. */
   abstract Rulebook rulebook();
 
-  /** Whether those are the log's, and not merely the first, with which every process starts. */
-  abstract boolean hasHeardFromTheLog();
-
   /** Asks the monitor how far it has come. */
   abstract CompletableFuture<Optional<Lead>> lead(Depth depth);
 

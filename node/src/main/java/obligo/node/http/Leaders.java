@@ -59,6 +59,13 @@ final class Leaders {
         .flatMap(answer -> textOfSuccess(answer, request::countAnswer));
   }
 
+  /** The same at a path that answers 204 if the asker is up to date. The text is then empty. */
+  Optional<String> getUnlessSame(int participant, String path, String token) {
+    return call(participant, path, null, token, GET_MS)
+        .flatMap(
+            answer -> answer.status() == 204 ? Optional.of("") : textOfSuccess(answer, _ -> {}));
+  }
+
   private static Optional<String> textOfSuccess(PeerAnswer answer, LongConsumer count) {
     try (answer) {
       return answer.status() == 200 ? answer.text(count) : Optional.empty();

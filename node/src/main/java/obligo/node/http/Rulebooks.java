@@ -151,6 +151,9 @@ final class Rulebooks {
       }
       return new RuleChange(base.number(), null, proposal.extraLookBack(), difference);
     }
+    if (!difference.declared().isEmpty() && base.number() == rulebook.version()) {
+      outlastSchemaLeases();
+    }
     return switch (leader.amend(proposal).orElseThrow(Rulebooks::unknown)) {
       case Proposal.Enacted(int version, long internalStart) -> {
         long start = host.cluster().offset().external(internalStart);
@@ -164,6 +167,16 @@ final class Rulebooks {
       case Proposal.Failed(String reason) ->
           throw Problem.unavailable("nothing was changed: " + reason);
     };
+  }
+
+  /** The log cannot tell whether it was just restored, so it waits every time. */
+  private static void outlastSchemaLeases() {
+    try {
+      Thread.sleep(SchemaLease.A_CHANGE_WAITS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Problem.unavailable("nothing was changed: this process is stopping");
+    }
   }
 
   private static Problem stale(int version) {

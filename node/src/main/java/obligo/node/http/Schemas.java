@@ -1,40 +1,56 @@
 package obligo.node.http;
 
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import obligo.formats.BatchJson;
 import obligo.formats.BatchRequest;
 import obligo.formats.NotDeclared;
 import obligo.formats.SchemaJson;
 import obligo.formats.Vocabulary;
-import obligo.language.Rulebook;
+import obligo.model.BadInput;
 import obligo.model.Schema;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
+import obligo.node.http.SchemaLease.Moment;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The declared events, as far as this process knows. Each version of the rules can only add to
- * them, so what it has learnt stays true, and it asks the log only about a type that it has not
- * heard of. Only a restore takes events back, and then it goes by what its replicas have now.
+ * The declared events, as far as this process knows. Those that the cluster started with never
+ * change. Those that were added later can be undone by a restore, so it takes them only under a
+ * {@link SchemaLease}. It asks the log when it lacks that, or meets a type that it has not heard
+ * of.
  */
 final class Schemas {
-  private static final String CONFIRMED = "/v1/schema?confirm=true";
+  private static final String CONFIRMED_UNLESS = "/v1/schema?confirm=true&unless=";
 
   /** The means to read batches, under one schema. */
   record Readers(Vocabulary vocabulary, BatchJson json, BatchRequest binary) {
     Readers(Vocabulary vocabulary) {
       this(vocabulary, new BatchJson(vocabulary), new BatchRequest(vocabulary));
     }
+
+    Schema schema() {
+      return vocabulary.schema();
+    }
+
+    String fingerprint() {
+      return HexFormat.of().toHexDigits(binary.fingerprint());
+    }
   }
 
   private final Host host;
   private final Leaders leaders;
   private final AnswerLimit showing = AnswerLimit.of("the schema");
+  private final AtomicBoolean isRenewing = new AtomicBoolean();
+
+  /** A guess, unless the lease is held and is for the same schema. */
   private volatile Readers known;
 
-  /** The id of the last version that {@link #known} was set by. */
-  private volatile long followed;
+  private volatile @Nullable SchemaLease lease;
 
   Schemas(Host host, Leaders leaders) {
     this.host = host;
@@ -45,73 +61,127 @@ final class Schemas {
   /** Answers {@code GET /v1/schema}. */
   void show(Request request) throws IOException {
     boolean confirm = "true".equals(request.parameters().get("confirm"));
-    Vocabulary vocabulary = (confirm ? confirmed(request) : heardOf()).vocabulary();
-    showing.json(request, () -> SchemaJson.toText(vocabulary));
+    Readers readers = confirm ? confirmed(request) : likeliest();
+    if (readers.fingerprint().equals(request.parameters().get("unless"))) {
+      request.send(204, "application/json", "");
+    } else {
+      showing.json(request, () -> SchemaJson.toText(readers.vocabulary()));
+    }
   }
 
-  /** Throws {@link NotDeclared} only if the log says so. */
+  /** Reads what does not depend on any added declaration, such as a request's node. */
   <T> T read(Request request, Function<Readers, T> reading) {
-    forgetWhatIsUndone();
+    return read(request, reading, _ -> false);
+  }
+
+  /** Takes an added event, or refuses one, only on the word of the log. */
+  <T> T read(Request request, Function<Readers, T> reading, Predicate<T> hasAddedEvents) {
+    Readers readers = known;
     try {
-      return reading.apply(known);
-    } catch (NotDeclared _) {
+      T read;
       try {
-        return reading.apply(heardOf());
+        read = reading.apply(readers);
       } catch (NotDeclared _) {
-        // The log may know events that this process has not heard of. If not, this throws.
-        return reading.apply(confirmed(request));
+        readers = heardOf();
+        read = reading.apply(readers);
+      }
+      if (!hasAddedEvents.test(read) || useLease(readers, request.token())) {
+        return read;
+      }
+    } catch (NotDeclared _) {
+      // The log may know events that this process has not heard of.
+    } catch (BadInput bad) {
+      if (!addsEvents(readers) || isLeased(readers)) {
+        throw bad;
       }
     }
+    return reading.apply(confirmed(request));
   }
 
-  /** It waits for no compilation, since that would hold up batches at every change of rules. */
-  private void forgetWhatIsUndone() {
-    if (known.vocabulary().schema().types().size()
-        > host.cluster().vocabulary().schema().types().size()) {
-      host.loggedVersion()
-          .filter(version -> version.id() != followed && version.compilation().isReady())
-          .ifPresent(this::follow);
+  private boolean addsEvents(Readers readers) {
+    return readers.schema().types().size() > host.cluster().vocabulary().schema().types().size();
+  }
+
+  private boolean isLeased(Readers readers) {
+    SchemaLease last = lease;
+    return last != null && last.isHeld(Moment.now()) && last.schema().equals(readers.schema());
+  }
+
+  /** Returns whether the lease is held. It is renewed early, so that no batch waits for that. */
+  private boolean useLease(Readers readers, String token) {
+    SchemaLease last = lease;
+    if (last == null || !isLeased(readers)) {
+      return false;
+    }
+    if (last.isDue(Moment.now()) && isRenewing.compareAndSet(false, true)) {
+      Thread.startVirtualThread(() -> renew(token));
+    }
+    return true;
+  }
+
+  private void renew(String token) {
+    try {
+      // If there is no answer, the next batch tries again.
+      var _ = askTheLog(true, token);
+    } finally {
+      isRenewing.set(false);
     }
   }
 
-  private synchronized void follow(Rulebook.Version version) {
-    followed = version.id();
-    if (!version.ruleSet().schema().equals(known.vocabulary().schema())) {
-      known = readersOf(version.ruleSet().schema());
+  /** The best that can be told without the log. What a lease no longer covers may be undone. */
+  private Readers likeliest() {
+    Readers readers = heardOf();
+    Schema heard = host.newestRules().schema();
+    return isLeased(readers) || heard.equals(readers.schema()) ? readers : readersOf(heard);
+  }
+
+  private Readers heardOf() {
+    Schema heard = host.newestRules().schema();
+    Readers before = known;
+    boolean isNews =
+        heard.agreesWith(before.schema())
+            ? heard.types().size() > before.schema().types().size()
+            : !isLeased(before);
+    return isNews ? adopt(heard) : before;
+  }
+
+  private Readers confirmed(Request request) {
+    return askTheLog(!request.relayed(), request.token())
+        .orElseThrow(
+            () ->
+                Problem.unavailable(
+                    "partition 0 of the verdict log does not say which events are declared now."
+                        + " Until it does, only those that the cluster started with are taken"));
+  }
+
+  /** Takes a new lease. Empty if no leader answers. */
+  private Optional<Readers> askTheLog(boolean mayPassOn, String token) {
+    Moment askedAt = Moment.now();
+    Optional<Readers> answer =
+        host.partition(0)
+            .filter(PartitionReplica::confirmLead)
+            .map(leader -> leader.log().rulebook().versions().getLast().ruleSet().schema())
+            .or(() -> mayPassOn ? askTheLeader(token) : Optional.empty())
+            .map(this::adopt);
+    answer.ifPresent(readers -> lease = new SchemaLease(readers.schema(), askedAt));
+    return answer;
+  }
+
+  private Optional<Schema> askTheLeader(String token) {
+    Readers mine = known;
+    return leaders
+        .getUnlessSame(host.cluster().layout().hub(0), CONFIRMED_UNLESS + mine.fingerprint(), token)
+        .map(text -> text.isEmpty() ? mine.schema() : SchemaJson.fromText(text).schema());
+  }
+
+  private synchronized Readers adopt(Schema schema) {
+    if (!schema.equals(known.schema())) {
+      known = readersOf(schema);
     }
+    return known;
   }
 
   private Readers readersOf(Schema schema) {
     return new Readers(host.cluster().vocabulary().widened(schema));
-  }
-
-  private Readers heardOf() {
-    forgetWhatIsUndone();
-    return learn(host.newestRules().schema());
-  }
-
-  private Readers confirmed(Request request) {
-    if (host.partition(0).filter(PartitionReplica::confirmLead).isPresent()) {
-      return heardOf();
-    }
-    Optional<String> answer =
-        request.relayed()
-            ? Optional.empty()
-            : leaders.get(host.cluster().layout().hub(0), CONFIRMED, request);
-    return answer
-        .map(text -> learn(SchemaJson.fromText(text).schema()))
-        .orElseThrow(
-            () ->
-                Problem.unavailable(
-                    "partition 0 of the verdict log does not say whether more events have been"
-                        + " declared than this process knows"));
-  }
-
-  private synchronized Readers learn(Schema schema) {
-    Schema before = known.vocabulary().schema();
-    if (schema.types().size() > before.types().size() || !schema.agreesWith(before)) {
-      known = readersOf(schema);
-    }
-    return known;
   }
 }
