@@ -28,6 +28,8 @@ public record Rulebook(List<Version> versions) {
    * @param abandoned the names of the rules whose open instances the operator gave up with this
    *     version. That holds for each earlier form of such a rule that has been changed or removed,
    *     by this version or before it
+   * @param isAdopted whether the partition that this book is from had lost the version in a restore
+   *     and got it back from another. It is no part of the id
    */
   public record Version(
       int number,
@@ -35,7 +37,8 @@ public record Rulebook(List<Version> versions) {
       long notice,
       long start,
       Deferred<RuleSet> compilation,
-      List<String> abandoned) {
+      List<String> abandoned,
+      boolean isAdopted) {
     /** This may take a while before the start, so only a spare thread should ask then. */
     public RuleSet ruleSet() {
       return compilation.get();
@@ -43,7 +46,7 @@ public record Rulebook(List<Version> versions) {
   }
 
   public static Rulebook of(RuleSet first) {
-    return new Rulebook(List.of(new Version(1, 0, 0, 0, Deferred.of(first), List.of())));
+    return new Rulebook(List.of(new Version(1, 0, 0, 0, Deferred.of(first), List.of(), false)));
   }
 
   /**
@@ -53,10 +56,16 @@ public record Rulebook(List<Version> versions) {
    * @throws BadInput if they are damaged
    */
   public Rulebook extend(long notice, long start, byte[] change) {
+    return extend(notice, start, change, false);
+  }
+
+  /** The same for a version that may be {@linkplain Version#isAdopted adopted}. */
+  public Rulebook extend(long notice, long start, byte[] change, boolean isAdopted) {
     Revision revision = RevisionCodec.read(change);
     Deferred<RuleSet> next = Amendment.outcomeOf(revision, change, this::compileAll);
     long id = idAfter(versions.getLast().id(), notice, start, change);
-    Version version = new Version(version() + 1, id, notice, start, next, revision.abandoned());
+    Version version =
+        new Version(version() + 1, id, notice, start, next, revision.abandoned(), isAdopted);
     return new Rulebook(Stream.concat(versions.stream(), Stream.of(version)).toList());
   }
 

@@ -132,8 +132,21 @@ sealed interface Message {
   /** The holder of this lease has the versions up to this one. */
   record VersionAck(long fencingToken, int version) implements FromOwner {}
 
-  /** A version that is in the log, with the bytes of its {@code Amendment}. */
-  record Version(int number, long notice, long start, byte[] text) implements Message {}
+  /**
+   * A version that is in the log, with the bytes of its {@code Amendment}.
+   *
+   * @param isAdopted see {@link Rulebook.Version}
+   */
+  record Version(int number, long notice, long start, byte[] text, boolean isAdopted)
+      implements Message {
+    Version(int number, long notice, long start, byte[] text) {
+      this(number, notice, start, text, false);
+    }
+
+    Version adopted() {
+      return new Version(number, notice, start, text, true);
+    }
+  }
 
   /**
    * What the {@link RuleChangeCoordinator} asks of a partition, which answers with its {@link
@@ -329,6 +342,7 @@ sealed interface Message {
     out.writeVarint(version.notice);
     out.writeVarint(version.start);
     out.writeBytes(version.text);
+    out.writeBool(version.isAdopted);
   }
 
   private static Compare readCompare(ByteReader in) {
@@ -350,7 +364,7 @@ sealed interface Message {
   }
 
   private static Version readVersion(ByteReader in) {
-    return new Version(in.readInt(), readEpoch(in), readEpoch(in), in.readBytes());
+    return new Version(in.readInt(), readEpoch(in), readEpoch(in), in.readBytes(), in.readBool());
   }
 
   private static Segment readSegment(ByteReader in, boolean followsAck) {

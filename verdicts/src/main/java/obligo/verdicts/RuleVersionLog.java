@@ -80,7 +80,8 @@ final class RuleVersionLog {
       return false;
     }
     try {
-      add(version);
+      // One that is in an attempt has lost nothing: a comparison has only overtaken the commit.
+      add(limit == FOREVER ? version.adopted() : version);
     } catch (BadInput _) {
       return false; // The hub stops, and tells the operator.
     }
@@ -158,7 +159,7 @@ final class RuleVersionLog {
         || version.start() < version.notice()) {
       throw new BadInput("Version " + version.number() + " is out of order");
     }
-    return book.extend(version.notice(), version.start(), version.text());
+    return book.extend(version.notice(), version.start(), version.text(), version.isAdopted());
   }
 
   private boolean isNewest(Message.Known version) {

@@ -199,6 +199,7 @@ final class Requester {
 
   private boolean canTravel(Subformula part, InstanceGroup group) {
     return !isCutShort(part, group.anchor)
+        && part.rules().stream().noneMatch(rule -> plans.isAbandonedElsewhere(group.plan, rule))
         && !routes.isLocal(nodesOf(group, part.join()))
         && Arrays.stream(part.body().requests())
             .noneMatch(each -> laggingNodes.containsAny(nodesOf(group, each.join())));

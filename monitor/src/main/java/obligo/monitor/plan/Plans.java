@@ -33,6 +33,9 @@ public final class Plans {
   /** By a rule's name, the newest version that abandons it. */
   private final Map<String, Rulebook.Version> abandonedBy = new HashMap<>();
 
+  /** The rules that are abandoned in other partitions, but not in this monitor's. */
+  private final Set<String> abandonedElsewhere = new HashSet<>();
+
   private int lastAbandoning;
   private int versionsScanned;
   private Rulebook rulebook;
@@ -153,7 +156,22 @@ public final class Plans {
     return asking != null && lastEpochOf(plan, number) < asking.start();
   }
 
+  /** Whether another node may refuse to judge a subformula of this rule, though this one must. */
+  public boolean isAbandonedElsewhere(Plan plan, int number) {
+    return !abandonedElsewhere.isEmpty()
+        && abandonedElsewhere.contains(plan.written(number).name())
+        && lastEpochOf(plan, number) < FOREVER;
+  }
+
+  /**
+   * A partition that has lost a version has also lost which instances were open at the time. Those
+   * that it has open now may have been met or broken, so it must give up none of them.
+   */
   private void noteAbandoned(Rulebook.Version version) {
+    if (version.isAdopted()) {
+      abandonedElsewhere.addAll(version.abandoned());
+      return;
+    }
     for (String rule : version.abandoned()) {
       abandonedBy.put(rule, version);
       lastAbandoning = version.number();

@@ -159,18 +159,19 @@ final class RestorableCluster {
   }
 
   /** Begins a change of rules. Its outcome is added to the list, if one comes. */
-  List<Proposal.Outcome> propose(String rules) {
+  List<Proposal.Outcome> propose(String rules, String... abandoned) {
     Rulebook.Version base = virtual.rulebook(0).versions().getLast();
     var files = List.of(new RuleFile("rules.obl", EVENTS + rules));
     List<Proposal.Outcome> outcomes = new ArrayList<>();
     virtual.amend(
-        Plans.propose(base, Amendment.of(base.ruleSet(), files, TOPOLOGY)), outcomes::add);
+        Plans.propose(base, Amendment.of(base.ruleSet(), files, TOPOLOGY, List.of(abandoned))),
+        outcomes::add);
     return outcomes;
   }
 
   /** Makes a new version, and returns its first epoch. */
-  long change(String rules) {
-    List<Proposal.Outcome> outcomes = propose(rules);
+  long change(String rules, String... abandoned) {
+    List<Proposal.Outcome> outcomes = propose(rules, abandoned);
     for (int waitedMs = 0; outcomes.isEmpty() && waitedMs < 5_000; waitedMs++) {
       virtual.runFor(1);
     }

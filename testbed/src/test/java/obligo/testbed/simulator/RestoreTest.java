@@ -480,6 +480,45 @@ class RestoreTest {
     assertAll(cluster, BROKEN, start);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void verdictsAreNotUndecidedForAnAbandonmentThatCameAfterThem(int till, boolean subformulas) {
+    String rule =
+        "rule paid on s: sale at tills expect eventually[0,2] (paid(id == s.id) at bank"
+            + " and not refund(id == s.id) at bank)\n";
+    var cluster = new RestorableCluster(rule, subformulas ? SUBFORMULAS_ALWAYS : Tuning.DEFAULT);
+    cluster.trade(10);
+    cluster.rest();
+    Copy copy = cluster.copy(till);
+    cluster.trade(100);
+    cluster.rest();
+    cluster.change(NOT_REFUNDED, "paid");
+    cluster.trade(100);
+
+    cluster.restore(copy);
+    cluster.rest();
+    cluster.restart(RestorableCluster.LAYOUT.hub(till));
+    cluster.rest();
+
+    assertThat(cluster.verdicts("paid", till, 0, 108)).hasSize(108).containsOnly(MET);
+  }
+
+  @Test
+  void anOperatorCanAbandonAgainWhatARestoreHasOpenedAgain() {
+    var cluster = started(paidWithin(2) + NOT_REFUNDED);
+    Copy copy = cluster.copy(1);
+    cluster.change(paidWithin(2), "kept");
+    cluster.trade(100);
+    cluster.restore(copy);
+    cluster.rest();
+    assertThat(cluster.verdicts("kept", 1, 0, 3)).isEmpty();
+
+    cluster.change(paidWithin(2), "kept");
+    cluster.rest();
+
+    assertThat(cluster.verdicts("kept", 1, 0, 3)).containsExactly(UNDECIDED, UNDECIDED, UNDECIDED);
+  }
+
   /** Puts back the partition of the second till, and of the rule "t". The bank's stays. */
   private static void assertStopsAfterARestore(RestorableCluster cluster) {
     Copy copy = cluster.copy(1);
