@@ -155,6 +155,11 @@ public final class MemoryJournal {
     }
 
     @Override
+    public long retention() {
+      return retention;
+    }
+
+    @Override
     public long next() {
       return wholeEpochs();
     }

@@ -52,6 +52,11 @@ public record EpochOffset(long firstEpoch) {
     }
 
     @Override
+    public long retention() {
+      return journal.retention();
+    }
+
+    @Override
     public long next() {
       return offset.internal(journal.next());
     }

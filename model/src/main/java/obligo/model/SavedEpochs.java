@@ -17,6 +17,11 @@ public interface SavedEpochs {
     return first();
   }
 
+  /** How many of its newest epochs it keeps even if they are released, for a restore of the log. */
+  default long retention() {
+    return 0;
+  }
+
   /** The epoch after the last whole one. */
   long next();
 

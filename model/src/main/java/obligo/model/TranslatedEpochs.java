@@ -18,6 +18,11 @@ public record TranslatedEpochs(SavedEpochs journal, UnaryOperator<Batch> transla
   }
 
   @Override
+  public long retention() {
+    return journal.retention();
+  }
+
+  @Override
   public long next() {
     return journal.next();
   }

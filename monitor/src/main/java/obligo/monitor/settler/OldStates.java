@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The past of a node's states, once it has outgrown memory. That happens when keys change often, or
  * the low watermark stands still, as it does while any ledger is silent. What is kept is a
- * <b>snapshot</b> of the values at the low watermark. For obligations about later epochs the
- * journal is replayed from there, with only the keys that they may have.
+ * <b>snapshot</b> of the values in the first epoch that may still be asked about. For obligations
+ * about later epochs the journal is replayed from there, with only the keys that they may have.
  */
 final class OldStates {
   private final SavedEpochs journal;
@@ -52,10 +52,10 @@ final class OldStates {
     savedNeedsFrom = needsFrom();
   }
 
-  /** Makes the present states forget what the journal has released. That needs no snapshot. */
+  /** Makes the present states forget what the journal may drop. That needs no snapshot. */
   void forgetReleased(States present, long through) {
     if (snapshot == null) {
-      present.forgetBefore(Math.min(journal.released(), through));
+      present.forgetBefore(Math.min(Math.min(journal.released(), firstRetained()), through));
     }
   }
 
@@ -72,7 +72,7 @@ final class OldStates {
   /** Returns what a checkpoint must hold. */
   @Nullable StateSnapshot takeCheckpoint(States present) {
     // A successor may not have heard the low watermark that its journal was trimmed to.
-    if (snapshot != null && Math.max(lowWatermark, journal.first()) >= present.firstHeld()) {
+    if (snapshot != null && Math.max(firstWanted(), journal.first()) >= present.firstHeld()) {
       present.forgetBefore(present.firstHeld());
       snapshot = null;
     } else if (snapshot != null) {
@@ -137,9 +137,9 @@ final class OldStates {
     while (work < budget
         && replay == null
         && snapshot != null
-        && snapshot.next() <= Math.min(lowWatermark, present.firstHeld())) {
+        && snapshot.next() <= Math.min(firstWanted(), present.firstHeld())) {
       Batch epoch = journal.read(snapshot.next());
-      snapshot.follow(epoch, lowWatermark);
+      snapshot.follow(epoch, firstWanted());
       work += 1L + epoch.events().size();
     }
     if (work < budget && replay == null && !waiting.isEmpty()) {
@@ -159,6 +159,15 @@ final class OldStates {
       }
     }
     return work;
+  }
+
+  /** A restore of the log brings back instances that read before the low watermark. */
+  private long firstWanted() {
+    return Math.min(lowWatermark, firstRetained());
+  }
+
+  private long firstRetained() {
+    return journal.next() - journal.retention();
   }
 
   /** The first epoch that the snapshot needs from the journal. */

@@ -139,6 +139,10 @@ final class JournalMachine implements Machine {
     return first;
   }
 
+  long retention() {
+    return retention;
+  }
+
   synchronized long released() {
     return Math.max(first, released);
   }

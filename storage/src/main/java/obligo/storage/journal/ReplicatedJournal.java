@@ -186,6 +186,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     }
 
     @Override
+    public long retention() {
+      return saved.retention();
+    }
+
+    @Override
     public long next() {
       return saved.frontier().wholeEpochs();
     }

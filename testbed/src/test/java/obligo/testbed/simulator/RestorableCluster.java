@@ -42,6 +42,7 @@ final class RestorableCluster {
 
   private static final int SALE = 0;
   private static final int PAID = 1;
+  private static final int REFUND = 2;
   private static final String EVENTS =
       "event sale(id: int) event paid(id: int) event refund(id: int)\n";
   private static final Topology TOPOLOGY =
@@ -100,6 +101,21 @@ final class RestorableCluster {
       save(1, SALE, epoch);
       save(BANK, PAID, epoch - 2);
       virtual.runFor(msAnEpoch);
+    }
+  }
+
+  /** The bank is paid so many more in each epoch, and refunds those of the epoch before. */
+  void tradeWithRefunds(int epochs, int more) {
+    for (long end = epoch + epochs; epoch < end; epoch++) {
+      save(0, SALE, epoch);
+      save(1, SALE, epoch);
+      List<Event> events = new ArrayList<>(List.of(event(PAID, epoch - 2)));
+      for (int i = 0; i < more; i++) {
+        events.add(event(PAID, -10 - (epoch + 1) * more - i));
+        events.add(event(REFUND, -10 - epoch * more - i));
+      }
+      virtual.save(BANK, Batch.sealed(epoch, events));
+      virtual.runFor(Ledger.EPOCH_MS);
     }
   }
 
@@ -200,8 +216,11 @@ final class RestorableCluster {
   }
 
   private void save(int node, int type, long id) {
-    virtual.save(
-        node, Batch.sealed(epoch, List.of(new Event(type, new long[] {id}, Event.NO_TEXTS))));
+    virtual.save(node, Batch.sealed(epoch, List.of(event(type, id))));
+  }
+
+  private static Event event(int type, long id) {
+    return new Event(type, new long[] {id}, Event.NO_TEXTS);
   }
 
   private void log(

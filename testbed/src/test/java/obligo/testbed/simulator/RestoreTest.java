@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
+import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
 import obligo.testbed.simulator.RestorableCluster.Copy;
@@ -517,6 +520,36 @@ class RestoreTest {
     cluster.rest();
 
     assertThat(cluster.verdicts("kept", 1, 0, 3)).containsExactly(UNDECIDED, UNDECIDED, UNDECIDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPastOfStatesThatDidNotFitIsKeptForAsLongAsTheJournalIs(boolean failsOver) {
+    var smallHeaps =
+        new Conditions() {
+          @Override
+          public Budget budget() {
+            return Budget.forHeap(16 << 20);
+          }
+        };
+    var cluster =
+        new RestorableCluster(
+            "state held(id) from paid to refund\n"
+                + "rule paid on s: sale at tills expect eventually[2,2] held(id == s.id) at bank",
+            Tuning.DEFAULT,
+            smallHeaps);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_600));
+    cluster.tradeWithRefunds(1_500, 50);
+    Copy[] log = cluster.copyTheLog();
+    cluster.tradeWithRefunds(1_500, 50);
+    if (failsOver) {
+      cluster.restart(BANK);
+    }
+
+    cluster.restore(log);
+
+    assertAll(cluster, MET, 0);
+    assertThat(cluster.virtual.journal(BANK).first()).as("it is still trimmed").isPositive();
   }
 
   /** Puts back the partition of the second till, and of the rule "t". The bank's stays. */
