@@ -22,6 +22,16 @@ public interface SavedEpochs {
     return 0;
   }
 
+  /** Monitors keep so many more, for the instances that were open when the log was copied. */
+  default long retentionMargin() {
+    return retention() / 4;
+  }
+
+  /** The first epoch that a restore of the log may need. It can be negative. */
+  default long firstRetained() {
+    return Math.max(0, next() - retention()) - retentionMargin();
+  }
+
   /** The epoch after the last whole one. */
   long next();
 

@@ -331,10 +331,13 @@ public final class NodeMonitor implements Monitor {
             evaluator,
             failures,
             policy,
-            instanceRoom::limitBytes);
+            instanceRoom::limitBytes,
+            // Instances that are kept in the log come back with its copy.
+            loggedInstances == null ? budget.checkpointBytes(1) : 0);
     if (loggedInstances != null) {
       loggedInstances.load(recovered);
     } else if (checkpoint != null) {
+      recovered.loadDecided(checkpoint);
       recovered.load(checkpoint);
     }
     checkpoint = null;
@@ -651,6 +654,9 @@ public final class NodeMonitor implements Monitor {
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.limitPast(budget.stateBytes(evaluator.bytes()) / 4);
     settler.save(out);
+    if (loggedInstances == null) {
+      owner.saveDecided(out);
+    }
     double events = context.tuning().checkpointEpochs() * settler.eventsAnEpoch();
     long lowWatermark =
         loggedInstances == null

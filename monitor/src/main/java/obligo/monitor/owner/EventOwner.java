@@ -167,6 +167,7 @@ public final class EventOwner {
   private final NavigableSet<Long> toSweep = new TreeSet<>();
 
   private final StoredGroups stored;
+  private final DecidedInstances decided;
   private final KeptResiduals kept;
   private final EndlessGroups endless;
   private final LongSupplier roomBytes;
@@ -181,7 +182,10 @@ public final class EventOwner {
   private long freshlyDecidedIn = Long.MIN_VALUE;
   private long earliestOriginMs = Long.MAX_VALUE;
 
-  /** {@code roomBytes} says what the evaluator's groups may take now. */
+  /**
+   * @param roomBytes what the evaluator's groups may take now
+   * @param decidedBytes the room for its {@link DecidedInstances}
+   */
   public EventOwner(
       int node,
       SavedEpochs journal,
@@ -190,7 +194,8 @@ public final class EventOwner {
       InstanceEvaluator evaluator,
       FailureWindow failures,
       FlushPolicy policy,
-      LongSupplier roomBytes) {
+      LongSupplier roomBytes,
+      long decidedBytes) {
     this.roomBytes = roomBytes;
     this.failures = failures;
     this.node = node;
@@ -201,6 +206,7 @@ public final class EventOwner {
     this.policy = policy;
     this.firstOwnEpoch = pending.next();
     this.stored = new StoredGroups(BatchBytes.stored(plans.rulebook().firstSchema()));
+    this.decided = new DecidedInstances(journal, plans, stored, decidedBytes);
     this.kept = new KeptResiduals(roomBytes);
     this.endless = new EndlessGroups(this, evaluator);
     pending
@@ -370,7 +376,10 @@ public final class EventOwner {
    * entries.
    */
   public long spilledBytes() {
-    return spilledBytes + kept.bytes() + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
+    return spilledBytes
+        + kept.bytes()
+        + decided.bytes()
+        + (long) BYTES_AN_UNOPENED_EPOCH * unopened.size();
   }
 
   /** Whether some entries of this epoch are unopened. */
@@ -490,9 +499,20 @@ public final class EventOwner {
     return lowWatermark;
   }
 
+  /** Writes the instances that a restore of the log could open again. */
+  public void saveDecided(ByteWriter out) {
+    decided.save(out);
+  }
+
+  /** This comes before {@link #load}. */
+  public void loadDecided(ByteReader in) {
+    decided.load(in);
+  }
+
   /** Takes up the instances of a checkpoint that the pending set still has open. */
   public void load(ByteReader in) {
-    SavedInstances.load(in, pending, plans, stored);
+    SavedInstances.load(in, pending, plans, stored, decided);
+    decided.reopen(pending);
     // A local journal that was lost may never reach these epochs again, and they do not need it.
     for (long epoch : List.copyOf(stored.epochs().tailSet(journal.next()))) {
       EpochInstances epochInstances = requireNonNull(pending.epochInstances(epoch));
@@ -500,6 +520,10 @@ public final class EventOwner {
         openIfStored(epochInstances, entry);
       }
     }
+  }
+
+  DecidedInstances decided() {
+    return decided;
   }
 
   int node() {

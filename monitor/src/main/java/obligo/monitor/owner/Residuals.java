@@ -37,6 +37,15 @@ final class Residuals {
     }
   }
 
+  static void saveByRule(Map<Integer, CoreFormula> byRule, Plan plan, ByteWriter out) {
+    out.writeVarint(byRule.size());
+    byRule.forEach(
+        (rule, residual) -> {
+          out.writeVarint(rule);
+          save(residual, plan, out);
+        });
+  }
+
   static Map<Integer, CoreFormula> loadByRule(Plan plan, ByteReader in) {
     Map<Integer, CoreFormula> byRule = new HashMap<>();
     for (int left = in.readCount(); left > 0; left--) {

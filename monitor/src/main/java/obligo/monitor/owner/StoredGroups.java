@@ -41,6 +41,14 @@ final class StoredGroups {
     Residuals.save(group, out);
   }
 
+  byte[] bytesOf(Group group, Plan plan) {
+    var out = new ByteWriter();
+    out.writeVarint(group.index);
+    events.writeEvent(group.trigger, out);
+    Residuals.saveByRule(group.residuals, plan, out);
+    return out.toByteArray();
+  }
+
   Group read(Plan plan, ByteReader in) {
     return new Group(in.readInt(), events.readEvent(in), Residuals.loadByRule(plan, in));
   }
@@ -53,6 +61,16 @@ final class StoredGroups {
 
   void add(long epoch, int entry, byte[] group) {
     byEpochAndEntry.computeIfAbsent(epoch, _ -> new Int2ObjectOpenHashMap<>(1)).put(entry, group);
+  }
+
+  /** Gives an entry those of a group's residuals that it lacks. */
+  void complete(long epoch, int entry, Group more, Plan plan) {
+    Map<Integer, CoreFormula> residuals = new TreeMap<>(more.residuals);
+    Group known = take(epoch, entry, plan);
+    if (known != null) {
+      residuals.putAll(known.residuals);
+    }
+    add(epoch, entry, bytesOf(new Group(more.index, more.trigger, residuals), plan));
   }
 
   /** Null if it is not here. */

@@ -52,10 +52,10 @@ final class OldStates {
     savedNeedsFrom = needsFrom();
   }
 
-  /** Makes the present states forget what the journal may drop. That needs no snapshot. */
+  /** Makes the present states forget what the journal has released. That needs no snapshot. */
   void forgetReleased(States present, long through) {
     if (snapshot == null) {
-      present.forgetBefore(Math.min(Math.min(journal.released(), firstRetained()), through));
+      present.forgetBefore(Math.min(journal.released(), through));
     }
   }
 
@@ -95,7 +95,7 @@ final class OldStates {
   long release(long epoch) {
     lowWatermark = Math.max(lowWatermark, epoch);
     long needed = Math.min(needsFrom(), replay == null ? FOREVER : replay.next());
-    return Math.min(Math.min(epoch, savedNeedsFrom), needed);
+    return Math.min(Math.min(Math.min(epoch, journal.firstRetained()), savedNeedsFrom), needed);
   }
 
   /** The first epoch whose values it can still tell. */
@@ -163,11 +163,7 @@ final class OldStates {
 
   /** A restore of the log brings back instances that read before the low watermark. */
   private long firstWanted() {
-    return Math.min(lowWatermark, firstRetained());
-  }
-
-  private long firstRetained() {
-    return journal.next() - journal.retention();
+    return Math.min(lowWatermark, journal.firstRetained());
   }
 
   /** The first epoch that the snapshot needs from the journal. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.monitor.Budget;
@@ -447,13 +448,18 @@ class RestoreTest {
 
   @Test
   void andIfItsOwnHasDroppedTheEventsOfItsOpenInstances() {
-    var cluster =
-        started(paidWithin(2).replace("eventually[0,2] paid", "always[0,600] not refund"));
-    cluster.trade(500);
-    cluster.rest();
-    cluster.virtual.journal(1).retain(1_300);
+    assertStopsAfterARestore(withOldInstancesThatNoCheckpointHolds());
+  }
 
-    assertStopsAfterARestore(cluster);
+  @Test
+  @KnownBug("H42")
+  void aCopyWithinTheRetentionCanBeRestoredThoughOldInstancesHeldTheJournalsBack() {
+    var cluster = withOldInstancesThatNoCheckpointHolds();
+    Copy copy = cluster.copy(1);
+    cluster.trade(1_200);
+    cluster.restore(copy);
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
   }
 
   /**
@@ -552,6 +558,53 @@ class RestoreTest {
     assertThat(cluster.virtual.journal(BANK).first()).as("it is still trimmed").isPositive();
   }
 
+  /**
+   * The journals no longer have the sales. Their instances end one by one after the copy, and the
+   * till's monitor is replaced at two places between its checkpoints.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 130})
+  void instancesThatWereOpenForLongerThanTheRetentionAreJudgedAgain(int failsOverAfter) {
+    var cluster =
+        new RestorableCluster(
+            """
+            rule short on s: sale(id < 90) at tills expect always[0,2000] not refund(id == s.id) at bank
+            rule long on s: sale(id < 90) at tills expect eventually[0,2100] refund(id == s.id) at bank
+            rule longer on s: sale(id < 9) at tills expect always[0,3000] not refund(id == s.id) at bank
+            """);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    cluster.trade(1_990);
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(failsOverAfter);
+    if (failsOverAfter > 0) {
+      cluster.restart(1);
+    }
+    cluster.trade(950 - failsOverAfter);
+    assertThat(cluster.virtual.journal(1).first()).isGreaterThan(1_000);
+
+    cluster.restore(log);
+    cluster.trade(200);
+
+    assertThat(cluster.verdicts("short", 1, 0, 90)).hasSize(90).containsOnly(MET);
+    assertThat(cluster.verdicts("long", 1, 0, 90)).hasSize(90).containsOnly(BROKEN);
+    assertThat(cluster.verdicts("longer", 1, 0, 90)).hasSize(9).containsOnly(MET);
+  }
+
+  @Test
+  void soAreThoseThatWereOpenOnlyBrieflyThoughTheCopyIsAlmostAsOldAsTheRetention() {
+    var cluster =
+        started(paidWithin(2).replace("eventually[0,2] paid", "always[0,200] not refund"));
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    cluster.trade(810);
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(990);
+
+    cluster.restore(log);
+    cluster.rest();
+
+    assertThat(cluster.verdicts("paid", 1, 0, 1_600)).hasSize(1_600).containsOnly(MET);
+  }
+
   /** Puts back the partition of the second till, and of the rule "t". The bank's stays. */
   private static void assertStopsAfterARestore(RestorableCluster cluster) {
     Copy copy = cluster.copy(1);
@@ -562,6 +615,15 @@ class RestoreTest {
         .hasCauseInstanceOf(CannotResume.class)
         .hasMessageContaining("restore every process from the same copy");
     assertThat(cluster.logged()).noneMatch(each -> each.verdict() == UNDECIDED);
+  }
+
+  /** They wait for the bank, which has been away for longer than the retention, and is due back. */
+  private static RestorableCluster withOldInstancesThatNoCheckpointHolds() {
+    var cluster = started(paidWithin(2));
+    cluster.virtual.journal(1).retain(1_300);
+    cluster.virtual.leader(BANK).orElseThrow().pause(200_000);
+    cluster.trade(1_900);
+    return cluster;
   }
 
   private static String paidWithin(int epochs) {
