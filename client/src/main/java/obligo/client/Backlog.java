@@ -20,6 +20,7 @@ final class Backlog {
   /**
    * An encoded batch, which covers the positions from {@code start} up to {@code next}.
    *
+   * @param types how many of the declared types it needs, counted from the first
    * @param restate an earlier batch that says {@code restate} at {@code start} and has no events. A
    *     node's position does not show whether it has lost that one, so it goes again with this
    */
@@ -27,6 +28,7 @@ final class Backlog {
       Position start,
       Position next,
       byte[] bytes,
+      int types,
       byte @Nullable [] restate,
       long queuedNanos,
       CompletableFuture<Position> saved) {

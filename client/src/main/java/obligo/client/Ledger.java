@@ -1,5 +1,7 @@
 package obligo.client;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,12 +80,14 @@ public final class Ledger implements AutoCloseable {
     private final Position start;
     private final Position next;
     private final byte[] bytes;
+    private final int types;
     private final boolean isEmptyRestate;
 
     private Encoded(Batch batch, BatchBytes codec) {
       start = batch.start();
       next = batch.next();
       bytes = codec.encode(batch);
+      types = typesNeededBy(batch);
       isEmptyRestate = batch.restate() && next.equals(start);
     }
 
@@ -94,7 +98,8 @@ public final class Ledger implements AutoCloseable {
     private Entry entryAfter(@Nullable Encoded emptyRestate) {
       byte[] restate =
           emptyRestate != null && emptyRestate.start.equals(start) ? emptyRestate.bytes : null;
-      return new Entry(start, next, bytes, restate, System.nanoTime(), new CompletableFuture<>());
+      return new Entry(
+          start, next, bytes, types, restate, System.nanoTime(), new CompletableFuture<>());
     }
   }
 
@@ -120,6 +125,12 @@ public final class Ledger implements AutoCloseable {
 
   /** How many batches still go in a request each, so as to find the one that is over a limit. */
   private int sendSingly;
+
+  /**
+   * Whether a request names only the declarations that it needs, since a restore may have undone
+   * later ones. Until one is refused it names them all, which is less work for the node.
+   */
+  private boolean namesOnlyWhatItNeeds;
 
   /** How many batches fit in a request, since one was too large for the node's heap. */
   private int mostInARequest = Integer.MAX_VALUE;
@@ -212,7 +223,7 @@ public final class Ledger implements AutoCloseable {
   /** Checks and encodes a batch ahead of its sending. Any thread may call this. */
   public Encoded encode(Batch batch) {
     int known = vocabulary().schema().types().size();
-    int newest = batch.events().stream().mapToInt(Event::type).max().orElse(-1);
+    int newest = typesNeededBy(batch) - 1;
     if (newest >= known && newest >= newestSchema().types().size()) {
       throw new BadInput("no type of event has the number " + newest);
     }
@@ -336,7 +347,12 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void deliver(List<Entry> entries) {
-    byte[] body = codecs.requests.write(node, Backlog.batchesOf(entries));
+    List<byte[]> batches = Backlog.batchesOf(entries);
+    int types = entries.stream().mapToInt(Entry::types).max().orElse(0);
+    byte[] body =
+        namesOnlyWhatItNeeds
+            ? codecs.requests.write(node, batches, types)
+            : codecs.requests.write(node, batches);
     var request =
         endpoints
             .request()
@@ -348,6 +364,8 @@ public final class Ledger implements AutoCloseable {
     } catch (Refused refusal) {
       if (refusal.isRequestTooLarge() && entries.size() > 1) {
         mostInARequest = entries.size() / 2;
+      } else if (refusal.status() == HTTP_BAD_REQUEST && !namesOnlyWhatItNeeds) {
+        namesOnlyWhatItNeeds = true;
       } else if (!refusal.isEpochFull()) {
         catchNodeUp(refusal);
       } else if (entries.size() > 1) {
@@ -452,6 +470,14 @@ public final class Ledger implements AutoCloseable {
       failureThrown = true;
       throw failure;
     }
+  }
+
+  private static int typesNeededBy(Batch batch) {
+    int newest = -1;
+    for (Event event : batch.events()) {
+      newest = Math.max(newest, event.type());
+    }
+    return newest + 1;
   }
 
   /** As few batches as it takes to end every epoch from a position through another epoch. */

@@ -225,6 +225,21 @@ class LedgerTest {
   }
 
   @Test
+  void goesOnAfterARestoreUntilItSendsAnEventThatWasUndone() {
+    journal.declare("refund");
+    try (Ledger ledger = open(Options.DEFAULT)) {
+      var refund = ledger.event("refund").build();
+      journal.declare("chargeback");
+
+      ledger.send(epoch(0)).join();
+      ledger.send(epoch(1)).join();
+      var _ = ledger.seal(List.of(refund));
+      assertThatThrownBy(ledger::flush).hasMessageContaining("other declarations");
+    }
+    assertThat(journal.saved()).containsExactly(epoch(0), epoch(1));
+  }
+
+  @Test
   void stopsIfTheNodeLostMoreThanIsKept() {
     try (Ledger ledger = open(Options.DEFAULT.withKeepBytes(TWO_BATCHES_BYTES))) {
       sendOneByOne(ledger, 0, 5);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import obligo.formats.BatchRequest;
 import obligo.formats.NodeBatch;
+import obligo.formats.NotDeclared;
 import obligo.formats.SchemaJson;
 import obligo.formats.Vocabulary;
 import obligo.model.Batch;
@@ -78,12 +79,16 @@ final class StubJournal implements HttpHandler {
       case "/v1/schema" -> StubProcess.answer(exchange, 200, SchemaJson.toText(vocabulary));
       case "/v1/nodes/r0/position" -> answer(exchange, 200);
       default -> {
-        if (save(exchange)) {
-          answer(exchange, 200);
-        } else if (requestSizes.getLast() > mostBatches) {
-          StubProcess.answer(exchange, 413, "{\"detail\": \"send less at a time\"}");
-        } else {
-          answer(exchange, 409);
+        try {
+          if (save(exchange)) {
+            answer(exchange, 200);
+          } else if (requestSizes.getLast() > mostBatches) {
+            StubProcess.answer(exchange, 413, "{\"detail\": \"send less at a time\"}");
+          } else {
+            answer(exchange, 409);
+          }
+        } catch (NotDeclared _) {
+          StubProcess.answer(exchange, 400, "{\"detail\": \"other declarations\"}");
         }
       }
     }

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import obligo.model.Batch;
 import obligo.model.Deferred;
 import obligo.model.Event;
-import obligo.model.EventType;
 import obligo.model.Schema;
 
 /**
@@ -43,6 +42,17 @@ public final class BatchRequest {
 
   /** A body of one node's batches, each from {@link BatchBytes#encode}. */
   public byte[] write(int node, List<byte[]> encodedBatches) {
+    return body(fingerprint, node, encodedBatches);
+  }
+
+  /**
+   * The same for batches that have only the first so many types. Later ones then need not agree.
+   */
+  public byte[] write(int node, List<byte[]> encodedBatches, int types) {
+    return body(fingerprintOfFirst(types), node, encodedBatches);
+  }
+
+  private static byte[] body(long fingerprint, int node, List<byte[]> encodedBatches) {
     ByteWriter out = new ByteWriter(32 + encodedBatches.stream().mapToInt(b -> b.length).sum());
     Format.BATCH_REQUEST.writeHeader(out);
     out.writeLong(fingerprint);
@@ -93,11 +103,14 @@ public final class BatchRequest {
 
   /** A sender that has not heard of the newest events numbers the others as we do. */
   private Set<Long> earlierFingerprints() {
-    List<EventType> types = vocabulary.schema().types();
-    return IntStream.range(0, types.size())
-        .mapToObj(count -> new Schema(types.subList(0, count)))
-        .map(schema -> fingerprint(new Vocabulary(schema, vocabulary.topology())))
+    return IntStream.range(0, vocabulary.schema().types().size())
+        .mapToObj(this::fingerprintOfFirst)
         .collect(Collectors.toSet());
+  }
+
+  private long fingerprintOfFirst(int types) {
+    var schema = new Schema(vocabulary.schema().types().subList(0, types));
+    return fingerprint(new Vocabulary(schema, vocabulary.topology()));
   }
 
   private static long fingerprint(Vocabulary vocabulary) {
