@@ -12,6 +12,6 @@ Nothing asks about earlier epochs, except after a restore, so the usable age of 
 
 **Test.** `RestoreTest.aPastOfStatesThatDidNotFitIsKeptForAsLongAsTheJournalIs`.
 
-**Cost.** A replay begins at the start of the retention, and not at the low watermark. With the default settings and no look-back, it reads about ten times as many epochs. That makes later the verdicts
+**Cost.** A replay begins at the start of the retention, and not at the low watermark. With the default settings and no look-back, it reads over ten times as many epochs. That makes later the verdicts
 which wait for one: those that look back further than the past that fits ([P8](p8-five-epochs.md)), and those of old instances after a failover. It was not measured on real processes. A lower
 `journal_retention_epochs` shortens it. Such a node now always has a snapshot, also in its checkpoints. The room for that was reserved already. No format changed.

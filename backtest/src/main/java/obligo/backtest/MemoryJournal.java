@@ -31,6 +31,7 @@ public final class MemoryJournal {
   private Frontier frontier;
   private long first;
   private long retention;
+  private boolean isShortOfRoom;
   private Optional<byte[]> checkpoint = Optional.empty();
   private long checkpointSerial;
   private long epochsRead;
@@ -48,6 +49,11 @@ public final class MemoryJournal {
   /** Keeps so many of its newest epochs in reach even if they are released, as a real one does. */
   public void retain(long epochs) {
     retention = epochs;
+  }
+
+  /** Tells its monitor that its disk is full. It takes batches all the same. */
+  public void runShortOfRoom() {
+    isShortOfRoom = true;
   }
 
   /** Keeps all but the newest batches as bytes, as a real journal keeps them out of the heap. */
@@ -157,6 +163,11 @@ public final class MemoryJournal {
     @Override
     public long retention() {
       return retention;
+    }
+
+    @Override
+    public boolean isShortOfRoom() {
+      return isShortOfRoom;
     }
 
     @Override

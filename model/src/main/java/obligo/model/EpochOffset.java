@@ -57,6 +57,11 @@ public record EpochOffset(long firstEpoch) {
     }
 
     @Override
+    public boolean isShortOfRoom() {
+      return journal.isShortOfRoom();
+    }
+
+    @Override
     public long next() {
       return offset.internal(journal.next());
     }

@@ -23,13 +23,18 @@ public interface SavedEpochs {
   }
 
   /** Monitors keep so many more, for the instances that were open when the log was copied. */
-  default long retentionMargin() {
-    return retention() / 4;
+  static long retentionMarginOf(SavedEpochs journal) {
+    return journal.retention() / 4;
   }
 
   /** The first epoch that a restore of the log may need. It can be negative. */
-  default long firstRetained() {
-    return Math.max(0, next() - retention()) - retentionMargin();
+  static long firstRetainedBy(SavedEpochs journal) {
+    return Math.max(0, journal.next() - journal.retention()) - retentionMarginOf(journal);
+  }
+
+  /** Whether it refuses batches until epochs are released, since its disks are full. */
+  default boolean isShortOfRoom() {
+    return false;
   }
 
   /** The epoch after the last whole one. */

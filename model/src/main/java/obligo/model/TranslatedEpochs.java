@@ -23,6 +23,11 @@ public record TranslatedEpochs(SavedEpochs journal, UnaryOperator<Batch> transla
   }
 
   @Override
+  public boolean isShortOfRoom() {
+    return journal.isShortOfRoom();
+  }
+
+  @Override
   public long next() {
     return journal.next();
   }

@@ -36,6 +36,7 @@ final class Checkpoints {
   private long lastLowWatermark = -1;
   private boolean begun;
   private boolean preparing;
+  private boolean isAwaited;
   private long stretch = 1;
   private long lastBytes;
   private double eventsAnEpoch;
@@ -72,12 +73,13 @@ final class Checkpoints {
       ByteWriter out = new ByteWriter();
       Format.CHECKPOINT.writeHeader(out);
       long lowWatermark = take.applyAsLong(out);
-      if (lowWatermark != lastLowWatermark || policy.epoch() != lastEpoch) {
+      if (isAwaited || lowWatermark != lastLowWatermark || policy.epoch() != lastEpoch) {
         taken = new Taken(out.toByteArray(), lowWatermark, producer.newsStamp());
       }
       lastEpoch = policy.epoch();
       lastMs = policy.nowMs();
       lastLowWatermark = lowWatermark;
+      isAwaited = false;
     }
     if (taken instanceof Taken(byte[] bytes, long lowWatermark, long newsStamp)
         && producer.logged(newsStamp)) {
@@ -85,6 +87,11 @@ final class Checkpoints {
       save.accept(bytes, () -> announceLowWatermark.accept(lowWatermark));
     }
     return false;
+  }
+
+  /** Has the next one saved even if no epoch has passed. */
+  void awaitNext() {
+    isAwaited = true;
   }
 
   /** A checkpoint that outweighs the events since the last is not worth taking so often. */

@@ -137,6 +137,7 @@ public final class NodeMonitor implements Monitor {
     checkpoint = journal.checkpoint().map(Format.CHECKPOINT::open).orElse(null);
     if (checkpoint != null) {
       settler.load(states, checkpoint);
+      settler.loadLowWatermarks(checkpoint);
     }
     budget.charge(HeapShare.STATES, settler.stateBytes());
     pressure =
@@ -369,6 +370,7 @@ public final class NodeMonitor implements Monitor {
       routes.avoidUnreachableHubs(policy.nowMs());
       sessions.tidy();
       room.review();
+      makeRoomOnDisk();
       heed(room.worstHeard());
       isLeft |= progress();
     }
@@ -654,6 +656,7 @@ public final class NodeMonitor implements Monitor {
   private long takeCheckpoint(EventOwner owner, ByteWriter out) {
     settler.limitPast(budget.stateBytes(evaluator.bytes()) / 4);
     settler.save(out);
+    settler.saveLowWatermarks(out);
     if (loggedInstances == null) {
       owner.saveDecided(out);
     }
@@ -681,6 +684,16 @@ public final class NodeMonitor implements Monitor {
     ownLowWatermark = lowWatermark;
     sessions.with(hub).tellLowWatermark(lowWatermark);
     release();
+  }
+
+  /** A full disk takes no epochs, so nothing else would have it give up what a restore may need. */
+  private void makeRoomOnDisk() {
+    if (journal.isShortOfRoom()) {
+      release();
+      if (settler.awaitsACheckpoint()) {
+        checkpoints.awaitNext();
+      }
+    }
   }
 
   private void release() {

@@ -107,7 +107,7 @@ final class DecidedInstances {
   /** Journals keep the events of the younger ones. */
   private boolean wants(long epoch) {
     return journal.retention() > 0
-        && journal.next() - epoch > journal.retentionMargin()
+        && journal.next() - epoch > SavedEpochs.retentionMarginOf(journal)
         && recent.size() < mostBytes;
   }
 

@@ -24,7 +24,9 @@ final class OldStates {
   private final Waiters waiting = new Waiters();
   private @Nullable StateSnapshot snapshot;
   private @Nullable Replay replay;
-  private long lowWatermark;
+
+  /** Not even a restore of the log brings back an instance that reads before this epoch. */
+  private long firstWanted;
 
   /** No checkpoint that a successor could start from needs the journal before this epoch. */
   private long savedNeedsFrom = FOREVER;
@@ -72,7 +74,7 @@ final class OldStates {
   /** Returns what a checkpoint must hold. */
   @Nullable StateSnapshot takeCheckpoint(States present) {
     // A successor may not have heard the low watermark that its journal was trimmed to.
-    if (snapshot != null && Math.max(firstWanted(), journal.first()) >= present.firstHeld()) {
+    if (snapshot != null && Math.max(firstWanted, journal.first()) >= present.firstHeld()) {
       present.forgetBefore(present.firstHeld());
       snapshot = null;
     } else if (snapshot != null) {
@@ -93,9 +95,14 @@ final class OldStates {
 
   /** Notes that nobody will ask about earlier epochs, and returns the first that must be kept. */
   long release(long epoch) {
-    lowWatermark = Math.max(lowWatermark, epoch);
+    firstWanted = Math.max(firstWanted, epoch);
     long needed = Math.min(needsFrom(), replay == null ? FOREVER : replay.next());
-    return Math.min(Math.min(Math.min(epoch, journal.firstRetained()), savedNeedsFrom), needed);
+    return Math.min(Math.min(epoch, savedNeedsFrom), needed);
+  }
+
+  /** Whether the journal could drop more if another checkpoint were saved. */
+  boolean awaitsACheckpoint() {
+    return savedNeedsFrom < Math.min(needsFrom(), firstWanted);
   }
 
   /** The first epoch whose values it can still tell. */
@@ -137,9 +144,9 @@ final class OldStates {
     while (work < budget
         && replay == null
         && snapshot != null
-        && snapshot.next() <= Math.min(firstWanted(), present.firstHeld())) {
+        && snapshot.next() <= Math.min(firstWanted, present.firstHeld())) {
       Batch epoch = journal.read(snapshot.next());
-      snapshot.follow(epoch, firstWanted());
+      snapshot.follow(epoch, firstWanted);
       work += 1L + epoch.events().size();
     }
     if (work < budget && replay == null && !waiting.isEmpty()) {
@@ -159,11 +166,6 @@ final class OldStates {
       }
     }
     return work;
-  }
-
-  /** A restore of the log brings back instances that read before the low watermark. */
-  private long firstWanted() {
-    return Math.min(lowWatermark, journal.firstRetained());
   }
 
   /** The first epoch that the snapshot needs from the journal. */

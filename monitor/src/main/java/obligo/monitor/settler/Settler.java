@@ -69,6 +69,7 @@ public final class Settler implements ObligationHandler {
   private final JournalFeeds journalFeeds;
   private final long spareEpochs;
   private final OldStates oldStates;
+  private final PastLowWatermarks lowWatermarks;
   private final WatchTable watches = new WatchTable();
   private final UpcomingWindows upcoming = new UpcomingWindows();
   private final DeferredWatches deferred;
@@ -128,6 +129,7 @@ public final class Settler implements ObligationHandler {
             journal,
             Math.max(leastForASearch(budget), budget.keyBytes() / REPLAY_PART),
             deferred::awaitTurn);
+    lowWatermarks = new PastLowWatermarks(journal);
     journalFeeds = new JournalFeeds(journal, plans.digests(), this::statesFrom);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
@@ -372,6 +374,19 @@ public final class Settler implements ObligationHandler {
     SettlerCheckpoint.write(next, ended, states, oldStates.takeCheckpoint(states), out);
   }
 
+  public void saveLowWatermarks(ByteWriter out) {
+    lowWatermarks.save(out);
+  }
+
+  public void loadLowWatermarks(ByteReader in) {
+    lowWatermarks.load(in);
+  }
+
+  /** Whether its journal could drop more if another checkpoint were saved. */
+  public boolean awaitsACheckpoint() {
+    return oldStates.awaitsACheckpoint();
+  }
+
   /** What to run once the checkpoint that it wrote last has been saved. */
   public Runnable whenSaved() {
     return oldStates.whenSaved();
@@ -379,7 +394,9 @@ public final class Settler implements ObligationHandler {
 
   /** Lets the journal drop what it no longer needs, now that nobody asks about earlier epochs. */
   public void releaseBefore(long epoch) {
-    long kept = oldStates.release(Math.min(epoch, next));
+    long lowWatermark = Math.min(epoch, next);
+    long delayed = Math.min(lowWatermarks.delay(lowWatermark), lowWatermark);
+    long kept = oldStates.release(Math.min(delayed, SavedEpochs.firstRetainedBy(journal)));
     if (kept > 0) {
       journal.releaseBefore(kept);
     }

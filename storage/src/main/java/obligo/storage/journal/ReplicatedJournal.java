@@ -191,6 +191,11 @@ public final class ReplicatedJournal implements Journal, Machine.Factory {
     }
 
     @Override
+    public boolean isShortOfRoom() {
+      return !replica.isMajorityRoomy();
+    }
+
+    @Override
     public long next() {
       return saved.frontier().wholeEpochs();
     }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
-import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
 import obligo.monitor.Budget;
@@ -448,18 +447,32 @@ class RestoreTest {
 
   @Test
   void andIfItsOwnHasDroppedTheEventsOfItsOpenInstances() {
-    assertStopsAfterARestore(withOldInstancesThatNoCheckpointHolds());
+    var cluster = withOldInstancesThatNoCheckpointHolds();
+    cluster.virtual.journal(1).runShortOfRoom();
+
+    assertStopsAfterARestore(cluster);
   }
 
   @Test
-  @KnownBug("H42")
   void aCopyWithinTheRetentionCanBeRestoredThoughOldInstancesHeldTheJournalsBack() {
     var cluster = withOldInstancesThatNoCheckpointHolds();
     Copy copy = cluster.copy(1);
     cluster.trade(1_200);
     cluster.restore(copy);
 
-    assertThatCode(cluster::rest).doesNotThrowAnyException();
+    assertAll(cluster, MET, 0);
+  }
+
+  @Test
+  void whatIsKeptForThatGoesInTheEndThoughMonitorsKeepRestarting() {
+    var cluster = withOldInstancesThatNoCheckpointHolds();
+
+    for (int restart = 0; restart < 4; restart++) {
+      cluster.trade(800);
+      cluster.restart(1);
+    }
+
+    assertThat(cluster.virtual.journal(1).first()).isGreaterThan(2_000);
   }
 
   /**
@@ -531,20 +544,7 @@ class RestoreTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPastOfStatesThatDidNotFitIsKeptForAsLongAsTheJournalIs(boolean failsOver) {
-    var smallHeaps =
-        new Conditions() {
-          @Override
-          public Budget budget() {
-            return Budget.forHeap(16 << 20);
-          }
-        };
-    var cluster =
-        new RestorableCluster(
-            "state held(id) from paid to refund\n"
-                + "rule paid on s: sale at tills expect eventually[2,2] held(id == s.id) at bank",
-            Tuning.DEFAULT,
-            smallHeaps);
-    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_600));
+    var cluster = withAPastOfStatesThatDoesNotFit();
     cluster.tradeWithRefunds(1_500, 50);
     Copy[] log = cluster.copyTheLog();
     cluster.tradeWithRefunds(1_500, 50);
@@ -605,6 +605,27 @@ class RestoreTest {
     assertThat(cluster.verdicts("paid", 1, 0, 1_600)).hasSize(1_600).containsOnly(MET);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAnAbsentNodeHeldBackIsKeptForARestoreUnlessTheDiskIsFull(boolean isFull) {
+    var cluster = withAPastOfStatesThatDoesNotFit();
+    cluster.virtual.leader(1).orElseThrow().pause(300_000);
+    cluster.tradeWithRefunds(2_900, 50);
+    Copy[] log = cluster.copyTheLog();
+    cluster.tradeWithRefunds(1_000, 50);
+    cluster.virtual.runFor(300_000);
+
+    if (isFull) {
+      cluster.virtual.journal(BANK).runShortOfRoom();
+      cluster.virtual.runFor(600_000);
+      assertThat(cluster.virtual.journal(BANK).first()).isGreaterThan(1_800);
+    } else {
+      cluster.restore(log);
+      cluster.rest();
+      assertAll(cluster, MET, 0);
+    }
+  }
+
   /** Puts back the partition of the second till, and of the rule "t". The bank's stays. */
   private static void assertStopsAfterARestore(RestorableCluster cluster) {
     Copy copy = cluster.copy(1);
@@ -623,6 +644,24 @@ class RestoreTest {
     cluster.virtual.journal(1).retain(1_300);
     cluster.virtual.leader(BANK).orElseThrow().pause(200_000);
     cluster.trade(1_900);
+    return cluster;
+  }
+
+  private static RestorableCluster withAPastOfStatesThatDoesNotFit() {
+    var smallHeaps =
+        new Conditions() {
+          @Override
+          public Budget budget() {
+            return Budget.forHeap(16 << 20);
+          }
+        };
+    var cluster =
+        new RestorableCluster(
+            "state held(id) from paid to refund\n"
+                + "rule paid on s: sale at tills expect eventually[2,2] held(id == s.id) at bank",
+            Tuning.DEFAULT,
+            smallHeaps);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_600));
     return cluster;
   }
 
