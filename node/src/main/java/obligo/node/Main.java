@@ -1,5 +1,6 @@
 package obligo.node;
 
+import java.io.PrintStream;
 import java.nio.file.Path;
 import obligo.model.BadInput;
 
@@ -25,6 +26,8 @@ public final class Main {
 
   /** Serves until the JVM is shut down, or throws if the process cannot go on. */
   public static void run(Path deploymentFile, String name) {
+    // A leader whose disk hangs must still step down, though it logs to the same disk.
+    System.setErr(new PrintStream(new ImpatientOutput(System.err), true, System.err.charset()));
     Server server = Server.start(deploymentFile, name);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
     throw server.awaitFatal();

@@ -410,6 +410,29 @@ class JournalTest {
     }
   }
 
+  @Test
+  void soDoesOneThatHangsBeforeItsFirstEntryIsApplied() {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 1);
+      await("seat 0 leads", () -> cluster.leader() == 0);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 1));
+      var recovered = new CompletableFuture<Void>();
+      try {
+        var _ = cluster.at(1).epochs(Runnable::run, recovered::join);
+        // Only seat 1 has all the entries, so it wins the election.
+        cluster.cutOff(2);
+        feed(cluster, 1, 3);
+        cluster.cutOff(0);
+        cluster.revive(2);
+
+        await("seat 2 leads", () -> cluster.termLed(2) > 0);
+        feed(cluster, 3, 4);
+      } finally {
+        recovered.complete(null);
+      }
+    }
+  }
+
   /** Puts a named pipe in the place of Ratis's draft. Opening that waits for a reader. */
   private static AutoCloseable stallWritesOfTerms(Cluster<?> cluster, int seat) throws Exception {
     return stallWritesOf(

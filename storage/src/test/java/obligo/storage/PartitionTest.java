@@ -118,11 +118,14 @@ class PartitionTest {
     try (var cluster = Partitions.cluster(root).startAll()) {
       fill(cluster, 0, 2);
       cluster.seats().forEach(seat -> assertHolds(cluster.at(seat), 0, 2 * CHUNK));
+      // These few entries fill no file, and only one that a restart has closed can be purged.
+      cluster.killAll();
+      cluster.startAll().seats().forEach(seat -> assertHolds(cluster.at(seat), 0, 2 * CHUNK));
       cluster.kill(1);
       fill(cluster, 2, 6);
       cluster.killAll();
       cluster.startAll();
-      await("the log is purged", () -> cluster.files(0, "log_0-.*").isEmpty());
+      await("the log is purged", () -> cluster.files(0, "log_(inprogress_)?0(-.*)?").isEmpty());
       assertHolds(cluster.at(1), 0, 6 * CHUNK);
 
       cluster.kill(0);

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * archive/LAST.listN     the catalog's lists of level N
  * raft/ID/current/       Ratis's log and its term
  * sealed/                the older files of a long log, which Ratis no longer has
+ * held/                  second links to Ratis's files, while it starts
  * incoming/              a fetched snapshot that is not yet installed, and its files
  * damaged/               what was last found damaged, for an operator to look at
  * </pre>
@@ -42,6 +43,8 @@ public final class Disk {
   private final Path incoming;
   private final Path sealedLog;
   private final Path log;
+  private final Path held;
+  private long recoveredTerm;
   private volatile Snapshot snapshot = Snapshot.NONE;
   private volatile FileTime logNamesSynced = FileTime.fromMillis(0);
 
@@ -51,6 +54,7 @@ public final class Disk {
     this.incoming = root.resolve("incoming");
     this.sealedLog = root.resolve("sealed");
     this.log = ratisRoot().resolve(group.getUuid().toString()).resolve("current");
+    this.held = root.resolve("held");
   }
 
   public Path root() {
@@ -124,22 +128,39 @@ public final class Disk {
 
   /** Leaves only what is intact, and gives the snapshot. To the gate this is just an old disk. */
   public Snapshot recover() throws IOException {
-    for (Path directory : List.of(archive, incoming, sealedLog, log)) {
+    for (Path directory : List.of(archive, incoming, sealedLog, log, held)) {
       Files.createDirectories(directory);
     }
     if (freeBytes() < ROOM_TO_START_BYTES) {
       throw new IOException("the disk under " + root + " is full");
     }
+    new HeldLog(held, log).putBack();
     Damaged damaged = new Damaged();
     Snapshot loaded = load(damaged);
     snapshot = loaded.withoutState();
-    new Salvage(log, sealedLog, snapshot.last(), damaged).run();
+    recoveredTerm = new Salvage(log, sealedLog, snapshot.last(), damaged).run();
     keepInArchive(snapshot.catalog()::keeps);
     for (Path directory :
         List.of(log, sealedLog, log.resolve(".."), ratisRoot(), root, root.resolve(".."))) {
       DurableFiles.sync(directory);
     }
     return loaded;
+  }
+
+  /** Comes between {@link #recover} and the start of Ratis, which must not lose the log. */
+  public void holdLog() throws IOException {
+    new HeldLog(held, log).hold();
+  }
+
+  /**
+   * Throws unless Ratis has started with all that was recovered. It takes a look-up that fails for
+   * a file that is not there. The next {@link #recover} then undoes what it did.
+   */
+  public void confirmStart(long ratisTerm) throws IOException {
+    if (ratisTerm < recoveredTerm) {
+      throw new IOException("Ratis did not find the term that is saved in " + log);
+    }
+    new HeldLog(held, log).release();
   }
 
   /** For one life of the replica, after {@link #recover}. */

@@ -61,7 +61,8 @@ final class Salvage {
         .toList();
   }
 
-  void run() throws IOException {
+  /** Returns the term that is saved. */
+  long run() throws IOException {
     boolean intact = true;
     next = -1;
     for (Path segment : wholeLog()) {
@@ -77,7 +78,7 @@ final class Salvage {
     unsealWhatFollowsRatis();
     // The members never change, and this file has no checksum.
     Files.deleteIfExists(directory.resolve("raft-meta.conf"));
-    mendTerm(directory.resolve("raft-meta"));
+    return mendTerm(directory.resolve("raft-meta"));
   }
 
   /** A file is in both places if the process stopped after sealing it, before Ratis's purge. */
@@ -136,7 +137,8 @@ final class Salvage {
     // A process that was killed may have written entries that it never synced.
     DurableFiles.sync(segment);
     if (!whole) {
-      Files.move(segment, directory.resolve("log_inprogress_" + first));
+      // Ratis would delete or overwrite an open file whose length it fails to learn.
+      Files.move(segment, directory.resolve("log_" + first + "-" + (next - 1)));
     }
     return whole;
   }
@@ -251,17 +253,18 @@ final class Salvage {
   }
 
   /** A lost vote does no harm, since the gate allows none in a term that has seen one. */
-  private void mendTerm(Path file) throws IOException {
+  private long mendTerm(Path file) throws IOException {
     Properties saved = new Properties();
     try (InputStream in = Files.newInputStream(file)) {
       saved.load(in);
       if (saved.containsKey("votedFor") && Long.parseLong(saved.getProperty("term")) >= term) {
-        return;
+        return Long.parseLong(saved.getProperty("term"));
       }
     } catch (NoSuchFileException | IllegalArgumentException e) {
       // It is missing or garbled, and is written anew below.
     }
     DurableFiles.replace(file, "term=" + term + "\nvotedFor=\n");
+    return term;
   }
 
   static long firstIn(Path segment) {

@@ -81,7 +81,7 @@ public final class SealedLog {
       if (Salvage.firstIn(file) > reached + 1) {
         throw new IOException("the file of the log before " + file + " is missing");
       }
-      link(file);
+      link(file, directory);
       reached = Salvage.lastIn(file);
     }
     for (Path file : due) {
@@ -91,13 +91,14 @@ public final class SealedLog {
     add(due, terms.apply(reached));
   }
 
-  private void link(Path file) throws IOException {
-    Path sealed = directory.resolve(file.getFileName());
+  /** Gives a file of the log a second name, in another directory. */
+  static void link(Path file, Path directory) throws IOException {
+    Path second = directory.resolve(file.getFileName());
     try {
-      Files.createLink(sealed, file);
+      Files.createLink(second, file);
     } catch (UnsupportedOperationException | FileSystemException e) {
       // Not every file system has hard links. On any other failure, the copy fails too.
-      DurableFiles.replace(sealed, Files.readAllBytes(file));
+      DurableFiles.replace(second, Files.readAllBytes(file));
     }
   }
 

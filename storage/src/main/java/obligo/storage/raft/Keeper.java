@@ -155,8 +155,9 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
   private void keep(Members members, Gate gate) throws IOException {
     while (!isClosing()) {
       Optional<Snapshot> fetched;
-      try (Member started = members.create(disk.recover(), gate)) {
+      try (Member started = create(members, gate)) {
         started.server().start();
+        disk.confirmStart(started.term());
         RatisCache.allowEviction(started.log());
         measureRoom();
         isSnapshotDamaged = false;
@@ -171,6 +172,12 @@ public final class Keeper implements Archive.Repairs, AutoCloseable {
         LOG.info("{} continues from its leader's snapshot at {}", peers, fetched.get().last());
       }
     }
+  }
+
+  private Member create(Members members, Gate gate) throws IOException {
+    Snapshot snapshot = disk.recover();
+    disk.holdLog();
+    return members.create(snapshot, gate);
   }
 
   /** Returns when the store closes, or with a snapshot that must replace the log. */

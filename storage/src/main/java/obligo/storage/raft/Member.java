@@ -245,6 +245,11 @@ public final class Member implements AutoCloseable {
     return leadership.isCatchingUp();
   }
 
+  /** Whether it has been elected, and has no tenure until an entry of its term is applied. */
+  boolean awaitsItsFirstEntry() {
+    return division.getInfo().isLeader() && !division.getInfo().isLeaderReady();
+  }
+
   /** Whether Ratis still leads in a term whose tenure has ended. Only a new term mends that. */
   synchronized boolean leadsInVain() {
     return tenure == null && division.getInfo().isLeader() && term() == lastTermLed;

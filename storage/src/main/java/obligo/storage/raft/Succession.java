@@ -3,6 +3,7 @@ package obligo.storage.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import obligo.storage.ReplicaStatus.Phase;
 import org.slf4j.Logger;
@@ -34,12 +35,13 @@ final class Succession {
 
   /** It touches no file, and has a thread to itself, so it goes on while the disk hangs. */
   void stepDownIfStuck(Member member) throws IOException {
-    member
-        .tenure()
-        .filter(tenure -> isStuck(member, tenure))
-        .ifPresent(tenure -> tenure.end("it commits nothing"));
+    Optional<Tenure> tenure = member.tenure();
+    boolean isStuck = isStuck(member, tenure);
+    if (isStuck) {
+      tenure.ifPresent(held -> held.end("it commits nothing"));
+    }
     member.reviewLeadership();
-    if (member.leadsInVain()) {
+    if (member.leadsInVain() || (isStuck && member.awaitsItsFirstEntry())) {
       member.handOver(OptionalInt.empty());
     }
   }
@@ -64,14 +66,14 @@ final class Succession {
   }
 
   /** Ratis notices neither its own hung disk nor, as long as it is busy, that it is cut off. */
-  private boolean isStuck(Member member, Tenure tenure) {
+  private boolean isStuck(Member member, Optional<Tenure> tenure) {
     long stallNanos =
         stall.review(
-            tenure.isWaiting(),
+            tenure.map(Tenure::isWaiting).orElseGet(member::awaitsItsFirstEntry),
             member.applied().getIndex(),
             member::cpuNanosIfApplying,
             System.nanoTime());
-    long stuckNanos = Math.min(stallNanos, tenure.ageNanos());
+    long stuckNanos = Math.min(stallNanos, tenure.map(Tenure::ageNanos).orElse(stallNanos));
     return !peers.alone() && Duration.ofNanos(stuckNanos).toMillis() > peers.patienceMs();
   }
 

@@ -91,7 +91,7 @@ class GoldenDiskTest {
     new Disk(root, GROUP).recover();
 
     Golden golden = Golden.of(Format.RAFT_LOG.id());
-    golden.pin("log_inprogress_0", Files.readAllBytes(segment));
+    golden.pin("log_inprogress_0", Files.readAllBytes(segment.resolveSibling("log_0-0")));
     golden.pin("raft-meta", Files.readAllBytes(segment.resolveSibling("raft-meta")));
     assertThat(Objects.requireNonNull(new Pieces().join(entry)).bytes()).isEqualTo(command);
 

@@ -32,7 +32,7 @@ class SalvageTest {
     new Disk(root, GROUP).recover();
 
     assertThat(root.resolve("damaged")).doesNotExist();
-    assertThat(segment()).hasBinaryContent(written);
+    assertThat(segment().resolveSibling("log_0-0")).hasBinaryContent(written);
   }
 
   @Test
@@ -45,7 +45,7 @@ class SalvageTest {
     new Disk(root, GROUP).recover();
 
     assertThat(root.resolve("damaged")).isNotEmptyDirectory();
-    assertThat(segment()).hasBinaryContent(written);
+    assertThat(segment().resolveSibling("log_0-0")).hasBinaryContent(written);
   }
 
   @Test
