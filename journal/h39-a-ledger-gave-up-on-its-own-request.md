@@ -7,7 +7,8 @@ Found by a tester of the clients, on real processes.
 **Cause.** It joins batches up to 1 MiB as they are encoded, but the node counts what they take once decoded.
 
 **Fix.** After a 413 that names no limit, it sends half as many batches in a request, until it has caught up. One batch that is too large by itself still stops it.
+A tester of this fix had `WallClockLedger` make such a batch, of events with many short texts. That now counts what they take in the node's heap.
 
-**Tests.** `LedgerTest.sendsLessAtATimeIfWhatHasQueuedUpIsTooLargeForItsNode` and `stopsIfOneBatchIsTooLarge`.
+**Tests.** `LedgerTest.sendsLessAtATimeIfWhatHasQueuedUpIsTooLargeForItsNode` and `stopsIfOneBatchIsTooLarge`; `WallClockLedgerTest.norOnceItIsDecodedHoweverManyTheTexts`.
 
 **Cost.** A refused request or two for each backlog.

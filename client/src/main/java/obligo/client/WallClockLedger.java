@@ -23,8 +23,11 @@ import obligo.model.Position;
 public final class WallClockLedger implements AutoCloseable {
   private static final int MAX_BATCH_EVENTS = 10_000;
 
-  /** A quarter of what a node takes in one request. */
+  /** A quarter of what a node takes in one request, whether encoded or in its heap. */
   private static final long MAX_BATCH_BYTES = 4 << 20;
+
+  /** What a node's heap needs for an event or a text beside its content, at most. */
+  private static final int OBJECT_BYTES = 64;
 
   /** When epoch 0 begins, and how long each lasts. All ledgers of a deployment must agree. */
   public record Timetable(Instant origin, Duration epochLength) {
@@ -51,6 +54,10 @@ public final class WallClockLedger implements AutoCloseable {
   private List<Event> events = new ArrayList<>();
   private CompletableFuture<Position> saved = new CompletableFuture<>();
   private long eventsBytes;
+
+  /** The latest epoch in which it has looked at the clock. The open one may be later. */
+  private long latestSeen;
+
   private boolean restated;
   private boolean needsRestate;
   private boolean closed;
@@ -61,6 +68,7 @@ public final class WallClockLedger implements AutoCloseable {
     this.timetable = timetable;
     this.clock = clock;
     Instant now = clock.instant();
+    latestSeen = timetable.epochAt(now);
     if (!now.isBefore(timetable.origin()) || !ledger.position().equals(Position.START)) {
       // Nobody watched since the last seal, and that includes the beginning of the present epoch.
       declareGapThrough(Math.max(timetable.epochAt(now), ledger.position().epoch()));
@@ -90,13 +98,13 @@ public final class WallClockLedger implements AutoCloseable {
   /**
    * Makes every state known again after a gap: each key is off, but for those that these events
    * turn on. Record nothing between reading the source's state and this call. If the open epoch has
-   * events, it is sealed early, so call this less often than once an epoch.
+   * events, it ends now as a gap, and the rest of its events go in the next.
    */
   public synchronized CompletableFuture<Position> restate(List<Event> turningOn) {
     endPastEpochs();
     if (!events.isEmpty() || ledger.position().offset() > 0) {
       // Keys are turned off as an epoch begins, so its earlier events would turn some on again.
-      send(Batch.End.SEAL);
+      send(Batch.End.GAP);
     }
     restated = true;
     needsRestate = false;
@@ -148,9 +156,9 @@ public final class WallClockLedger implements AutoCloseable {
   }
 
   private static long mostBytesOf(Event event) {
-    long bytes = 10L * event.words().length;
+    long bytes = OBJECT_BYTES + 10L * event.words().length;
     for (String text : event.texts()) {
-      bytes += 3L * (text.length() + 1);
+      bytes += OBJECT_BYTES + 3L * text.length();
     }
     return bytes;
   }
@@ -174,12 +182,14 @@ public final class WallClockLedger implements AutoCloseable {
   private void endPastEpochs() {
     long present = timetable.epochAt(clock.instant());
     long open = ledger.position().epoch();
-    if (present == open + 1) {
-      send(Batch.End.SEAL);
-    } else if (present > open) {
+    boolean missedOne = present > latestSeen + 1;
+    latestSeen = Math.max(latestSeen, present);
+    if (missedOne && present >= open) {
       // Nobody watched from some time in the open epoch until now.
       send(Batch.End.GAP);
       declareGapThrough(present);
+    } else if (present > open) {
+      send(Batch.End.SEAL);
     }
   }
 

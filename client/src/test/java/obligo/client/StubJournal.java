@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import obligo.formats.BatchRequest;
 import obligo.formats.NodeBatch;
 import obligo.formats.NotDeclared;
@@ -14,6 +15,7 @@ import obligo.formats.Vocabulary;
 import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.EventType;
+import obligo.model.FieldType;
 import obligo.model.Position;
 import obligo.model.Schema;
 
@@ -44,9 +46,12 @@ final class StubJournal implements HttpHandler {
     return List.copyOf(requestSizes);
   }
 
-  /** Makes the amount of a payment a text. */
-  synchronized Vocabulary takeTexts() {
-    vocabulary = SchemaJson.fromText(SchemaJson.toText(VOCABULARY).replace("\"int\"", "\"text\""));
+  /** Gives a payment so many texts, in place of its amount. */
+  synchronized Vocabulary takeTexts(int count) {
+    var fields = new LinkedHashMap<String, FieldType>();
+    IntStream.range(0, count).forEach(i -> fields.put("text" + i, FieldType.TEXT));
+    var schema = new Schema(List.of(EventType.of(0, "paid", fields)));
+    vocabulary = new Vocabulary(schema, VOCABULARY.topology());
     return vocabulary;
   }
 

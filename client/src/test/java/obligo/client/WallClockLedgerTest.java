@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import obligo.client.WallClockLedger.Timetable;
 import obligo.formats.BatchBytes;
+import obligo.formats.BatchRequest;
 import obligo.model.Batch;
 import obligo.model.Event;
 import org.junit.jupiter.api.AutoClose;
@@ -30,9 +33,9 @@ class WallClockLedgerTest {
       recordAt(ledger, 0);
       recordAt(ledger, 99);
       recordAt(ledger, 100);
-      for (nowMillis = 299; nowMillis < 499; nowMillis += 100) {
-        ledger.tick();
-      }
+      tickAt(ledger, 299);
+      tickAt(ledger, 399);
+      tickAt(ledger, 499);
     }
     assertThat(saved())
         .containsExactly("0 SEAL [0, 99]", "1 SEAL [100]", "2 SEAL []", "3 SEAL []", "4 GAP []");
@@ -44,10 +47,12 @@ class WallClockLedgerTest {
       recordAt(ledger, 50);
       recordAt(ledger, 150);
       recordAt(ledger, 350);
+      tickAt(ledger, 400);
       recordAt(ledger, 500);
     }
     assertThat(saved())
-        .containsExactly("0 SEAL [50]", "1 GAP [150]", "2-3 GAP []", "4 SEAL [350]", "5 GAP [500]");
+        .containsExactly(
+            "0 SEAL [50]", "1 GAP [150]", "2-3 GAP []", "4 MORE [350]", "4 SEAL []", "5 GAP [500]");
   }
 
   @Test
@@ -58,11 +63,21 @@ class WallClockLedgerTest {
     try (WallClockLedger ledger = startAt(350)) {
       var _ = ledger.restate(List.of(paid(7)));
       recordAt(ledger, 360);
+      tickAt(ledger, 400);
       recordAt(ledger, 500);
     }
     assertThat(saved())
-        .containsExactly("0 GAP [50]", "1-3 GAP []", "4 MORE [7]", "4 SEAL [360]", "5 GAP [500]");
+        .containsExactly(
+            "0 GAP [50]", "1-3 GAP []", "4 MORE [7]", "4 MORE [360]", "4 SEAL []", "5 GAP [500]");
     assertThat(journal.saved().get(2).restate()).isTrue();
+  }
+
+  @Test
+  void soIsOneThatBeginsWhileTheLedgerIsAheadOfTheClock() {
+    try (WallClockLedger ledger = startAt(70)) {
+      recordAt(ledger, 230);
+    }
+    assertThat(saved()).containsExactly("0 GAP []", "1 GAP []", "2 GAP []", "3 GAP [230]");
   }
 
   @Test
@@ -70,6 +85,7 @@ class WallClockLedgerTest {
     try (WallClockLedger ledger = startAt(50)) {
       assertThat(ledger.needsRestate()).isTrue();
       var _ = ledger.restate(List.of());
+      tickAt(ledger, 100);
       recordAt(ledger, 250);
       assertThat(ledger.needsRestate()).isFalse();
       recordAt(ledger, 450);
@@ -86,7 +102,7 @@ class WallClockLedgerTest {
       var _ = ledger.restate(List.of());
     }
     assertThat(saved())
-        .containsExactly("0 SEAL [10]", "1 MORE [7]", "1 SEAL []", "2 MORE []", "2 GAP []");
+        .containsExactly("0 GAP [10]", "1 MORE [7]", "1 GAP []", "2 MORE []", "2 GAP []");
     assertThat(journal.saved())
         .map(Batch::restate)
         .containsExactly(false, true, false, true, false);
@@ -122,7 +138,7 @@ class WallClockLedgerTest {
 
   @Test
   void noBatchIsTooLargeForANodeHoweverLongTheTextsOrTheRestatement() {
-    var bytes = new BatchBytes(journal.takeTexts());
+    var bytes = new BatchBytes(journal.takeTexts(1));
     List<Event> notes =
         IntStream.range(0, 20)
             .mapToObj(n -> new Event(0, new long[0], new String[] {n + "x".repeat(1_000_000)}))
@@ -143,6 +159,23 @@ class WallClockLedgerTest {
   }
 
   @Test
+  void norOnceItIsDecodedHoweverManyTheTexts() {
+    var vocabulary = journal.takeTexts(40);
+    var wide = new Event(0, new long[0], Collections.nCopies(40, "ab").toArray(String[]::new));
+    try (WallClockLedger ledger = startAt(-1)) {
+      var _ = ledger.restate(Collections.nCopies(10_000, wide));
+    }
+
+    var requests = new BatchRequest(vocabulary);
+    for (Batch batch : journal.saved()) {
+      var decoded = new LongAdder();
+      byte[] body = requests.write(1, List.of(new BatchBytes(vocabulary).encode(batch)));
+      var _ = requests.read(body, decoded::add);
+      assertThat(decoded.sum()).isLessThan(8 << 20);
+    }
+  }
+
+  @Test
   void savesAnEventWithNoFurtherCall() {
     Timetable fromNow = new Timetable(Instant.now(), Duration.ofMillis(10));
     try (var ledger = WallClockLedger.start(open(), fromNow, InstantSource.system())) {
@@ -158,6 +191,11 @@ class WallClockLedgerTest {
   private WallClockLedger startAt(long millis) {
     nowMillis = millis;
     return new WallClockLedger(open(), TIMETABLE, () -> Instant.ofEpochMilli(nowMillis));
+  }
+
+  private void tickAt(WallClockLedger ledger, long millis) {
+    nowMillis = millis;
+    ledger.tick();
   }
 
   private void recordAt(WallClockLedger ledger, long millis) {
