@@ -24,6 +24,7 @@ import obligo.language.TraceFiles;
 import obligo.language.WorkloadFolder;
 import obligo.model.BadInput;
 import obligo.model.Batch;
+import obligo.model.Event;
 import obligo.model.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -153,11 +154,51 @@ public final class Feed {
       }
       keepsAll &= resendKept(trace, group);
     }
+    Batch next = left.first();
+    if (next != null && straddles(next, saved)) {
+      keepsAll &= resendKept(trace, List.of(take(partBefore(saved, next), clock)));
+      left = new Trace(left.node(), partFrom(saved, next), left.rest());
+    }
     if (!keepsAll) {
       System.err.printf(
           "%s no longer keeps its first epochs, so those are not compared%n", nameOf(trace));
     }
     return left;
+  }
+
+  /** One that cannot be cut there contradicts the node, and is left for that to refuse. */
+  private static boolean straddles(Batch batch, Position at) {
+    int reach = batch.epoch() == at.epoch() ? batch.offset() + batch.events().size() : 0;
+    return at.isAfter(batch.start()) && batch.next().isAfter(at) && at.offset() <= reach;
+  }
+
+  private static Batch partBefore(Position at, Batch batch) {
+    if (batch.epoch() < at.epoch()) {
+      return new Batch(
+          batch.epoch(),
+          batch.offset(),
+          batch.events(),
+          batch.end(),
+          at.epoch() - 1,
+          batch.restate(),
+          false);
+    }
+    List<Event> events = batch.events().subList(0, at.offset() - batch.offset());
+    return new Batch(at.epoch(), batch.offset(), events, Batch.End.MORE, at.epoch(), false, false);
+  }
+
+  private static Batch partFrom(Position at, Batch batch) {
+    boolean isSameEpoch = batch.epoch() == at.epoch();
+    int from = isSameEpoch ? at.offset() - batch.offset() : batch.events().size();
+    List<Event> events = batch.events().subList(from, batch.events().size());
+    return new Batch(
+        at.epoch(),
+        at.offset(),
+        events,
+        batch.end(),
+        batch.through(),
+        isSameEpoch && batch.restate(),
+        batch.close());
   }
 
   /** Returns whether the node keeps them all. It refuses a request whole, so they are halved. */

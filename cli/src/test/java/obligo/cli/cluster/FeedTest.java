@@ -113,6 +113,27 @@ class FeedTest {
     }
   }
 
+  @Test
+  void aBatchThatBeginsInATrimmedEpochIsSentFromTheNodesPosition() throws Exception {
+    int epochs = feedUntilTrimmed();
+
+    feed(List.of("{'node':'n','epoch':0,'through':%d}".formatted(epochs + 4)));
+
+    try (Ledger ledger = Ledger.open(connection.replicasOf(0), "n")) {
+      assertThat(ledger.position()).isEqualTo(new Position(epochs + 5, 0));
+    }
+  }
+
+  @Test
+  void soIsOneOfWhoseEventsSomeAreSaved() throws Exception {
+    feed(List.of("{'node':'n','epoch':0,'end':'more','events':[{'type':'a'}]}"));
+
+    feed(1, "{'type':'a'},{'type':'a'}");
+
+    feed(1, "{'type':'a'},{'type':'a'}");
+    assertThatThrownBy(() -> feed(1, "{'type':'a'}")).hasMessageContaining("contradicts");
+  }
+
   private int feedUntilTrimmed() throws Exception {
     int epochs = 0;
     do {
