@@ -18,4 +18,4 @@ Each piece of an owner's records has such a digest too, and the log ends the lea
 
 **Cost.** Five to eight more bytes in a packet between monitors, five with each piece of records, and one pass over the bytes at each end, or two for an owner. `monitor-packets` and `verdict-records` changed.
 
-The digests made `MessagesFuzzTest` weaker: after a damaged message that its decoder accepted, the stream began afresh, 124 times in 3,000 tries. The test now keeps the digests in step with the damage, so later messages are again read against what it left behind.
+The digests made `MessagesFuzzTest` weaker: after a damaged message that its decoder accepted, the stream began afresh, 124 times in 3,000 tries. The test now keeps the digests in step with the damage, so later messages are again read against what it left behind. It makes 4,000 tries, since more of the damage now falls on the longer headers.

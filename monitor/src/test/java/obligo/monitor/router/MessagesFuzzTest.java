@@ -118,7 +118,7 @@ class MessagesFuzzTest {
   @Test
   void randomDamageIsReadOrRefused() {
     var random = new SplittableRandom(1);
-    for (int i = Integer.getInteger("seeds", 3_000); i > 0; i--) {
+    for (int i = Integer.getInteger("seeds", 4_000); i > 0; i--) {
       byte[] choice = new byte[3 + (random.nextBoolean() ? 0 : random.nextInt(60))];
       random.nextBytes(choice);
       choice[0] = (byte) random.nextInt(100);
