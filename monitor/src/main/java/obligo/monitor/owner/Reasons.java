@@ -56,6 +56,7 @@ final class Reasons {
       }
       NodeAnswer[] nodeAnswers = answers.nodeAnswers(id);
       List<String> found = new ArrayList<>();
+      List<String> unknown = new ArrayList<>();
       for (NodeAnswer nodeAnswer : nodeAnswers) {
         int node = ((Answers.AnswerView) nodeAnswer).node;
         String name = node == Answers.AnswerView.SEVERAL ? "a member" : nodes.get(node);
@@ -65,19 +66,28 @@ final class Reasons {
             && nodeAnswer.gaps().meets(Math.max(0, first), last)) {
           parts.add(name + " has a gap or is closed");
         }
-        for (long epoch : epochs(nodeAnswer, query, first, last)) {
-          if (found.size() <= MOST_ITEMS) {
-            found.add((nodeAnswers.length > 1 ? name + " " : "") + offset(epoch, anchor));
-          }
+        String where = nodeAnswers.length > 1 ? name + " " : "";
+        list(epochs(nodeAnswer, query, MatchSeries.ON, first, last), where, anchor, found);
+        if (query.index().ofState()) {
+          list(epochs(nodeAnswer, query, MatchSeries.UNKNOWN, first, last), where, anchor, unknown);
         }
       }
-      if (found.isEmpty()) {
-        absence(query, rule.windows()[i], answers, anchor).ifPresent(parts::add);
-      } else {
+      if (!found.isEmpty()) {
         parts.add(query.name() + " at " + listed(found, ", "));
+      } else if (unknown.isEmpty()) {
+        absence(query, rule.windows()[i], answers, anchor).ifPresent(parts::add);
+      }
+      if (!unknown.isEmpty() && (undecided || found.isEmpty())) {
+        parts.add(query.name() + " unknown at " + listed(unknown, ", "));
       }
     }
     return listed(new ArrayList<>(parts), "; ");
+  }
+
+  private static void list(List<Long> epochs, String where, long anchor, List<String> items) {
+    for (int i = 0; i < epochs.size() && items.size() <= MOST_ITEMS; i++) {
+      items.add(where + offset(epochs.get(i), anchor));
+    }
   }
 
   /** Says that an atom was absent, but only of the epochs in its window that were answered for. */
@@ -122,8 +132,9 @@ final class Reasons {
     return (epoch < anchor ? "" : "+") + (epoch - anchor);
   }
 
-  /** The first few epochs of the query's events, or those from which its state was on. */
-  private static List<Long> epochs(NodeAnswer answer, AtomQuery query, long first, long last) {
+  /** The first few epochs of the query's events, or those from which its state had a value. */
+  private static List<Long> epochs(
+      NodeAnswer answer, AtomQuery query, int value, long first, long last) {
     MatchSeries series = answer.series();
     List<Long> epochs = new ArrayList<>();
     for (int i = 0; i < series.size() && epochs.size() <= MOST_ITEMS; i++) {
@@ -134,7 +145,7 @@ final class Reasons {
             i + 1 < series.size()
                 ? series.epoch(i + 1)
                 : plus(Math.max(epoch, answer.through()), 1);
-        if (series.amount(i) == MatchSeries.ON && end > first && epoch <= last) {
+        if (series.amount(i) == value && end > first && epoch <= last) {
           epochs.add(Math.max(epoch, first));
         }
       } else if (epoch >= first && epoch <= last) {

@@ -83,6 +83,27 @@ class ReasonsTest {
     assertThat(reasons).singleElement().asString().matches("primary at [ab] \\+0, [ab] \\+0");
   }
 
+  @Test
+  void aStateThatAnEarlierGapLeftUnknownIsNotAbsent() {
+    List<String> reasons = new ArrayList<>();
+    VirtualCluster cluster =
+        start(
+            """
+            event up(id: int) event down(id: int) event look(id: int)
+            state primary(id) from up to down
+            rule r on l: look at a expect primary(id == 7) at b
+            """,
+            reasons);
+    cluster.save(1, Batch.sealed(0, List.of(new Event(0, new long[] {7}, Event.NO_TEXTS))));
+    cluster.save(1, new Batch(1, 0, List.of(), Batch.End.GAP, 1, false, false));
+    cluster.save(1, new Batch(2, 0, List.of(), Batch.End.SEAL, 9, false, false));
+    cluster.save(0, new Batch(0, 0, List.of(), Batch.End.SEAL, 4, false, false));
+    cluster.save(0, Batch.sealed(5, List.of(new Event(2, new long[] {7}, Event.NO_TEXTS))));
+    cluster.runFor(2_000);
+
+    assertThat(reasons).containsExactly("primary unknown at +0");
+  }
+
   /** A hold comes in epoch 0, and each other event in the given epoch, at a node of its own. */
   private static String reasonOf(String formula, Map<String, Integer> epochs) {
     var text = new StringBuilder("rule r on h: hold at a expect " + formula);
