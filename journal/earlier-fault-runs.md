@@ -1,9 +1,9 @@
 # Earlier runs of the fault check
 
-But for [the last section](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
+But for [the last two sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
 less here than it does now. [docs/faults.md](../docs/faults.md) has the latest runs.
 
-Only that section and those at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
+Only those sections and those at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
 is `e7836e7`. There, `--rendezvous ALWAYS` made hubs answer for groups.
 
 ## What it found
@@ -329,3 +329,49 @@ These are from the 30 earlier runs, at 200 to 1,000 payment events a second. No 
 | everything was killed, and started again 2 s later | 14 to 17 s late after the attacks, and 30 s in `crash-hurried`, with its heavier load | |
 | the log was away for 55 s, from when all was healthy again | at most 3.3 s, and 4.99 s in the latest run | 5 s |
 | a subscription outlived its token (16) | at most 0.25 s | 1 s |
+
+## From fb10a2f to a2ff721, 5 January 2027
+
+These 38 were made on 5 January 2027, each once, with four cores of its own on one busy machine. Every seed was fresh, but for 93286, which had failed before.
+They had 17,491,756 events and 11,861,684 instances, and 32 held. Those in bold failed, all by lateness.
+**No event was lost, no process died, and no verdict was wrong, early, reversed, repeated or stuck.** None was missing, but for those of events lost to a declared gap.
+
+| commit | runs, with the seeds that were given to `--scenario suite --only` |
+| --- | --- |
+| fb10a2f | `busy-restart` 93286, `restore-partition` 537074, `restore-log-rules` 183645, `hubs` 737272, `amend-rivals` 450538, `change-after-burst` 176715 |
+| c85d817 | `far-sites` 305397, `log-outage` 811722, **`silent-ledger` 843968**, `pause` 446954, `overload` 43582, `hot-key` 899719 |
+| d483332 | `dense-windows` 458074, **`long-deadlines` 976307**, `huge-epochs` 532381 |
+| 264c85c | `jabs-random` 941388, `disk` 202758, `amnesia` 882447 |
+| e01fa7e | `loss` 424020, `busy-restart` 739165 |
+| e5af533 | `silent-ledger` 25244, **`long-deadlines` 904948**, **`calm --timed` 343142**, `crash` 31076, `partition` 489897 |
+| 8258e49 | **`storm` 836410**, `flap` 666627, `relapse` 508976 |
+| d33de7e | `restore-log` 576586, `calm --timed --change-rules` 882910, `loss-gap` 525078, `depose` 788936 |
+| 76b8f48 | `restore-partition` 524626, `datagrams` 490651 |
+| a2ff721 | `long-deadlines` 499169, **`hubs` 811476**, `replace-running` 790326, `restore-log-closed` 416224 |
+
+| run | what failed | now |
+| --- | --- | --- |
+| `long-deadlines`, twice | a backlog drained ever more slowly, and after everything was killed its verdicts took up to 11.6 and 7.5 s, where 5 are allowed. The cores were not full | [fixed](p21-a-backlog-that-was-draining-took-turns.md) (P21). A fresh seed held at a2ff721 |
+| `silent-ledger` | likewise, up to 5.4 s | the same seed held with that fix |
+| `storm` | verdicts took up to 6.0 s after the cold start, and 9.3 s after the storm, with 11 processes on full cores | open (P8) |
+| `hubs` | after leaders were killed, 190 verdicts of one node took up to 6.2 s. Its lead had just been handed back, and the cores were 98% busy | open (P8) |
+| `calm --timed` | 6 of 5,504 verdicts missed five epochs: one of the first epoch took 0.7 s, and five took up to 522 ms some 8 s later | open (P8) |
+
+The two timed runs are in no suite. Both had `--rate 200 --lean --crowded`. The first had `--nodes 5`, and the second `--nodes 4 --sites 2 --latency 20 --seconds 40`.
+[The chores](../faultcheck/README.md#chores) held at e01fa7e, and so did 600 simulated runs from seed 218629831 at e5af533.
+
+The rest of the suite was not run again, and nothing was run on separate machines. No scenario puts a partition back with its memory.
+The journal also has the runs of [six irregular workloads under overload](u2-verdicts-owed-at-full-size.md).
+
+### What faults cost in those runs
+
+These are from the runs above, at 200 to 1,000 payment events a second.
+
+| | measured | target |
+| --- | --- | --- |
+| a leader was killed, paused or cut off, until verdicts that needed it were back within 5 epochs (13 failures) | 1.3 s at the median, and up to 2.5 s. Once it was 5.3 s: no verdict then took a second, but one missed five epochs just after a change of rules | 3 s at the median, 5 s at worst |
+| slowest verdict that did not need it | 0.36 to 0.67 s for a node's leader, and 0.85 to 1.9 s for one of the log | 0.5 s, and 1 s to route round it |
+| everything was killed, and started again 2 s later | up to 28 s | |
+| the log was away for 55 s, from when all was healthy again | at most 3.1 s | 5 s |
+| one of a group's disks was full, in an earlier run | at most 0.37 s | 500 ms |
+| a subscription outlived its token, in an earlier run (16) | at most 0.25 s | 1 s |
