@@ -411,7 +411,7 @@ class JournalTest {
   }
 
   @Test
-  void soDoesOneThatHangsBeforeItsFirstEntryIsApplied() {
+  void soDoesOneThatHangsBeforeItsFirstEntryIsApplied() throws Exception {
     try (var cluster = Journals.cluster(root, 3).startAll()) {
       feed(cluster, 0, 1);
       await("seat 0 leads", () -> cluster.leader() == 0);
@@ -425,8 +425,12 @@ class JournalTest {
         cluster.cutOff(0);
         cluster.revive(2);
 
-        await("seat 2 leads", () -> cluster.termLed(2) > 0);
-        feed(cluster, 3, 4);
+        await("seat 1 is elected", () -> cluster.at(2).status().leaderSeat().orElse(0) == 1);
+
+        try (var _ = stallWritesOfTerms(cluster, 1)) {
+          cluster.revive(0);
+          feed(cluster, 3, 4);
+        }
       } finally {
         recovered.complete(null);
       }
