@@ -7,8 +7,8 @@ Found by a tester of storage, on real processes.
 **Cause.** A running replica never read its own snapshot, and a follower asks only its leader. An idle or closed node never saves another.
 
 **Fix.** A leader checks its snapshot when a follower fetches it. If that is damaged it hands the lead to the other replica, as it does when it is short of room, and does not take it back until it has saved another.
-It does not set its log aside, since it may hold the only other copy. A partition cannot write a snapshot at will either, since all its replicas must cut at the same places.
+An older file in its place counts as damaged too, since a tester of this fix showed the same hang with one. It does not set its log aside, since it may hold the only other copy. A partition cannot write a snapshot at will either, since all its replicas must cut at the same places.
 
-**Test.** `JournalTest.aFollowerThatIsFarBehindCatchesUpThoughItsLeadersSnapshotIsDamaged`.
+**Test.** `JournalTest.aFollowerThatIsFarBehindCatchesUpThoughItsLeadersSnapshotIsDamaged` and `SnapshotTest.anOlderFileInThePlaceOfTheLastOneIsNotIntact`.
 
 **Cost.** The leader reads the file again, at most five times a second, while a follower fetches it. If the third replica is already away, the follower still waits for it.

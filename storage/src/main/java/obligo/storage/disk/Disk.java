@@ -102,7 +102,7 @@ public final class Disk {
   /** Reads the whole file. One that cannot be read is as good as damaged. */
   public boolean isSnapshotIntact() {
     try (InputStream in = Files.newInputStream(snapshotFile())) {
-      return Snapshot.isIntact(in);
+      return snapshot.isIntactIn(in);
     } catch (IOException e) {
       LOG.debug("{} cannot be read", snapshotFile(), e);
       return snapshot.isNone();

@@ -3,6 +3,7 @@ package obligo.storage.disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -70,12 +71,15 @@ public record Snapshot(TermIndex last, Catalog catalog, ByteRope state) {
     }
   }
 
-  /** Checks a file without holding it in memory. */
-  static boolean isIntact(InputStream file) throws IOException {
-    byte[] head = file.readNBytes(Long.BYTES);
-    var rest = new CheckedInputStream(file, new CRC32C());
-    return rest.transferTo(OutputStream.nullOutputStream()) > 0
-        && new ByteReader(head).readLong() == rest.getChecksum().getValue();
+  /** Whether a file holds this snapshot, undamaged. Its state is not held in memory. */
+  boolean isIntactIn(InputStream file) throws IOException {
+    var head = new ByteWriter();
+    writeHead(head);
+    byte[] checksum = file.readNBytes(Long.BYTES);
+    var body = new CheckedInputStream(file, new CRC32C());
+    return Arrays.equals(body.readNBytes(head.size()), head.toByteArray())
+        && body.transferTo(OutputStream.nullOutputStream()) > 0
+        && new ByteReader(checksum).readLong() == body.getChecksum().getValue();
   }
 
   private static Snapshot read(ByteReader in) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import obligo.formats.LogPosition;
@@ -16,6 +17,20 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotTest {
   @TempDir Path root;
+
+  @Test
+  void anOlderFileInThePlaceOfTheLastOneIsNotIntact() throws IOException {
+    var disk = new Disk(root, RaftGroupId.randomId());
+    disk.recover();
+    disk.save(new Snapshot(TermIndex.valueOf(1, 10), Catalog.EMPTY, new byte[100]));
+    byte[] older = Files.readAllBytes(disk.snapshotFile());
+    disk.save(new Snapshot(TermIndex.valueOf(1, 20), Catalog.EMPTY, new byte[100]));
+    assertThat(disk.isSnapshotIntact()).isTrue();
+
+    Files.write(disk.snapshotFile(), older);
+
+    assertThat(disk.isSnapshotIntact()).isFalse();
+  }
 
   @Test
   void aStateIsSavedWithNoCopyAndLoadedWithOne() throws IOException {
