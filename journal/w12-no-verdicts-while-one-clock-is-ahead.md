@@ -12,3 +12,5 @@ ask again and use the answers. A lagging node is now asked to say when it reache
 **Tests.** `ClockOffsetTest`. All three cases fail without the fix.
 
 **Cost.** While an offset holds over 100,000 of a group's matches, the group asks for them again about every 2 s. A lagging node gets up to one more small request for each of its epochs.
+
+**Since then.** Groups are no longer put aside for their matches: see [P26](p26-a-busy-instance-waited-for-an-absent-node.md).

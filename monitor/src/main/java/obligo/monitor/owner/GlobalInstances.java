@@ -35,6 +35,12 @@ abstract sealed class GlobalInstances extends InstanceGroup {
   /** The hub's next epoch when {@link HeavyGroups} last found that it does not fit by itself. */
   long lostItsTurnAt;
 
+  /** Until then it keeps the turn that it was last given, even if it waits for a lagging node. */
+  long keepsItsTurnUntilMs = Long.MIN_VALUE;
+
+  /** Null unless it has given up its turn since it waits for a lagging node. */
+  HeavyGroups.@Nullable HeldUp heldUp;
+
   private GlobalInstances(Plan plan, int number, long anchor, PendingInstances pending) {
     super(plan, anchor, NO_VALUES, new RulePlan[] {plan.rules().get(number)});
     this.number = number;

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
 import obligo.monitor.logic.EpochSet;
@@ -17,12 +18,22 @@ import obligo.monitor.plan.Plans;
  * Keeps the matches of a hub's own instances within their room. A group that does not fit drops its
  * obligations, and asks again later: the journals keep what it reads for as long as it is open. The
  * group with the oldest open instance goes first. Once it has decided what it can, it is no longer
- * that group, so all get their turn. One that is too large by itself goes on with a {@link
+ * that group, so all get their turn. One that waits for a lagging node would stay the oldest, so it
+ * goes to the end of the queue. One that is too large by itself goes on with a {@link
  * SlicedWindow}.
  */
 final class HeavyGroups {
+  /**
+   * A group had been judged by all that the other nodes had, when a lagging node was at this
+   * watermark and the hub at this next epoch. The time orders the queue while no epoch is declared.
+   */
+  record HeldUp(int node, long watermark, long epoch, long atMs) {}
+
   /** A group's past takes a while to arrive, and only then is it known whether another fits. */
   private static final int REOPEN_EVERY_MS = 500;
+
+  /** A lagging node may be there, with a clock that is behind, and gets so long to answer. */
+  private static final int SHORTEST_TURN_MS = 2_000;
 
   /**
    * One block's matches may take this part of the room. Their arrays can all double at once, and
@@ -36,7 +47,9 @@ final class HeavyGroups {
   private static final int SLICES_IN_THE_ROOM = 8;
 
   private static final Comparator<GlobalInstances> OLDEST_FIRST =
-      Comparator.comparingLong(HeavyGroups::waitsSince).thenComparingInt(group -> group.number);
+      Comparator.comparingLong(HeavyGroups::waitsSince)
+          .thenComparingLong(group -> group.heldUp == null ? Long.MIN_VALUE : group.heldUp.atMs)
+          .thenComparingInt(group -> group.number);
 
   private final Plans plans;
   private final InstanceEvaluator evaluator;
@@ -44,6 +57,7 @@ final class HeavyGroups {
   private final Set<GlobalInstances> putAside = new LinkedHashSet<>();
   private final Set<GlobalInstances> sliced = new LinkedHashSet<>();
   private long reopenAtMs;
+  private long nextEpochAtLastReopening;
 
   /** {@code all} is a view of the hub's groups. */
   HeavyGroups(Plans plans, InstanceEvaluator evaluator, Collection<GlobalInstances> all) {
@@ -71,9 +85,12 @@ final class HeavyGroups {
     putAside.removeIf(group -> group.isLive || group.open == 0);
     if (!putAside.isEmpty() && nowMs >= reopenAtMs) {
       reopenAtMs = nowMs + REOPEN_EVERY_MS;
+      all.forEach(group -> noteIfHeldUp(group, nowMs));
+      nextEpochAtLastReopening = putAside.iterator().next().pending.next();
       GlobalInstances oldest = Collections.min(putAside, OLDEST_FIRST);
       if (bytesOfThoseOlderThan(oldest) <= roomBytes / 2) {
         putAside.remove(oldest);
+        oldest.keepsItsTurnUntilMs = nowMs + SHORTEST_TURN_MS;
         evaluator.open(oldest);
       }
     }
@@ -92,6 +109,34 @@ final class HeavyGroups {
     Stream.concat(putAside.stream(), sliced.stream())
         .distinct()
         .forEach(group -> group.countWaits(-1, FOREVER, byRule));
+  }
+
+  private void noteIfHeldUp(GlobalInstances group, long nowMs) {
+    LaggingNodes lagging = evaluator.laggingNodes();
+    OptionalInt awaited = lagging.slowestThatOwes(group);
+    if (group.heldUp != null
+        && (group.isLive ? awaited.isEmpty() : regainsItsPlace(group, group.heldUp))) {
+      group.heldUp = null;
+    }
+    if (awaited.isPresent()
+        && nowMs >= group.keepsItsTurnUntilMs
+        && evaluator.hasReadAllButLaggingNodes(group)) {
+      int node = awaited.getAsInt();
+      group.heldUp = new HeldUp(node, lagging.watermarkOf(node), group.pending.next(), nowMs);
+      lagging.want(node, lagging.limitOf(node) + 1);
+    }
+  }
+
+  /**
+   * A group that is aside regains its place once its node has caught up. A node that has only moved
+   * is enough while no epoch is declared, since the groups before it in the queue may then never
+   * end.
+   */
+  private boolean regainsItsPlace(GlobalInstances group, HeldUp heldUp) {
+    LaggingNodes lagging = evaluator.laggingNodes();
+    return !lagging.contains(heldUp.node)
+        || (lagging.watermarkOf(heldUp.node) > heldUp.watermark
+            && group.pending.next() == nextEpochAtLastReopening);
   }
 
   private void sliceLargeGroups(long roomBytes) {
@@ -122,9 +167,11 @@ final class HeavyGroups {
    */
   private static long waitsSince(GlobalInstances group) {
     EpochSet open = group.openEpochs();
+    long lostItsTurnAt =
+        Math.max(group.lostItsTurnAt, group.heldUp == null ? 0 : group.heldUp.epoch);
     return open.isEmpty()
         ? FOREVER
-        : Math.max(Math.max(open.start(0), group.firstRead()), group.lostItsTurnAt);
+        : Math.max(Math.max(open.start(0), group.firstRead()), lostItsTurnAt);
   }
 
   /** Light groups all stay, so that cheap rules are on time. */

@@ -93,9 +93,11 @@ public final class InstanceEvaluator {
     this.routes = routes;
     woken = new WokenGroups(policy);
     sent = new SentSubformulas(budget);
+    laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
     obligations =
         new Obligations(
             routes,
+            laggingNodes,
             gaps,
             plans.digests(),
             templates,
@@ -105,7 +107,6 @@ public final class InstanceEvaluator {
             sent,
             () -> budget.bytesFor(HeapShare.INSTANCES),
             woken::add);
-    laggingNodes = new LaggingNodes(routes, policy, tuning.lagEpochs());
     spillStore = new SpillStore(laggingNodes, policy);
     requester =
         new Requester(
@@ -320,6 +321,20 @@ public final class InstanceEvaluator {
   /** Whether a group asks again only because each slice of the present has an end. */
   boolean hasCaughtUpInSlices(InstanceGroup group) {
     return group.slices() != null && group.askedAnchor() + group.askedSpan() >= now;
+  }
+
+  LaggingNodes laggingNodes() {
+    return laggingNodes;
+  }
+
+  /** Whether a group has been judged by all that the nodes which do not lag have for it. */
+  boolean hasReadAllButLaggingNodes(InstanceGroup group) {
+    if (group.isWhollyQueued()) {
+      return false;
+    }
+    return group.slices() == null
+        ? laggingNodes.haveTheOthersAnswered(group, now)
+        : scouts.haveReadThePastFor(group, this);
   }
 
   SentSubformulas sentSubformulas() {

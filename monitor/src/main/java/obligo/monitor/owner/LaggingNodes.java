@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import obligo.model.Epochs;
 import obligo.monitor.obligation.Matches;
@@ -94,6 +95,29 @@ final class LaggingNodes {
     return !isEmpty() && !tooFarFor(nodes, Long.MAX_VALUE).isEmpty();
   }
 
+  /** The slowest of those that have yet to answer something that a group reads. */
+  OptionalInt slowestThatOwes(InstanceGroup group) {
+    return byNode
+        .keySet()
+        .intStream()
+        .filter(node -> owes(node, group))
+        .reduce((one, other) -> watermarkOf(other) < watermarkOf(one) ? other : one);
+  }
+
+  /** Whether all other nodes have told a group of their past, up to about {@code now}. */
+  boolean haveTheOthersAnswered(InstanceGroup group, long now) {
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      OwnedObligation asked = each.obligation;
+      if (!each.isReleased
+          && (asked.isDeferred()
+              || asked.nodes().stream()
+                  .anyMatch(node -> !contains(node) && asked.through(node) < now - lagEpochs))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Null if all these nodes can be sent an obligation that begins at this epoch. */
   @Nullable Split split(NodeSet nodes, long first) {
     IntList far = isEmpty() ? IntList.of() : tooFarFor(nodes, first);
@@ -114,12 +138,7 @@ final class LaggingNodes {
   /** The last epoch that an obligation for this node may begin at. */
   long limitOf(int node) {
     LaggingNode laggingNode = byNode.get(node);
-    return laggingNode == null ? Long.MAX_VALUE : limitAt(laggingNode.reached);
-  }
-
-  /** The same for any node that has reached this epoch. */
-  long limitAt(long reached) {
-    return reached + lagEpochs;
+    return laggingNode == null ? Long.MAX_VALUE : laggingNode.reached + lagEpochs;
   }
 
   /** The last epoch that a node is known to have reached, if it is one of them. */
@@ -203,6 +222,16 @@ final class LaggingNodes {
         laggingNode.caughtUp = new WatermarkRequest(node, now - lagEpochs / 2);
       }
     }
+  }
+
+  private static boolean owes(int node, InstanceGroup group) {
+    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
+      OwnedObligation asked = each.obligation;
+      if (!each.isReleased && asked.nodes().contains(node) && asked.through(node) < FOREVER) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private IntList tooFarFor(NodeSet nodes, long first) {

@@ -63,6 +63,7 @@ final class Obligations {
   }
 
   private final Routes routes;
+  private final LaggingNodes laggingNodes;
   private final GapTable gaps;
   private final Digests digests;
   private final TemplateCache templates;
@@ -99,6 +100,7 @@ final class Obligations {
 
   Obligations(
       Routes routes,
+      LaggingNodes laggingNodes,
       GapTable gaps,
       Digests digests,
       TemplateCache templates,
@@ -109,6 +111,7 @@ final class Obligations {
       LongSupplier shareBytes,
       Consumer<InstanceGroup> wake) {
     this.routes = routes;
+    this.laggingNodes = laggingNodes;
     this.gaps = gaps;
     this.digests = digests;
     this.templates = templates;
@@ -269,14 +272,27 @@ final class Obligations {
 
   /**
    * The same for one whose matches have no fields. It may be too large by itself. Or the share may
-   * be fuller than eviction lets it stay, and the slices of all its readers would take less.
+   * be too full, and the slices of all its readers would take less. Readers that wait for a lagging
+   * node free no room by ending, so they must leave half of it to the others.
    */
   boolean lacksRoomForCountsOf(OwnedObligation asked) {
     recount(asked);
     long share = shareBytes.getAsLong();
-    return asked.matchBytes() > share / LONG_WINDOWS_IN_THE_SHARE
-        || (matchBytes > share + share / 4
-            && asked.matchCount() > (long) SlicedWindow.FEW_MATCHES * asked.readersSoFar);
+    if (asked.matchBytes() > share / LONG_WINDOWS_IN_THE_SHARE) {
+      return true;
+    }
+    return matchBytes > share / 2
+        && asked.matchCount() > (long) SlicedWindow.FEW_MATCHES * asked.readersSoFar
+        && (matchBytes > share + share / 4 || isReadByAHeldGroup(asked));
+  }
+
+  private boolean isReadByAHeldGroup(OwnedObligation asked) {
+    for (Dependency reader = asked.readers; reader != null; reader = reader.nextReader) {
+      if (laggingNodes.slowestThatOwes(reader.group).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** What the slices may take between them, of the groups whose obligations were too long. */

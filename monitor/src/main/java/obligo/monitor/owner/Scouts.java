@@ -81,6 +81,14 @@ final class Scouts {
     }
   }
 
+  /** Whether a group's scouts have ended, or have reached the present. */
+  boolean haveReadThePastFor(InstanceGroup group, InstanceEvaluator evaluator) {
+    Standing standing = byGroup.get(group);
+    return standing != null
+        && standing.scout != null
+        && !isReadingThePast(standing.scout, evaluator);
+  }
+
   InstanceGroup frontOf(InstanceGroup group) {
     Scout scout = liveScoutOf(group);
     return scout == null ? group : frontOf(scout);

@@ -3,18 +3,12 @@ package obligo.monitor.owner;
 import static obligo.model.Epochs.FOREVER;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import obligo.monitor.logic.Awaited;
-import obligo.monitor.obligation.Matches;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.time.FlushPolicy;
 
@@ -47,16 +41,10 @@ final class SpillStore {
     }
   }
 
-  /** The first epoch that a lagging node still owes a group. */
-  private record NextEpoch(int node, long epoch) {}
-
   private static final class Section {
     final NodeSet nodes;
     final WaitQueue parked = new WaitQueue(null);
     final NavigableMap<Long, List<Item>> items = new TreeMap<>();
-
-    /** The keys of the items that were put aside for their matches. */
-    final Set<Long> overfull = new HashSet<>();
 
     /** Since when only some of its nodes have been near enough for what waits longest. */
     long partlyNearMs = Long.MAX_VALUE;
@@ -70,20 +58,11 @@ final class SpillStore {
     }
   }
 
-  /** A group is put aside once it has so many matches of epochs that a lagging node lacks. */
-  private static final int MOST_MATCHES_AHEAD = 100_000;
-
-  /** Such groups get so long, when they come back, to ask again and to use their answers. */
-  private static final int GRACE_MS = 2_000;
-
   private static final int WAIT_FOR_THE_OTHERS_MS = 3_000;
 
   private final LaggingNodes laggingNodes;
   private final FlushPolicy policy;
   private final Map<NodeSet, Section> sections = new LinkedHashMap<>();
-
-  /** By the node that they had waited for. */
-  private final Map<Integer, Long> graceUntilMs = new HashMap<>();
 
   SpillStore(LaggingNodes laggingNodes, FlushPolicy policy) {
     this.laggingNodes = laggingNodes;
@@ -119,7 +98,7 @@ final class SpillStore {
       if (isWanted && asked.isParked) {
         awaited.merge(asked.nodes(), laggingNodes.roundUp(asked.from(), group.anchor), Math::min);
       } else if (isWanted && asked.through() < FOREVER) {
-        return awaitedIfOverfull(group);
+        return Map.of();
       }
     }
     return group.awaitsInstances() ? Map.of() : awaited;
@@ -167,9 +146,6 @@ final class SpillStore {
           && work < budget
           && !section.items.isEmpty()
           && section.items.firstKey() <= limit) {
-        if (section.overfull.remove(section.items.firstKey())) {
-          graceUntilMs.put(nodes.get(0), policy.nowMs() + GRACE_MS);
-        }
         for (Item item : section.items.pollFirstEntry().getValue()) {
           work += item.resume(evaluator);
         }
@@ -215,58 +191,6 @@ final class SpillStore {
     boolean hasWaited = section.partlyNearMs <= nowMs - WAIT_FOR_THE_OTHERS_MS;
     long far = section.nodes.stream().filter(node -> laggingNodes.limitOf(node) < wanted).count();
     return hasWaited || far == 1 ? limits.getMax() : limits.getMin();
-  }
-
-  /**
-   * If other nodes' matches pile up in a group while its slowest node lags, it must wait until that
-   * has one more epoch for it. It cannot wait for the lag to end, since a clock may stay ahead.
-   */
-  private Map<NodeSet, Long> awaitedIfOverfull(InstanceGroup group) {
-    List<OwnedObligation> asked = new ArrayList<>();
-    for (Dependency each = group.dependencies; each != null; each = each.nextOfGroup) {
-      if (!each.isReleased) {
-        asked.add(each.obligation);
-      }
-    }
-    if (asked.stream().mapToLong(OwnedObligation::matchCount).sum() <= MOST_MATCHES_AHEAD
-        || asked.stream().anyMatch(OwnedObligation::isDeferred)) {
-      return Map.of();
-    }
-    NextEpoch next =
-        asked.stream()
-            .flatMap(this::nextEpochsOfLagging)
-            .min(Comparator.comparingLong(NextEpoch::epoch))
-            .orElse(null);
-    if (next == null
-        || policy.nowMs() < graceUntilMs.getOrDefault(next.node, Long.MIN_VALUE)
-        || matchesFrom(next, asked) <= MOST_MATCHES_AHEAD) {
-      return Map.of();
-    }
-    Section section = sectionOf(NodeSet.of(next.node));
-    long key = laggingNodes.limitAt(next.epoch);
-    section.overfull.add(key);
-    return Map.of(section.nodes, key);
-  }
-
-  private Stream<NextEpoch> nextEpochsOfLagging(OwnedObligation asked) {
-    return asked.nodes().stream()
-        .filter(node -> laggingNodes.contains(node) && asked.through(node) < FOREVER)
-        .mapToObj(
-            node ->
-                new NextEpoch(
-                    node, Math.max(laggingNodes.watermarkOf(node), asked.through(node)) + 1));
-  }
-
-  /** How many matches the other nodes have sent of that epoch and later ones. */
-  private static long matchesFrom(NextEpoch next, List<OwnedObligation> asked) {
-    long count = 0;
-    for (OwnedObligation each : asked) {
-      Matches all = each.matches;
-      for (int i = 0; all != null && i < all.size(); i++) {
-        count += all.node(i) != next.node && all.epoch(i) >= next.epoch ? 1 : 0;
-      }
-    }
-    return count;
   }
 
   private Section sectionOf(NodeSet nodes) {
