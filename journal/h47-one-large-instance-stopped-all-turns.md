@@ -11,3 +11,5 @@ Found by a tester of the fixes for small heaps, on real processes.
 **Test.** `LargeTurnTest`. `HostileInputTest` still has seed 946, for which the guess was made.
 
 **Cost.** A round of turns can pause for 10 or 20 s after a large group. That group may evict newer ones for the length of its turn.
+
+**Not shown.** A tester read that the guess would not fade while a dead settler prolongs one turn for good. Nobody has reproduced that.

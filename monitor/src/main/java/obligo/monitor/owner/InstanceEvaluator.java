@@ -323,6 +323,10 @@ public final class InstanceEvaluator {
     return group.slices() != null && group.askedAnchor() + group.askedSpan() >= now;
   }
 
+  long now() {
+    return now;
+  }
+
   LaggingNodes laggingNodes() {
     return laggingNodes;
   }

@@ -21,6 +21,9 @@ final class Scout extends InstanceGroup {
   /** The nodes that it passes over, besides those that its group does. Nobody changes them. */
   final BitSet absent;
 
+  /** Its owner's last epoch when it began. A node that trails can keep it from any later one. */
+  private final long goal;
+
   private final InstanceGroup held;
   private final InstanceEvaluator evaluator;
 
@@ -35,6 +38,7 @@ final class Scout extends InstanceGroup {
 
   Scout(InstanceGroup held, BitSet absent, InstanceEvaluator evaluator) {
     super(held.plan, held.anchor, held.bindings, held.rules.clone());
+    this.goal = evaluator.now();
     this.held = held;
     this.absent = absent;
     this.evaluator = evaluator;
@@ -46,6 +50,10 @@ final class Scout extends InstanceGroup {
       }
     }
     readOnFrom(requireNonNull(held.slices()));
+  }
+
+  boolean hasReachedItsGoal() {
+    return askedAnchor() + askedSpan() >= goal;
   }
 
   /** A scout can be held up in its turn, and then has a scout of its own. */

@@ -84,9 +84,7 @@ final class Scouts {
   /** Whether a group's scouts have ended, or have reached the present. */
   boolean haveReadThePastFor(InstanceGroup group, InstanceEvaluator evaluator) {
     Standing standing = byGroup.get(group);
-    return standing != null
-        && standing.scout != null
-        && !isReadingThePast(standing.scout, evaluator);
+    return standing != null && standing.scout != null && !isReadingThePast(standing.scout);
   }
 
   InstanceGroup frontOf(InstanceGroup group) {
@@ -120,7 +118,7 @@ final class Scouts {
     Scout scout = standing.scout;
     if (scout != null
         && (standing.scoutedFrom != next || !scout.absent.equals(absent))
-        && !mayGoOn(scout, standsStill || isOld(standing), evaluator)) {
+        && !mayGoOn(scout, standsStill || isOld(standing))) {
       recall(standing, evaluator);
     }
     BitSet passedOver = standsStill ? absent : nodesThatSetThePace(group, next);
@@ -133,22 +131,20 @@ final class Scouts {
   }
 
   /**
-   * Whether a scout is kept though its group has moved. It must be left to reach the present, or
-   * one after another would read the same epochs and never get there.
+   * Whether a scout is kept though its group has moved. It must be left to reach its goal, or one
+   * after another would read the same epochs and never get there.
    */
-  private boolean mayGoOn(Scout scout, boolean isDueForRenewal, InstanceEvaluator evaluator) {
+  private boolean mayGoOn(Scout scout, boolean isDueForRenewal) {
     return scout.absent.stream().allMatch(laggingNodes::contains)
-        && (!isDueForRenewal || isReadingThePast(scout, evaluator));
+        && (!isDueForRenewal || isReadingThePast(scout));
   }
 
-  private boolean isReadingThePast(Scout scout, InstanceEvaluator evaluator) {
+  private boolean isReadingThePast(Scout scout) {
     Standing standing = byGroup.get(scout);
     if (standing == null || requireNonNull(scout.slices()).next() == FOREVER) {
       return false;
     }
-    return standing.scout == null
-        ? !evaluator.hasCaughtUpInSlices(scout)
-        : isReadingThePast(standing.scout, evaluator);
+    return standing.scout == null ? !scout.hasReachedItsGoal() : isReadingThePast(standing.scout);
   }
 
   private boolean isOld(Standing standing) {

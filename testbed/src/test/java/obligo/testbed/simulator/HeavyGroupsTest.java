@@ -150,6 +150,8 @@ class HeavyGroupsTest {
       cluster.seal(0, events(ACK, epoch % 2, _ -> 0));
     }
     cluster.seal(0, events(REQ, 1, _ -> 0));
+    cluster.idle(300);
+    assertThat(cluster.verdictsOf("waiting", 0, 1)).containsExactly(Verdict.MET);
     IntStream.range(0, 1_000).forEach(_ -> cluster.seal(0, List.of()));
     cluster.idle(300);
     assertThat(cluster.verdictsOf("waiting", 0, 1_000).size()).isEqualTo(1_000);

@@ -1,0 +1,62 @@
+package obligo.testbed.simulator;
+
+import static java.util.stream.Collectors.joining;
+import static obligo.testbed.simulator.SmallCluster.ACK;
+import static obligo.testbed.simulator.SmallCluster.REQ;
+import static obligo.testbed.simulator.SmallCluster.events;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import obligo.model.Verdict;
+import obligo.monitor.Budget;
+import org.junit.jupiter.api.Test;
+
+class ScoutRenewalTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int C = 2;
+  private static final int TRAIL_EPOCHS = 55;
+
+  /** So many atoms make slices shorter than that. */
+  private static final String WIDE =
+      IntStream.range(0, 100)
+          .mapToObj("nodes(ack(k == %d) at all) >= 2"::formatted)
+          .collect(joining(" and "));
+
+  private final SmallCluster cluster =
+      new SmallCluster(
+          List.of("a", "b", "c"),
+          """
+          rule both on epoch expect (eventually[0,9000] req(k == 1) at a and eventually[0,9000] req(k == 2) at c)
+            or once[0,9000] (req(k == 3) at c and %s)
+          """
+              .formatted(WIDE),
+          Budget.forHeap(16 << 20));
+
+  @Test
+  void whatASilentNodeSaidLastIsUsedThoughAThirdTrailsByMoreThanASlice() {
+    for (int epoch = 0; epoch < 1_400; epoch++) {
+      List.of(A, B, C).forEach(node -> cluster.seal(node, events(ACK, 30, i -> i)));
+      cluster.tick();
+    }
+    goOnWithoutA(150);
+    IntStream.range(0, 10).forEach(_ -> cluster.seal(A, events(REQ, 1, _ -> 1)));
+    goOnWithoutA(30);
+
+    cluster.seal(C, events(REQ, 1, _ -> 2));
+    goOnWithoutA(400);
+
+    assertThat(cluster.verdictsOf("both").size()).isEqualTo(1_410);
+    assertThat(cluster.verdictsOf("both")).containsOnly(Verdict.MET);
+  }
+
+  private void goOnWithoutA(int epochs) {
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      while (cluster.nextEpoch(B) + TRAIL_EPOCHS < cluster.nextEpoch(C)) {
+        cluster.seal(B, List.of());
+      }
+      cluster.idle(1, C);
+    }
+  }
+}
