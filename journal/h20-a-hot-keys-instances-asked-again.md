@@ -10,7 +10,7 @@ Its monitor had stopped answering three minutes earlier, while it led and judged
 With the same rule, rates and heap in virtual time, a failover of the owner kills that build's settler within one step, with subformulas or with atoms.
 The real run left no heap dump, and its owner did not fail over. So it is only likely that the same happened there, when a starved connection began anew.
 
-**Fix.** That of H4, which bounds the sum of those copies. The settler then holds under 60 MiB in both cases. The instances still do not share, so they are slow after a failover.
+**Fix.** That of H4, which bounds the sum of those copies. The settler then holds under 60 MiB in both cases. The instances [share again](h52-a-successors-instances-did-not-share.md) only since H52.
 
 **Test.** `HotKeyFailoverTest`, which fails on the build that died.
 

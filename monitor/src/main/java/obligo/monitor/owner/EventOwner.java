@@ -287,17 +287,21 @@ public final class EventOwner {
   }
 
   /**
-   * Opens a slice of one epoch's unopened entries. The newest come first, since old ones are likely
-   * to wait for long in any case.
+   * Opens a slice of one epoch's unopened entries. Newer ones come first, since old ones are likely
+   * to wait for long in any case. But an obligation serves only the epochs after its own. So epochs
+   * are taken in runs, each twice as long as the newer one before it, and a run in ascending order.
    *
    * @param settled the last epoch that this node's settler has taken
    * @return its work, or 0 if there is nothing to do yet
    */
   public long recoverSome(long settled) {
-    Long epoch = unopened.floorKey(settled);
-    if (epoch == null) {
+    Long newest = unopened.floorKey(settled);
+    if (newest == null) {
       return 0;
     }
+    long present = Math.max(newest, Math.min(settled, pending.next() - 1));
+    long runFrom = present - Math.max(0, 2 * Long.highestOneBit(present - newest) - 1);
+    long epoch = requireNonNull(unopened.ceilingKey(runFrom));
     evaluator.advanceTo(pending.next() - 1);
     BitSet entries = requireNonNull(unopened.remove(epoch));
     EpochInstances epochInstances = pending.epochInstances(epoch);

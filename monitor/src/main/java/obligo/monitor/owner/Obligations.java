@@ -79,6 +79,12 @@ final class Obligations {
   /** The latest obligation for each key of each join. */
   private final DigestTable<OwnedObligation> shared = new DigestTable<>();
 
+  /**
+   * The same for instances that are older than that one, as after a takeover. They share among
+   * themselves, and leave the latest to those of new epochs.
+   */
+  private final DigestTable<OwnedObligation> sharedByOlder = new DigestTable<>();
+
   private final List<WatermarkWaiters> waiters = new ArrayList<>();
   private List<OwnedObligation> withNews = new ArrayList<>();
   private final LongArrayList newsOrigins = new LongArrayList();
@@ -423,7 +429,12 @@ final class Obligations {
     Join join = request.join;
     Template template = request.template;
     long from = request.from;
-    OwnedObligation last = request.mayShare ? findShared(request) : null;
+    OwnedObligation last = request.mayShare ? findIn(shared, request) : null;
+    boolean isOlder = last != null && last.anchor() > group.anchor;
+    if (isOlder) {
+      sharing.found(join);
+      last = findIn(sharedByOlder, request);
+    }
     int span = group.askedSpan();
     int repeats = 0;
     if (last != null) {
@@ -437,7 +448,8 @@ final class Obligations {
         depend(group, join, last);
         return;
       }
-      if (!group.isGlobal() && last.anchor() <= group.anchor && sinceLast <= 2 + last.span() / 2) {
+      // A step back in time keeps the count, so that each run of old epochs need not earn it anew.
+      if (!group.isGlobal() && sinceLast <= 2 + last.span() / 2) {
         repeats =
             Math.min(
                 LONGEST_SPAN,
@@ -463,11 +475,12 @@ final class Obligations {
     asked.isForOthers = group instanceof SubformulaInstance;
     if (!isSharable(template)) {
       asked.setBindings(group.bindings);
-    } else if (request.mayShare && (last == null || last.anchor() <= group.anchor)) {
+    } else if (request.mayShare) {
       if (last != null) {
         unshare(last);
       }
-      asked.sharedHandle = shared.add(request.name(), asked);
+      asked.isSharedByOlder = isOlder;
+      asked.sharedHandle = tableOf(asked).add(request.name(), asked);
     }
     send(asked);
     if (!asked.isFormula()
@@ -493,10 +506,15 @@ final class Obligations {
     }
   }
 
-  private @Nullable OwnedObligation findShared(Request request) {
+  private DigestTable<OwnedObligation> tableOf(OwnedObligation asked) {
+    return asked.isSharedByOlder ? sharedByOlder : shared;
+  }
+
+  private static @Nullable OwnedObligation findIn(
+      DigestTable<OwnedObligation> table, Request request) {
     long name = request.name();
-    for (int at = shared.first(name); at != DigestTable.NONE; at = shared.next(at)) {
-      OwnedObligation each = shared.fits(at, name, Long.SIZE) ? shared.item(at) : null;
+    for (int at = table.first(name); at != DigestTable.NONE; at = table.next(at)) {
+      OwnedObligation each = table.fits(at, name, Long.SIZE) ? table.item(at) : null;
       if (each != null
           && each.join.equals(request.join)
           && Objects.equals(each.template().atom(), request.template.atom())
@@ -511,7 +529,7 @@ final class Obligations {
 
   private void unshare(OwnedObligation asked) {
     if (asked.sharedHandle != DigestTable.NONE) {
-      shared.remove(asked.sharedHandle);
+      tableOf(asked).remove(asked.sharedHandle);
       asked.sharedHandle = DigestTable.NONE;
     }
   }

@@ -45,6 +45,9 @@ final class OwnedObligation extends OutgoingObligation {
   /** Its place among the obligations that later instances may share, if it is there. */
   int sharedHandle = DigestTable.NONE;
 
+  /** Whether that place is among those of instances that asked after later ones had. */
+  boolean isSharedByOlder;
+
   /** Those of the source that it has been sent to. Null while it waits to be sent again. */
   @Nullable WatermarkWaiters waiters;
 

@@ -13,7 +13,7 @@ import obligo.monitor.Budget;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 
-/** Instances of one key that ask again, after later ones have asked, share no obligation. */
+/** Instances of one key that ask again, after later ones have asked. */
 class HotKeyFailoverTest {
   private static final int OWNER = 0;
   private static final int SETTLER = 1;
@@ -47,5 +47,36 @@ class HotKeyFailoverTest {
     cluster.idle(100, OWNER, SETTLER);
 
     assertThat(cluster.verdictsOf("hot")).hasSize(EPOCHS * REQUESTS).containsOnly(Verdict.MET);
+  }
+
+  @Test
+  void aSuccessorsInstancesShareObligationsAsItsPredecessorsDid() {
+    var cluster =
+        new SmallCluster(
+            List.of("owner", "s", "t", "u"),
+            """
+            rule hot on r: req at owner
+              expect historically[0,100] nodes(ack(k == r.k) at others) >= 2
+                and eventually[0,9000] ack(k == r.k) at here
+            """,
+            Budget.DEFAULT);
+    int keys = 20;
+    int epochs = 250;
+    for (int epoch = 0; epoch < 110 + epochs; epoch++) {
+      cluster.seal(OWNER, events(REQ, epoch < 110 ? 0 : keys, i -> i));
+      for (int member = 1; member <= 3; member++) {
+        cluster.seal(member, events(ACK, keys, i -> i));
+      }
+      cluster.tick();
+    }
+    long before = Scales.bytesReachedFrom(cluster.monitor(OWNER));
+
+    cluster.failOver(OWNER, Budget.DEFAULT);
+    cluster.idle(100, OWNER, 1, 2, 3);
+    assertThat(Scales.bytesReachedFrom(cluster.monitor(OWNER))).isLessThan(2 * before);
+
+    cluster.seal(OWNER, events(ACK, keys, i -> i));
+    cluster.idle(20, OWNER, 1, 2, 3);
+    assertThat(cluster.verdictsOf("hot")).hasSize(epochs * keys).containsOnly(Verdict.MET);
   }
 }
