@@ -162,8 +162,13 @@ public final class HubMonitor implements Monitor {
       owner = recover();
     }
     long enoughWork = workDone() + context.budget().routingAStep();
+    long callsToWrite = sessions.callsToWrite();
     boolean isBehind =
-        transport.deliver(nowMs, () -> workDone() + shards.postedWork() < enoughWork);
+        transport.deliver(
+            nowMs,
+            () ->
+                workDone() + shards.postedWork() < enoughWork
+                    && sessions.callsToWrite() == callsToWrite);
     producer.noteAddressedAs(transport.addressedAs());
     router.noteBacklog(isBehind);
     backlog.note(isBehind, nowMs);

@@ -22,7 +22,7 @@ record RouterHoldings(Budget budget, InstanceEvaluator evaluator, Supplier<List<
         subformulaBytes() + BYTES_A_COPY * outgoing + BYTES_A_PLACE * (incoming + outgoing);
     for (Router router : routers.get()) {
       waiting += router.waitingObligations();
-      bytes += router.tableBytes();
+      bytes += router.tableBytes() + router.candidateBytes();
     }
     // A rendezvous keeps some that their sessions have let go of.
     bytes += BYTES_AN_OBLIGATION * Math.max(incoming, waiting);

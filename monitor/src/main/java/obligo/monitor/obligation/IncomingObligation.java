@@ -17,6 +17,9 @@ public final class IncomingObligation extends Obligation {
     default boolean isBackedUp() {
       return false;
     }
+
+    /** The answers must not wait for others to travel with, since their room is needed. */
+    default void sendAtOnce() {}
   }
 
   private final Outbox outbox;
@@ -141,9 +144,19 @@ public final class IncomingObligation extends Obligation {
     }
   }
 
-  /** Whether it has many matches, for which there is no room and which nobody is taking. */
+  /** Whether the room that its unsent matches are counted in is full. */
+  public boolean lacksRoomForMatches() {
+    return room != null && room.isFull();
+  }
+
+  /** Whether it has many matches, for which there is no room. */
+  public boolean crowdsItsRoom() {
+    return MatchRoom.weigh(unsent) > 0 && lacksRoomForMatches();
+  }
+
+  /** Whether nobody is taking those. */
   public boolean isPilingUp() {
-    return MatchRoom.weigh(unsent) > 0 && room != null && room.isFull() && outbox.isBackedUp();
+    return crowdsItsRoom() && outbox.isBackedUp();
   }
 
   /** Drops its unsent matches, even if they were its last, so that its asker must ask again. */

@@ -60,6 +60,11 @@ public final class Answerer implements IncomingObligation.Outbox {
     return !answered.isEmpty() && policy.nowMs() - answeredSinceMs > BACKED_UP_MS;
   }
 
+  @Override
+  public void sendAtOnce() {
+    session.sendBeforeReadingMore();
+  }
+
   /** Says that an epoch has been taken, which any feeds must pass on. */
   public void reviewFeeds() {
     if (publisher.feeds() > 0) {

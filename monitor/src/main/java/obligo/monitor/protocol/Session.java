@@ -164,6 +164,11 @@ public final class Session {
     }
   }
 
+  void sendBeforeReadingMore() {
+    sendBy(policy.nowMs());
+    all.countCallToWrite();
+  }
+
   void sendLazily() {
     sendBy(policy.nowMs() + LAZY_MS);
   }

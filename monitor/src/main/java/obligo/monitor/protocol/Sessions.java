@@ -103,6 +103,7 @@ public final class Sessions {
   private Credit.Grants grants = Credit.Grants.UNLIMITED;
   private long assumedCredit = Long.MAX_VALUE;
   private long obligationsRead;
+  private long callsToWrite;
   private long sweepAtMs = Long.MIN_VALUE;
   private long tidyAtMs = Long.MIN_VALUE;
   private int ownerLag;
@@ -250,6 +251,14 @@ public final class Sessions {
     return work / Work.UNIT;
   }
 
+  /**
+   * A running count of the times that answers had no room. Whoever sees it rise must write before
+   * reading more, since a few bytes of a message can be many of the heap.
+   */
+  public long callsToWrite() {
+    return callsToWrite;
+  }
+
   /** How many messages have had a fingerprint that met the wrong key. */
   public long falseMatches() {
     return begun.stream().mapToLong(session -> session.asker().falseMatches()).sum();
@@ -280,6 +289,10 @@ public final class Sessions {
 
   void lacksCredit(Session session) {
     outOfCredit.add(session);
+  }
+
+  void countCallToWrite() {
+    callsToWrite++;
   }
 
   void countRead(long obligations) {

@@ -80,9 +80,13 @@ public final class Shard {
     return inbox.isEmpty() ? dueMs : Long.MIN_VALUE;
   }
 
-  /** Acts on what has been posted. */
+  /** Acts on what has been posted, until it has answers that must leave first. */
   public void read() {
-    for (Posted each : inbox) {
+    long callsToWrite = sessions.callsToWrite();
+    int taken = 0;
+    while (taken < inbox.size() && sessions.callsToWrite() == callsToWrite) {
+      Posted each = inbox.get(taken++);
+      postedBytes -= each.message.length;
       try {
         if (!spoiled.containsKey(each.peer)) {
           sessions.with(each.peer).read(each.message);
@@ -91,8 +95,7 @@ public final class Shard {
         spoiled.put(each.peer, String.valueOf(malformed.getMessage()));
       }
     }
-    inbox.clear();
-    postedBytes = 0;
+    inbox.subList(0, taken).clear();
     sessions.sweepIfDue();
   }
 
@@ -159,6 +162,7 @@ public final class Shard {
 
   void restarted(int peer) {
     inbox.removeIf(each -> each.peer == peer);
+    postedBytes = inbox.stream().mapToLong(each -> each.message.length).sum();
     outbox[peer] = null;
     spoiled.remove(peer);
     sessions.restarted(peer);

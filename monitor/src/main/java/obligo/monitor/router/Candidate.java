@@ -36,6 +36,7 @@ record Candidate(
     if (mayMatch()) {
       routed.asked.bindTo(event.high(), event.low());
       routed.asked.addMatch(event.epoch(), member.node(), slot, 1, row, 0);
+      routed.relieveRoom();
     }
   }
 

@@ -38,11 +38,21 @@ final class Fetches implements Fetcher {
     boolean distrustsGuesses;
   }
 
+  /** The first may come at once, and an obligation that was given back needs a round trip. */
+  private static final int REVIEWS_OF_A_SHORTAGE = 2;
+
   private final NodeLink link;
+  private final CandidateRoom room;
   private final KnownDigests known;
   private final boolean alwaysGuesses;
   private final Queue<Batch> sent = new ArrayDeque<>();
   private Batch unsent = new Batch();
+
+  /** How many candidates those batches have. */
+  private long waiting;
+
+  /** How many more reviews it counts as short of room. */
+  private int shortage;
 
   private double guessingBits = Feed.LONGEST_FINGERPRINT;
 
@@ -50,10 +60,32 @@ final class Fetches implements Fetcher {
   private long keysFetched;
 
   /** With {@code alwaysGuesses}, as in a test that wants wrong guesses, any fingerprint will do. */
-  Fetches(NodeLink link, KnownDigests known, boolean alwaysGuesses) {
+  Fetches(NodeLink link, KnownDigests known, CandidateRoom room, boolean alwaysGuesses) {
+    this.room = room;
     this.alwaysGuesses = alwaysGuesses;
     this.link = link;
     this.known = known;
+  }
+
+  /**
+   * Whether a new obligation may have so many candidates. After some have been given back, none may
+   * for a while, or those would come again only to be given back at the next event.
+   */
+  boolean admits(int candidates) {
+    return shortage == 0 && room.hasRoomFor(candidates, waiting);
+  }
+
+  /**
+   * Takes the candidate of a new event. If there is no room, the obligation goes back to its asker.
+   * It cannot be forwarded, since the node would repeat the matches that have been fetched.
+   */
+  void offer(Candidate candidate) {
+    if (room.hasRoomFor(1, waiting)) {
+      decide(candidate);
+    } else {
+      shortage = REVIEWS_OF_A_SHORTAGE;
+      candidate.routed().askAgain();
+    }
   }
 
   /** Decides a candidate now if that is possible, and otherwise when its node has replied. */
@@ -74,6 +106,7 @@ final class Fetches implements Fetcher {
   void review(int epochs) {
     guessingBits = known.guessingBits((double) keysFetched / epochs);
     keysFetched = 0;
+    shortage = Math.max(0, shortage - 1);
   }
 
   void forEachHold(Consumer<WatermarkHold> visitor) {
@@ -114,6 +147,7 @@ final class Fetches implements Fetcher {
   @Override
   public void replied(boolean guessesHold) {
     Batch batch = sent.remove();
+    count(-batch.candidates.size());
     prefetch(batch);
     if (batch.hasGuesses) {
       known.checked(guessesHold);
@@ -149,12 +183,14 @@ final class Fetches implements Fetcher {
     sent.add(unsent);
     sent.forEach(batch -> batch.candidates.forEach(each -> each.routed().askAgain()));
     sent.clear();
+    count(-waiting);
     unsent = new Batch();
   }
 
   /** Leaves only those that still need a fetch. */
   private void decideUnsent() {
     Batch before = unsent;
+    count(-before.candidates.size());
     prefetch(before);
     unsent = new Batch();
     unsent.distrustsGuesses = before.distrustsGuesses;
@@ -184,12 +220,18 @@ final class Fetches implements Fetcher {
   /** It holds back whichever came last, its epoch or its obligation, so that all before goes on. */
   private void enqueue(Candidate candidate) {
     unsent.candidates.add(candidate);
+    count(1);
     long epoch = candidate.event().epoch();
     if (candidate.isNewEvent() && epoch > link.publishedEpoch()) {
       unsent.hold.add(WatermarkHold.NO_TICK, FOREVER, epoch - 1);
     } else {
       unsent.hold.add(candidate.routed().tick, candidate.routed().asked.due(), FOREVER);
     }
+  }
+
+  private void count(long change) {
+    waiting += change;
+    room.add(change);
   }
 
   private Fetch newFetch(Candidate candidate, boolean distrustsGuesses) {

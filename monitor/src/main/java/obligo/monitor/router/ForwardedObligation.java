@@ -89,9 +89,7 @@ final class ForwardedObligation extends OutgoingObligation {
     long originMs = link.policy().originMs();
     link.policy().setOrigin(Math.max(originMs, original.originMs));
     original.asked.addMatches(matches);
-    if (original.asked.isPilingUp()) {
-      original.askAgain();
-    }
+    original.relieveRoom();
     link.policy().setOrigin(originMs);
   }
 

@@ -90,9 +90,10 @@ final class NodeLink {
       Asker asker,
       FlushPolicy policy,
       KnownDigests known,
+      CandidateRoom candidates,
       boolean alwaysGuesses) {
     this.policy = policy;
-    fetches = new Fetches(this, known, alwaysGuesses);
+    fetches = new Fetches(this, known, candidates, alwaysGuesses);
     this.node = node;
     this.alone = alone;
     this.asker = asker;

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import obligo.model.Prefetch;
 import obligo.monitor.obligation.Feed;
 import obligo.monitor.obligation.IncomingObligation;
+import obligo.monitor.obligation.MatchRoom;
 import obligo.monitor.plan.NodeSet;
 import obligo.monitor.plan.Selector;
 import obligo.monitor.plan.Template;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fingerprint that does not fit proves that there is no match. One that fits proves nothing,
  * so the rendezvous fetches the event's whole key, and then answers by itself. An obligation that
- * reads a state is instead forwarded to each member that fits.
+ * reads a state is instead forwarded to each member that fits, and so is one for whose candidates
+ * or matches there is no room.
  */
 final class Rendezvous {
   /** What a new obligation finds here. */
@@ -60,6 +62,9 @@ final class Rendezvous {
           .forEach(RoutedObligation::askAgain);
     }
   }
+
+  /** The fits of a bunch of events are offered together, unless a hot key makes more than this. */
+  private static final int MOST_FITS_TOGETHER = 16 * Prefetch.BUNCH;
 
   private final Feed.Terms terms;
   private final PastSearch past;
@@ -234,16 +239,12 @@ final class Rendezvous {
             fittingEvents.add(event);
           }
         }
-      }
-      for (int i = 0; i < fittingPlaces.size(); i++) {
-        read += waiting.get(fittingPlaces.getInt(i)).asked.prefetch();
+        if (fittingPlaces.size() > MOST_FITS_TOGETHER) {
+          offerFits(member);
+        }
       }
       Prefetch.keep(read);
-      for (int i = 0; i < fittingPlaces.size(); i++) {
-        offer(member, fittingEvents.get(i), fittingPlaces.getInt(i));
-      }
-      fittingPlaces.clear();
-      fittingEvents.clear();
+      offerFits(member);
     }
   }
 
@@ -352,6 +353,19 @@ final class Rendezvous {
         .filter(routed -> routed.asked.from() < until && routed.mayGoTo(node));
   }
 
+  private void offerFits(Member member) {
+    long read = 0;
+    for (int i = 0; i < fittingPlaces.size(); i++) {
+      read += waiting.get(fittingPlaces.getInt(i)).asked.prefetch();
+    }
+    Prefetch.keep(read);
+    for (int i = 0; i < fittingPlaces.size(); i++) {
+      offer(member, fittingEvents.get(i), fittingPlaces.getInt(i));
+    }
+    fittingPlaces.clear();
+    fittingEvents.clear();
+  }
+
   private void offer(Member member, FedEvent event, int place) {
     RoutedObligation routed = waiting.get(place);
     Template template = routed.asked.template();
@@ -364,14 +378,18 @@ final class Rendezvous {
       member.forwardWaiting(routed);
     } else {
       long originMs = member.link().policy().originMs();
-      member.link().fetches().decide(new Candidate(routed, slot, member, event, true, originMs));
+      member.link().fetches().offer(new Candidate(routed, slot, member, event, true, originMs));
     }
   }
 
   private static void note(Candidate candidate, Findings findings) {
     boolean canDecide = candidate.isComplete() || candidate.member().canFetch(candidate.number());
     RoutedObligation routed = candidate.routed();
-    if (canDecide && !routed.isSearched && !routed.asked.template().readsState()) {
+    int count = findings.candidates.size() + 1;
+    boolean hasRoom =
+        candidate.member().link().fetches().admits(count)
+            && (count <= MatchRoom.FEW || !routed.asked.lacksRoomForMatches());
+    if (canDecide && hasRoom && !routed.isSearched && !routed.asked.template().readsState()) {
       findings.candidates.add(candidate);
     } else {
       findings.toAsk.add(candidate.member().node());

@@ -82,6 +82,18 @@ final class RoutedObligation implements Runnable {
     asked.setStatus(Status.REPEAT);
   }
 
+  /**
+   * It has had matches. If the room for them is full, they leave without waiting for their round,
+   * or are dropped if the asker has stopped reading.
+   */
+  void relieveRoom() {
+    if (asked.isPilingUp()) {
+      askAgain();
+    } else if (asked.crowdsItsRoom()) {
+      asked.outbox().sendAtOnce();
+    }
+  }
+
   void oneFinished() {
     if (++finished == asked.nodes().size()) {
       asked.setStatus(Status.FINISHED);

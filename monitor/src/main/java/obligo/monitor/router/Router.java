@@ -82,6 +82,7 @@ public final class Router {
   private final Retention retention;
   private final CatchUpRoom room;
   private final RendezvousRoom tables;
+  private final CandidateRoom candidates;
   private final WatermarkSlack slack = new WatermarkSlack();
   private final KnownDigests known = new KnownDigests();
   private final Rendezvous.Findings findings = new Rendezvous.Findings();
@@ -138,7 +139,9 @@ public final class Router {
     unsentMatches =
         new MatchRoom(budget.bytesFor(HeapShare.ROUTED_MATCHES) / (1 + tuning.routerThreads()));
     retention = new Retention(tuning);
-    room = new CatchUpRoom(budget, partitions / layout.partitions(), links, this::linkTo);
+    int routers = partitions / layout.partitions();
+    room = new CatchUpRoom(budget, routers, links, this::linkTo);
+    candidates = new CandidateRoom(budget, routers, layout.nodes());
     byNode = new NodeLink[layout.nodes()];
     merged = new WatermarkMerger.Merged(Watermarks.NONE, -1, new long[layout.nodes()]);
   }
@@ -185,6 +188,11 @@ public final class Router {
   /** What it takes of the heap to find those, and their keys. */
   public long tableBytes() {
     return known.bytes() + waiting().mapToLong(WaitingObligations::bytes).sum();
+  }
+
+  /** What the candidates take that wait for a node's reply. */
+  public long candidateBytes() {
+    return candidates.bytes();
   }
 
   /** Has its rendezvous let go of the obligations that are over. */
@@ -444,6 +452,7 @@ public final class Router {
             sessions.apply(node).asker(),
             policy,
             known,
+            candidates,
             tuning.fingerprintBits() > 0);
     link.published(-1, merged.watermarks().messages());
     link.asker().onAdvance(() -> advanced(link));
