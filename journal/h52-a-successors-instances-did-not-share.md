@@ -11,5 +11,5 @@ We did not let an obligation reach back to earlier epochs instead, since the jou
 
 **Test.** `HotKeyFailoverTest.aSuccessorsInstancesShareObligationsAsItsPredecessorsDid`. Its successor weighed 13 times as much as its predecessor, and must now weigh less than twice as much.
 
-**Cost.** An epoch may wait for twice as many others as before to be opened. Each run begins with an obligation of its own, so a successor still holds more than its predecessor: 108 MiB against 70 in the tester's case.
+**Cost.** An epoch may wait for twice as many others as before to be opened. Each run begins with an obligation of its own, so a successor still holds more than its predecessor: 108 MiB against 70 to 94 in the tester's runs.
 One whose room was nearly full may therefore refuse its ledger until some instances end.
