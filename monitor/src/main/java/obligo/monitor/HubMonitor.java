@@ -214,7 +214,7 @@ public final class HubMonitor implements Monitor {
 
   @Override
   public boolean logIsFull() {
-    return producer.logIsFull();
+    return producer.logIsFull() || (owner != null && owner.isFull());
   }
 
   @Override
@@ -232,7 +232,7 @@ public final class HubMonitor implements Monitor {
     return Reports.status(
         producer,
         evaluator,
-        owner.costlyRules(),
+        owner.costlyRules(producer.logIsFull()),
         hasAllVersions && logServer.hasCheckedEveryNode(),
         policy.nowMs());
   }
@@ -323,6 +323,7 @@ public final class HubMonitor implements Monitor {
   private void fitInHeap(GlobalOwner owner) {
     Budget budget = context.budget();
     long share = Math.max(LEAST_INSTANCE_BYTES, budget.instanceBytes(0));
+    owner.followRoom(share, producer);
     long held = evaluator.bytes() + producer.pending().bytes();
     budget.charge(HeapShare.INSTANCES, held + owner.historyBytes());
     owner.fitIn(Math.max(share / 4, share - (held - evaluator.matchBytes())), policy.nowMs());

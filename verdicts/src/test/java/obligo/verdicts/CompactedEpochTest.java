@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import obligo.formats.ByteReader;
 import obligo.language.Rulebook;
 import obligo.model.Verdict;
 import obligo.verdicts.pending.EpochInstances;
@@ -57,6 +58,53 @@ class CompactedEpochTest {
 
     assertThat(logged.stream().sorted()).isEqualTo(decided.stream().sorted().toList());
     assertThat(stateMachine.openEntries()).isZero();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aHubsRunsAreAlikeOnBothSidesAndInTheirSnapshots(int seed) {
+    var random = new Random(seed);
+    Rulebook rulebook = Rulebook.of(Samples.rules(random, 30));
+    var owner = new PendingInstances(Samples.LAYOUT, Samples.HUB, rulebook);
+    var stateMachine = new PendingInstances(Samples.LAYOUT, Samples.HUB, rulebook);
+    var writer = new RecordCodec(owner);
+    var reader = new RecordCodec(stateMachine);
+    List<String> decided = new ArrayList<>();
+    List<String> logged = new ArrayList<>();
+    owner.declareStart();
+    long declared = owner.openInstances();
+
+    for (int round = 0; round < 100; round++) {
+      for (int left = random.nextInt(200); left > 0; left--) {
+        EpochInstances epochInstances = owner.declareGlobal(owner.next());
+        declared += epochInstances == null ? 0 : epochInstances.instances();
+      }
+      long first = random.nextLong(owner.next() + 1);
+      double share = random.nextBoolean() ? 1 : 0.3;
+      for (long epoch = first + random.nextInt(100); epoch >= first; epoch--) {
+        EpochInstances epochInstances = owner.epochInstances(epoch);
+        if (epochInstances != null) {
+          decide(owner, epochInstances, share, random, decided);
+        }
+      }
+      for (Report report : owner.cut()) {
+        Report read = reader.decode(writer.encode(report));
+        stateMachine.check(read);
+        stateMachine.follow(
+            read, (rule, _, at, index, _, _) -> logged.add(rule + " " + at + " " + index));
+      }
+      stateMachine.epochInstances(first / 2); // As a record does that is then refused.
+      assertThat(image(stateMachine)).isEqualTo(image(owner));
+      if (random.nextInt(10) == 0) {
+        owner = new PendingInstances(Samples.LAYOUT, Samples.HUB, rulebook);
+        PendingSnapshot.read(new ByteReader(image(stateMachine)), owner);
+        writer = new RecordCodec(owner);
+        reader = new RecordCodec(stateMachine);
+      }
+      assertThat(owner.openInstances()).isEqualTo(declared - decided.size());
+    }
+
+    assertThat(logged.stream().sorted()).isEqualTo(decided.stream().sorted().distinct().toList());
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
@@ -278,6 +279,7 @@ class GoldenRecordsTest {
     if (pending.isHub()) {
       pending.declareStart();
       pending.declareGlobal(epoch);
+      LongStream.range(0, epoch).forEach(pending::epochInstances); // Takes them out of their runs.
     } else {
       pending.declare(
           epoch,

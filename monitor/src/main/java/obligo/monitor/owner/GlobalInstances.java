@@ -6,8 +6,6 @@ import static obligo.model.Epochs.plus;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import obligo.language.Place;
 import obligo.model.Epochs;
 import obligo.model.Evidence;
@@ -145,16 +143,46 @@ abstract sealed class GlobalInstances extends InstanceGroup {
    */
   static final class OnEpoch extends GlobalInstances {
     private final int span;
+    private final OldVerdictWindow window;
+
+    /** The epochs whose instances are open in the pending set. */
     private EpochSet undecided = EpochSet.NONE;
 
-    OnEpoch(Plan plan, int number, long first, long last, PendingInstances pending) {
+    /**
+     * Those of them that slices or a scout have found met. Neither need last until they are given.
+     */
+    private EpochSet foundMet = EpochSet.NONE;
+
+    private EpochSet foundBroken = EpochSet.NONE;
+
+    /** Whether some verdicts are known, and wait for the {@link OldVerdictWindow}. */
+    private boolean owesVerdicts;
+
+    OnEpoch(
+        Plan plan,
+        int number,
+        long first,
+        long last,
+        PendingInstances pending,
+        OldVerdictWindow window) {
       super(plan, number, first, pending);
+      this.window = window;
       this.span = (int) (last - first);
     }
 
     @Override
     void declared(EpochInstances epochInstances) {
-      undecided = undecided.union(EpochSet.of(epochInstances.epoch(), epochInstances.epoch() + 1));
+      declared(epochInstances.epoch(), epochInstances.epoch() + 1);
+    }
+
+    /** The pending set has its instances open from one epoch up to another, which is left out. */
+    void declared(long first, long end) {
+      undecided = undecided.union(EpochSet.of(first, end));
+    }
+
+    @Override
+    boolean owesVerdicts() {
+      return owesVerdicts;
     }
 
     @Override
@@ -190,18 +218,16 @@ abstract sealed class GlobalInstances extends InstanceGroup {
     void progress(int slot, GroupProgression progression) {
       SlicedWindow slices = slices();
       if (slices != null) {
-        Truths truths = slices.read(slot, progression);
-        decide(truths.surely(), CoreFormula.Truth.TRUE, progression);
-        decideTheRest(truths.possibly(), slices.through(slot), slot, progression);
+        keep(slices.read(slot, progression));
+        decide(foundMet, foundBroken, slices.through(slot), slot, progression);
       } else if (!undecided.isEmpty()) {
         Timeline timeline = Timeline.forgetful(progression.knowledge());
-        decide(
-            timeline.where(rule.formula(), Timeline.Mode.SURELY),
-            CoreFormula.Truth.TRUE,
-            progression);
-        if (!undecided.isEmpty()) {
-          EpochSet possibly = timeline.where(rule.formula(), Timeline.Mode.POSSIBLY);
-          decideTheRest(possibly, progression.answeredThrough(rule.queries()), slot, progression);
+        EpochSet met = timeline.where(rule.formula(), Timeline.Mode.SURELY);
+        if (undecided.without(met).isEmpty()) {
+          give(met, EpochSet.NONE, 0, null, progression);
+        } else {
+          EpochSet broken = timeline.where(rule.formula(), Timeline.Mode.POSSIBLY).complement();
+          decide(met, broken, progression.answeredThrough(rule.queries()), slot, progression);
         }
         progression.countWork(timeline.work());
       }
@@ -212,10 +238,10 @@ abstract sealed class GlobalInstances extends InstanceGroup {
      * Decides those that a {@link Scout} has found met or broken. Returns whether there were any.
      */
     boolean decideProven(Truths found, GroupProgression progression) {
-      EpochSet proven = found.surely().union(found.possibly().complement());
-      boolean hasAny = !undecided.intersection(proven).isEmpty();
-      decide(found.surely(), CoreFormula.Truth.TRUE, progression);
-      decide(found.possibly().complement(), CoreFormula.Truth.FALSE, progression);
+      EpochSet known = foundMet.union(foundBroken);
+      keep(found);
+      boolean hasAny = !foundMet.union(foundBroken).equals(known);
+      give(foundMet, foundBroken, 0, null, progression);
       return hasAny;
     }
 
@@ -224,21 +250,23 @@ abstract sealed class GlobalInstances extends InstanceGroup {
       return awaitsInstances() || undecided.ceiling(epoch) != FOREVER;
     }
 
-    /** Those that are met have been decided, and all nodes have answered {@code through}. */
-    private void decideTheRest(
-        EpochSet possibly, long through, int slot, GroupProgression progression) {
-      decide(possibly.complement(), CoreFormula.Truth.FALSE, progression);
+    private void keep(Truths found) {
+      foundMet = foundMet.union(undecided.intersection(found.surely()));
+      foundBroken = foundBroken.union(undecided.without(found.possibly()));
+    }
+
+    /** All nodes have answered {@code through}. */
+    private void decide(
+        EpochSet met, EpochSet broken, long through, int slot, GroupProgression progression) {
       long answered = through == FOREVER ? FOREVER : plus(through + 1, -rule.reach().last());
-      decide(EpochSet.of(0, answered), CoreFormula.Truth.UNKNOWN, progression);
       long lastChance = lastChance(slot, progression.plans());
-      if (lastChance != FOREVER && through >= lastChance) {
-        retireOpen(Reasons.RETIRED);
-      }
+      boolean isRetired = lastChance != FOREVER && through >= lastChance;
+      give(met, broken, answered, isRetired ? Reasons.RETIRED : null, progression);
     }
 
     @Override
     void retire(int slot, String reason, GroupProgression progression) {
-      retireOpen(reason);
+      give(foundMet, foundBroken, 0, reason, progression);
       endOrAwait(slot, progression);
     }
 
@@ -256,35 +284,67 @@ abstract sealed class GlobalInstances extends InstanceGroup {
       }
     }
 
-    private void retireOpen(String reason) {
-      forEach(
-          undecided,
-          epoch ->
-              record(
-                  requireNonNull(pending.epochInstances(epoch)),
-                  CoreFormula.Truth.UNKNOWN,
-                  reason));
-      undecided = EpochSet.NONE;
-    }
-
-    private void decide(EpochSet epochs, CoreFormula.Truth truth, GroupProgression progression) {
-      EpochSet decided = undecided.intersection(epochs);
-      forEach(
-          decided,
-          epoch ->
-              record(
-                  requireNonNull(pending.epochInstances(epoch)),
-                  truth,
-                  truth == CoreFormula.Truth.TRUE
-                      ? null
-                      : progression.reasonFor(this, 0, epoch, truth)));
-      undecided = decided.isEmpty() ? undecided : undecided.without(decided);
-    }
-
-    private static void forEach(EpochSet epochs, LongConsumer visitor) {
-      for (int run = 0; run < epochs.runs(); run++) {
-        LongStream.range(epochs.start(run), epochs.end(run)).forEach(visitor);
+    /**
+     * Gives the verdicts that are known, oldest first, as far as the window allows.
+     *
+     * @param answered the instances before this epoch that are neither met nor broken never will be
+     * @param whyRetired why all the others end too, or null if they stay open
+     */
+    private void give(
+        EpochSet met,
+        EpochSet broken,
+        long answered,
+        @Nullable String whyRetired,
+        GroupProgression progression) {
+      EpochSet ended = EpochSet.of(0, whyRetired == null ? answered : FOREVER);
+      EpochSet due = undecided.intersection(met.union(broken).union(ended));
+      EpochSet given = admitted(due);
+      for (int run = 0; run < given.runs(); run++) {
+        for (long epoch = given.start(run); epoch < given.end(run); epoch++) {
+          EpochInstances its = requireNonNull(pending.epochInstances(epoch));
+          if (met.contains(epoch)) {
+            record(its, CoreFormula.Truth.TRUE, null);
+          } else if (broken.contains(epoch) || epoch < answered) {
+            var truth =
+                broken.contains(epoch) ? CoreFormula.Truth.FALSE : CoreFormula.Truth.UNKNOWN;
+            record(its, truth, progression.reasonFor(this, 0, epoch, truth));
+          } else {
+            record(its, CoreFormula.Truth.UNKNOWN, whyRetired);
+          }
+        }
       }
+      if (!given.isEmpty()) {
+        undecided = undecided.without(given);
+        foundMet = foundMet.without(given);
+        foundBroken = foundBroken.without(given);
+      }
+      owesVerdicts = !given.equals(due);
+      if (owesVerdicts) {
+        window.await(this);
+      }
+    }
+
+    /** Those of these epochs that the window has room for. They are charged to it. */
+    private EpochSet admitted(EpochSet due) {
+      var admitted = new EpochSet.Builder();
+      long allowance = window.allowance();
+      long taken = 0;
+      for (int run = 0; run < due.runs() && taken < allowance; run++) {
+        long first = due.start(run);
+        boolean splitsARun =
+            undecided.contains(first - 1)
+                && undecided.contains(due.end(run))
+                && pending.isInARun(first);
+        if (!splitsARun || window.maySplitRuns()) {
+          long end = first;
+          while (end < due.end(run) && taken < allowance) {
+            taken += pending.isInARun(end++) ? 1 : 0;
+          }
+          admitted.add(first, end);
+        }
+      }
+      window.spend(taken);
+      return admitted.build();
     }
   }
 }

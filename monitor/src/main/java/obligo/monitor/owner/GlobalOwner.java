@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,6 +23,7 @@ import obligo.monitor.logic.Reach;
 import obligo.monitor.plan.Plan;
 import obligo.monitor.plan.Plans;
 import obligo.monitor.plan.RulePlan;
+import obligo.verdicts.VerdictProducer;
 import obligo.verdicts.pending.EpochInstances;
 import obligo.verdicts.pending.PendingInstances;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,18 @@ public final class GlobalOwner {
   private static final int LAGS_A_BLOCK = 8;
 
   private static final int LONGEST_BLOCK = 1 << 20;
+
+  /** A group with its obligations, which it may drop while it waits. */
+  private static final int BYTES_A_GROUP = 1_000;
+
+  /** While no node is late a rule has fewer groups than this, and they always have room. */
+  private static final int GROUPS_A_RULE = 8;
+
+  /** This part of the room is for old epochs whose verdicts are on their way to the log. */
+  private static final int OLD_VERDICTS_PART = 4;
+
+  /** A rule with fewer runs of open instances is not blamed for a full log. */
+  private static final int MANY_RUNS = 100;
 
   /** A group of instances: its rule, by version and number, and its first epoch. */
   private record Name(int version, int number, long anchor) {}
@@ -55,6 +69,9 @@ public final class GlobalOwner {
   /** The instances of {@code on start} that are declared, but may not be judged yet. */
   private final List<EpochInstances> starts = new ArrayList<>();
 
+  private final OldVerdictWindow oldVerdicts = new OldVerdictWindow();
+
+  private long mostGroups = Long.MAX_VALUE;
   private int versionsSeen;
   private long preparedThrough = -1;
 
@@ -75,6 +92,7 @@ public final class GlobalOwner {
     this.evaluator = evaluator;
     this.heavy = new HeavyGroups(plans, evaluator, groups.values());
     this.shortestBlock = (int) Math.min((long) LAGS_A_BLOCK * lagEpochs, LONGEST_BLOCK);
+    pending.forEachRun(this::adoptRun);
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
       if (epochInstances.key() >= 0) {
         forEachOpen(epochInstances, group -> group.declared(epochInstances));
@@ -101,7 +119,10 @@ public final class GlobalOwner {
     followVersions(ended);
     pending.skipTo(Math.min(firstOwnEpoch, ended + 1));
     long last = Math.min(ended, pending.next() + MOST_EPOCHS_A_STEP);
-    while (pending.next() <= last && hasRoom.getAsBoolean()) {
+    if (isFull()) {
+      groups.values().removeIf(each -> each.open == 0);
+    }
+    while (pending.next() <= last && hasRoom.getAsBoolean() && !isFull()) {
       EpochInstances epochInstances = pending.declareGlobal(pending.next());
       if (epochInstances != null) {
         adopt(epochInstances);
@@ -110,7 +131,22 @@ public final class GlobalOwner {
     evaluator.advanceTo(pending.next() - 1);
     declareStarts(anyClosed ? FOREVER : Math.max(ended, pending.next() - 1));
     askAhead();
-    return pending.next() <= ended && hasRoom.getAsBoolean();
+    return pending.next() <= ended && hasRoom.getAsBoolean() && !isFull();
+  }
+
+  /**
+   * Whether it has no room for more groups. Those that wait for a silent ledger pile up, though
+   * their epochs are one run in the pending set.
+   */
+  public boolean isFull() {
+    return groups.size() > mostGroups;
+  }
+
+  /** Takes the hub's share for open instances, and hears what the log has taken. */
+  public void followRoom(long shareBytes, VerdictProducer producer) {
+    long rules = pending.triggersAt(pending.next()).onEpoch().length;
+    mostGroups = shareBytes / BYTES_A_GROUP + GROUPS_A_RULE * rules;
+    oldVerdicts.update(producer, shareBytes / OLD_VERDICTS_PART, evaluator::wake);
   }
 
   /** Has some of the groups ask that have not yet. Returns whether any are left. */
@@ -131,10 +167,20 @@ public final class GlobalOwner {
     return heavy.historyBytes();
   }
 
-  /** The rules that are late because of what they cost, each with the instances that wait. */
-  public Map<String, Long> costlyRules() {
+  /**
+   * The rules that are late because of what they cost, or whose scattered instances fill the log,
+   * each with the instances that wait.
+   */
+  public Map<String, Long> costlyRules(boolean logIsFull) {
     Map<String, Long> counts = evaluator.costlyRules();
     heavy.countWaits(counts);
+    if (logIsFull) {
+      Map<String, Long> scattered = new TreeMap<>();
+      groups.values().stream()
+          .filter(group -> group.openEpochs().runs() >= MANY_RUNS)
+          .forEach(group -> group.countWaits(-1, FOREVER, scattered));
+      counts.putAll(scattered);
+    }
     return counts;
   }
 
@@ -227,6 +273,20 @@ public final class GlobalOwner {
         });
   }
 
+  /** The epochs from the first up to {@code end} have the same instances open. */
+  private void adoptRun(EpochInstances first, long end) {
+    Plan plan = plans.inForceAt(first.epoch());
+    for (int slot = 0; slot < first.slots(0); slot++) {
+      long from = first.isOpen(0, slot) ? first.epoch() : end;
+      while (from < end) {
+        var block = (GlobalInstances.OnEpoch) groupOf(plan, first.rule(0, slot), from);
+        long blockEnd = Math.min(end, block.anchor + block.span() + 1);
+        block.declared(from, blockEnd);
+        from = blockEnd;
+      }
+    }
+  }
+
   private void forEachOpen(EpochInstances epochInstances, Consumer<GlobalInstances> visitor) {
     Plan plan = plans.inForceAt(epochInstances.epoch());
     int[] numbers = epochInstances.rules(0);
@@ -257,7 +317,7 @@ public final class GlobalOwner {
           onStart
               ? new GlobalInstances.OnStart(plan, number, name.anchor, pending)
               : new GlobalInstances.OnEpoch(
-                  plan, number, name.anchor, first + blockEpochs - 1, pending);
+                  plan, number, name.anchor, first + blockEpochs - 1, pending, oldVerdicts);
       groups.put(name, group);
       unopened.add(group);
     }

@@ -118,6 +118,11 @@ abstract class InstanceGroup {
     return false;
   }
 
+  /** Whether it knows verdicts that it has yet to give, for which it must stay in memory. */
+  boolean owesVerdicts() {
+    return false;
+  }
+
   /** Puts it in the spill store until one of these nodes is near this epoch. It has been closed. */
   void spill(SpillStore spillStore, NodeSet nodes, long from) {
     spillStore.add(nodes, from, new SpillStore.KeptGroup(this));

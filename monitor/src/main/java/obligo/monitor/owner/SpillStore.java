@@ -88,6 +88,7 @@ final class SpillStore {
   Map<NodeSet, Long> stuckOn(InstanceGroup group, boolean isWhole) {
     if ((isEmpty() && laggingNodes.isEmpty())
         || !group.mayBeSpilled()
+        || group.owesVerdicts()
         || (group.queued != null && !group.queued.isEmpty())) {
       return Map.of();
     }

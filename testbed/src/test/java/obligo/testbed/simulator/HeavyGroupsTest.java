@@ -93,7 +93,7 @@ class HeavyGroupsTest {
   void aRuleThatIsAsideCanBeAbandonedThoughAnotherKeepsTheRoom() {
     String lasting = "on epoch expect always[0,90000] count[0,0](ack(k == #, n >= 0) at a) <= 1";
     var cluster = new SmallCluster(List.of("a"), copies(16, "lasting", lasting), BUDGET);
-    run(cluster, 3_000, 16, 0);
+    run(cluster, 4_500, 16, 0);
     cluster.idle(20, 0);
     assertThat(cluster.virtual.leader(1).orElseThrow().monitor().status().costly())
         .containsKey("lasting15");

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ObjLongConsumer;
 import obligo.formats.EvidenceTexts;
 import obligo.language.Rulebook;
+import obligo.model.Epochs;
 import obligo.model.Event;
 import obligo.model.Evidence;
 import obligo.model.Layout;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class PendingInstances {
   private static final int EPOCHS_BETWEEN_COMPACTIONS = 32;
   private static final int MAX_SHARED_REASONS = 1024;
+
+  /** A hub keeps the epochs that are older than this in {@link EpochRuns}. */
+  private static final int EPOCHS_BEFORE_RUNS = 128;
 
   private final Layout layout;
   private final int owner;
@@ -51,6 +56,7 @@ public final class PendingInstances {
 
   private final PostponedEpochs postponed = new PostponedEpochs();
   private final PendingWeight weight = new PendingWeight();
+  private final EpochRuns runs = new EpochRuns(weight);
   private long declaredBytes;
   private Rulebook rulebook;
   private long next;
@@ -253,12 +259,38 @@ public final class PendingInstances {
 
   /**
    * What {@link #declare} or {@link #declareGlobal} returned for an epoch, while any of it is open.
+   * An old epoch of a hub is taken out of its run, and must be asked for again after a {@link
+   * #cut}.
    */
   public @Nullable EpochInstances epochInstances(long epoch) {
-    return pendingByKey.get(epoch);
+    EpochInstances found = pendingByKey.get(epoch);
+    CompactedEpoch old = found == null ? runs.take(epoch) : null;
+    if (old != null) {
+      found = new EpochInstances(epoch, epoch, old);
+      file(found);
+    }
+    return found;
   }
 
-  /** A view of the pending epochs, oldest first. They may be decided during iteration. */
+  /** Whether this is an old pending epoch of a hub, which takes no room of its own. */
+  public boolean isInARun(long epoch) {
+    return runs.contains(epoch);
+  }
+
+  /**
+   * Visits each run of a hub's old epochs, with a copy of its first epoch and the epoch after its
+   * last. A run lies within one version.
+   */
+  public void forEachRun(ObjLongConsumer<EpochInstances> visitor) {
+    for (EpochRuns.Run run : runs.all()) {
+      visitor.accept(new EpochInstances(run.first(), run.first(), run.each()), run.end());
+    }
+  }
+
+  /**
+   * A view of the pending epochs that are in no run, oldest first. They may be decided during
+   * iteration.
+   */
   public Collection<EpochInstances> pendingEpochs() {
     return Collections.unmodifiableCollection(pendingEpochs.values());
   }
@@ -310,11 +342,11 @@ public final class PendingInstances {
   }
 
   public long openInstances() {
-    return openInstances;
+    return openInstances + runs.openInstances();
   }
 
   public long openEntries() {
-    return openEntries;
+    return openEntries + runs.epochs();
   }
 
   /** What it takes of the heap. */
@@ -369,7 +401,9 @@ public final class PendingInstances {
    * Takes all the changes, as one report unless that would keep the state machine busy for long.
    */
   public List<Report> cut() {
-    return changes.cut(next, restFrom, started);
+    List<Report> reports = changes.cut(next, restFrom, started);
+    gatherRuns();
+    return reports;
   }
 
   /** What a reader of a record makes of new entries. It does not change the pending set. */
@@ -442,7 +476,39 @@ public final class PendingInstances {
       }
       decisions.announce(isHub() ? VerdictSink.NONE : owner, sink);
     }
+    gatherRuns();
     compactOldEpochs();
+  }
+
+  /** Whether the instances under this key are kept in a run, unless they are being decided. */
+  boolean belongsInARun(long key) {
+    return isHub() && key >= 0 && key < next - EPOCHS_BEFORE_RUNS;
+  }
+
+  /** Puts a hub's old epochs into runs, but for those that the next record needs. */
+  void gatherRuns() {
+    if (belongsInARun(0)) {
+      for (EpochInstances old : pendingEpochs.subMap(0L, next - EPOCHS_BEFORE_RUNS).values()) {
+        if (old.unreported == null) {
+          withdraw(old.key());
+          addRun(new EpochRuns.Run(old.key(), old.key() + 1, old.asCompacted()));
+        }
+      }
+    }
+  }
+
+  void addRun(EpochRuns.Run run) {
+    runs.add(run, rulebook.inForceAt(run.first()).start(), endOfVersionAt(run.first()));
+  }
+
+  Collection<EpochRuns.Run> runs() {
+    return runs.all();
+  }
+
+  /** The first later epoch that has another version. */
+  long endOfVersionAt(long epoch) {
+    int number = rulebook.inForceAt(epoch).number();
+    return number == rulebook.version() ? Epochs.FOREVER : rulebook.version(number + 1).start();
   }
 
   @SuppressWarnings("ReferenceEquality") // To compare long texts would cost as much as to cut them.
@@ -504,7 +570,7 @@ public final class PendingInstances {
     return earlier;
   }
 
-  private void file(EpochInstances epochInstances) {
+  void file(EpochInstances epochInstances) {
     withdraw(epochInstances.key());
     pendingEpochs.put(epochInstances.key(), epochInstances);
     pendingByKey.put(epochInstances.key(), epochInstances);

@@ -1,6 +1,5 @@
 package obligo.verdicts.pending;
 
-import java.util.ArrayList;
 import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteRope;
@@ -11,14 +10,18 @@ import obligo.model.Epochs;
  * bytes, so a transfer that one leader began can be finished by the next.
  *
  * <pre>
- * snapshot = next rest-from started {@link PostponedEpochs postponed} count (key length {@link CompactedEpoch epoch})...
+ * snapshot = next rest-from started {@link PostponedEpochs postponed} count (key length {@link CompactedEpoch epoch} [repeats])...
  * </pre>
+ *
+ * A hub's {@link EpochRuns runs} come first. Only they have {@code repeats}: how many epochs follow
+ * the first.
  */
 public final class PendingSnapshot {
   private PendingSnapshot() {}
 
-  /** The epochs that are compacted are not copied. */
+  /** The set must have no unreported changes. The epochs that are compacted are not copied. */
   public static ByteRope of(PendingInstances pending) {
+    pending.gatherRuns(); // A record that was refused may have taken epochs out of them.
     var rope = new ByteRope();
     rope.write(
         out -> {
@@ -26,8 +29,13 @@ public final class PendingSnapshot {
           out.writeVarint(pending.restFrom());
           out.writeVarint(pending.started());
           pending.postponed().write(out);
-          out.writeVarint(pending.pendingEpochs().size());
+          out.writeVarint(pending.runs().size() + pending.pendingEpochs().size());
         });
+    for (EpochRuns.Run run : pending.runs()) {
+      rope.write(out -> out.writeVarint(run.first() + pending.started()));
+      rope.addWithLength(run.each().bytes());
+      rope.write(out -> out.writeVarint(run.end() - run.first() - 1));
+    }
     for (EpochInstances epochInstances : pending.pendingEpochs()) {
       rope.write(out -> out.writeVarint(epochInstances.key() + pending.started()));
       rope.addWithLength(epochInstances.asCompacted().bytes());
@@ -41,13 +49,23 @@ public final class PendingSnapshot {
     int restFrom = (int) in.readAtMost(next == 0 ? 0 : Integer.MAX_VALUE);
     int started = (int) in.readAtMost(pending.rulebook().version());
     pending.postponed().read(in, next);
-    List<EpochInstances> pendingEpochs = new ArrayList<>();
+    pending.adopt(next, restFrom, started, List.of());
+    long endOfRuns = 0;
     for (int left = in.readCount(); left > 0; left--) {
       long key = in.readAtMost(next + started - 1) - started;
       long epoch = pending.epochOf(key);
       int ruleCount = pending.triggersAt(epoch).version().ruleSet().rules().size();
-      pendingEpochs.add(new EpochInstances(key, epoch, CompactedEpoch.read(in, ruleCount)));
+      CompactedEpoch compacted = CompactedEpoch.read(in, ruleCount);
+      if (pending.belongsInARun(key)) {
+        long end = key + 1 + in.readAtMost(pending.endOfVersionAt(key) - key - 1);
+        if (key < endOfRuns || !pending.belongsInARun(end - 1)) {
+          throw in.bad("a run of epochs overlaps another, or is too recent");
+        }
+        pending.addRun(new EpochRuns.Run(key, end, compacted));
+        endOfRuns = end;
+      } else {
+        pending.file(new EpochInstances(key, epoch, compacted));
+      }
     }
-    pending.adopt(next, restFrom, started, pendingEpochs);
   }
 }
