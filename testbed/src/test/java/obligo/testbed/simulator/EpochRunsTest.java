@@ -178,7 +178,7 @@ class EpochRunsTest {
   }
 
   @Test
-  @KnownBug("H3")
+  @KnownBug("H56")
   void aRuleWithScatteredOpenInstancesDoesNotStopTheOthers() {
     assertThatPromptIsOnTime(afterScatteredRequests());
   }
