@@ -13,6 +13,7 @@ import obligo.model.Batch;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.monitor.HeapShare;
 import obligo.monitor.Monitor;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
@@ -134,14 +135,13 @@ class EpochRunsTest {
             "rule split on epoch expect (eventually ack(k == 1) at b)"
                 + " and (req at a implies eventually ack(k == 2) at b)",
             BUDGET);
-    cluster.failOver(cluster.virtual.plan().layout().hub(0), Budget.DEFAULT);
     run(cluster, epoch -> events(REQ, epoch % 2, _ -> 0));
     var log = cluster.virtual.partitionOf(0).stateMachine();
     long before = Scales.bytesReachedFrom(log);
 
     cluster.seal(B, events(ACK, 1, _ -> 1));
     cluster.idle(100, A, B);
-    assertThat(Scales.bytesReachedFrom(log) - before).isLessThan(HEAP);
+    assertThat(Scales.bytesReachedFrom(log) - before).isLessThan(HeapShare.PENDING_SETS.of(HEAP));
 
     cluster.seal(B, events(ACK, 1, _ -> 2));
     cluster.idle(600, A, B);
