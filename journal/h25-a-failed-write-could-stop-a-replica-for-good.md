@@ -8,8 +8,9 @@ Found by a developer, in a test that failed now and then.
 Our own close avoided this, but Ratis's did not. The folder then stayed locked, so no new server could start.
 
 **Fix.** Ratis closes the state machine before the log, so `Applier.close` stops that thread first.
+A tester later met the same deadlock on real processes, after about one failed sync in 80: a leader closes only its log. `Applier.notifyLogFailed` comes before that, and now stops the thread too.
 
 **Test.** `JournalTest.aFollowerWhoseLogFailsInTheMiddleOfAnAppendIsSoonBack`. It failed 3 times in 57 without the fix, and never in 300 with it.
-`JournalTest.aReplicaIsBackAfterRatisHasClosedItselfWhileItsCacheWasEvicted` forces the two threads to meet, and hangs without the fix.
+`JournalTest.aReplicaIsBackAfterRatisHasClosedItselfWhileItsCacheWasEvicted` forces the two threads to meet, and hangs without the fix. So does `andAfterItHasClosedOnlyItsLog`.
 
 **Cost.** None.

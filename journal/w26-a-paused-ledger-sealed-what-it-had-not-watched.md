@@ -7,9 +7,9 @@ Found by a tester of the clients, on real processes.
 **Cause.** It declared a gap only when it started and stopped. Whatever passed between two looks at the clock was sealed.
 
 **Fix.** If it has missed a whole epoch, it declares a gap from the open epoch through the present one. It goes by the wall clock alone, since the monotonic one stands still while a machine is suspended. So a step forward is a gap too.
-At first it compared the clock with the open epoch, which is one ahead after a gap, and a second tester got a short pause past that. It now remembers when it last looked.
+At first it compared the clock with the open epoch, which is one ahead after a gap, and a second tester got a short pause past that. It now remembers when it last looked. A third found that a look before the origin counted as one in epoch 0.
 A gap makes states unknown, and `needsRestate()` tells the source.
 
-**Tests.** `WallClockLedgerTest.aPauseIsAGapWithBothEpochsThatItSawOnlyPartOf` and the one after it. `sealsEachEpochOnceItIsOver` had expected the seals of three unwatched epochs, and now ticks in each.
+**Tests.** `WallClockLedgerTest.aPauseIsAGapWithBothEpochsThatItSawOnlyPartOf` and the two after it. `sealsEachEpochOnceItIsOver` had expected the seals of three unwatched epochs, and now ticks in each.
 
 **Cost.** A pause of 100 to 200 ms or more, such as a long collection, makes the instances that needed those epochs `undecided`. A source whose states are read must ask `needsRestate()` now and then.

@@ -68,7 +68,7 @@ public final class WallClockLedger implements AutoCloseable {
     this.timetable = timetable;
     this.clock = clock;
     Instant now = clock.instant();
-    latestSeen = timetable.epochAt(now);
+    latestSeen = epochOrNoneAt(now);
     if (!now.isBefore(timetable.origin()) || !ledger.position().equals(Position.START)) {
       // Nobody watched since the last seal, and that includes the beginning of the present epoch.
       declareGapThrough(Math.max(timetable.epochAt(now), ledger.position().epoch()));
@@ -180,7 +180,7 @@ public final class WallClockLedger implements AutoCloseable {
   }
 
   private void endPastEpochs() {
-    long present = timetable.epochAt(clock.instant());
+    long present = epochOrNoneAt(clock.instant());
     long open = ledger.position().epoch();
     boolean missedOne = present > latestSeen + 1;
     latestSeen = Math.max(latestSeen, present);
@@ -191,6 +191,10 @@ public final class WallClockLedger implements AutoCloseable {
     } else if (present > open) {
       send(Batch.End.SEAL);
     }
+  }
+
+  private long epochOrNoneAt(Instant instant) {
+    return instant.isBefore(timetable.origin()) ? -1 : timetable.epochAt(instant);
   }
 
   private void declareGapThrough(long epoch) {

@@ -81,6 +81,14 @@ class WallClockLedgerTest {
   }
 
   @Test
+  void andOneThatCoversTheFirstEpoch() {
+    try (WallClockLedger ledger = startAt(-30)) {
+      recordAt(ledger, 130);
+    }
+    assertThat(saved()).containsExactly("0 GAP []", "1 GAP []", "2 GAP [130]");
+  }
+
+  @Test
   void saysWhenAGapHasMadeStatesUnknown() {
     try (WallClockLedger ledger = startAt(50)) {
       assertThat(ledger.needsRestate()).isTrue();

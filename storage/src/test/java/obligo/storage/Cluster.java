@@ -5,12 +5,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -19,6 +21,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.storage.raft.Gate;
+import obligo.storage.raft.Peers;
 import org.apache.ratis.util.FileUtils;
 
 /** The stores of one group in one JVM, joined by a transport that can be cut. */
@@ -33,6 +36,9 @@ final class Cluster<R> implements AutoCloseable {
   static final class NotRunning extends RuntimeException {}
 
   private record Running<R>(Store store, R replica, AtomicLong termLed) {}
+
+  /** So long does a replica's disk take to save a vote. */
+  volatile long voteSavingMs;
 
   final AtomicLong messages = new AtomicLong();
   final AtomicLong bytes = new AtomicLong();
@@ -229,9 +235,27 @@ final class Cluster<R> implements AutoCloseable {
         .serve("p" + from, request)
         .thenCompose(
             reply ->
+                isVote(request)
+                    ? afterTheVoteIsSaved(reply)
+                    : CompletableFuture.completedFuture(reply))
+        .thenCompose(
+            reply ->
                 cutOff.contains(from) || cutOff.contains(to)
                     ? CompletableFuture.failedFuture(new IOException("the reply was lost"))
                     : CompletableFuture.completedFuture(count(reply)));
+  }
+
+  /** A ballot ends by saying whether it is only a poll, for which nothing is saved. */
+  private boolean isVote(byte[] request) {
+    byte[] head = Peers.request(group, Peers.Call.VOTE).toByteArray();
+    return Arrays.mismatch(head, request) == head.length && request[request.length - 1] == 0;
+  }
+
+  private CompletableFuture<byte[]> afterTheVoteIsSaved(byte[] reply) {
+    return voteSavingMs == 0
+        ? CompletableFuture.completedFuture(reply)
+        : new CompletableFuture<byte[]>()
+            .completeOnTimeout(reply, voteSavingMs, TimeUnit.MILLISECONDS);
   }
 
   private byte[] count(byte[] message) {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import obligo.golden.KnownBug;
 import obligo.model.BadInput;
 import obligo.model.Batch;
 import obligo.model.Event;
@@ -305,6 +306,35 @@ class JournalTest {
 
       feed(cluster, 2, 4);
       assertHolds(cluster, 0, 0, 4);
+    }
+  }
+
+  @Test
+  void andAfterItHasClosedOnlyItsLog() {
+    try (var cluster = Journals.cluster(root, 1).startAll()) {
+      feed(cluster, 0, 2);
+
+      assertTimeoutPreemptively(
+          Cluster.PATIENCE, () -> RatisClose.itsLogWhileEvicting(cluster.at(0)));
+
+      feed(cluster, 2, 4);
+      assertHolds(cluster, 0, 0, 4);
+    }
+  }
+
+  /** The election timeout is 150 ms here. */
+  @Test
+  @KnownBug("P38")
+  void aLeaderIsElectedThoughAVoteTakesLongerToSaveThanTheElectionTimeout() throws Exception {
+    try (var cluster = Journals.cluster(root, 3).startAll()) {
+      feed(cluster, 0, 2);
+      cluster.seats().forEach(seat -> assertHolds(cluster, seat, 0, 2));
+      cluster.voteSavingMs = 400;
+
+      cluster.kill(cluster.leader());
+      Thread.sleep(5_000);
+
+      assertThat(cluster.seats()).anyMatch(seat -> cluster.termLed(seat) > 0);
     }
   }
 

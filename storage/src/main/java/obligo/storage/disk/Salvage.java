@@ -92,8 +92,26 @@ final class Salvage {
         files.add(segment);
       }
     }
-    files.sort(Comparator.comparingLong(Salvage::firstIn));
-    return files;
+    files.sort(
+        Comparator.comparingLong(Salvage::firstIn)
+            .thenComparing(Comparator.comparingLong(Salvage::lastIn).reversed()));
+    return withoutTwins(files);
+  }
+
+  /**
+   * A copy that is laid over a folder brings an open file that has been closed there since. The
+   * copy's counts, and it is sorted first.
+   */
+  private List<Path> withoutTwins(List<Path> files) throws IOException {
+    List<Path> kept = new ArrayList<>();
+    for (Path file : files) {
+      if (!kept.isEmpty() && firstIn(kept.getLast()) == firstIn(file)) {
+        damaged.setAside(file);
+      } else {
+        kept.add(file);
+      }
+    }
+    return kept;
   }
 
   /** A power cut while several files are being sealed may leave any of them unsealed. */

@@ -154,8 +154,10 @@ final class Applier extends BaseStateMachine {
     RatisCache.stopEviction(member.log());
   }
 
+  /** A leader goes on to close its log, without a call of {@link #close}. */
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
     member.fail(cause);
+    RatisCache.stopEviction(member.log());
   }
 }

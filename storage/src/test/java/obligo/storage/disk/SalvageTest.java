@@ -73,6 +73,19 @@ class SalvageTest {
   }
 
   @Test
+  void aCopyThatIsLaidOverALaterFolderCounts() throws IOException {
+    byte[] written = writeLargestEntry();
+    Files.write(segment().resolveSibling("log_0-0"), written);
+    Files.write(segment().resolveSibling("log_inprogress_1"), written);
+
+    new Disk(root, GROUP).recover();
+
+    assertThat(Salvage.segments(segment().resolveSibling("")))
+        .containsExactly(segment().resolveSibling("log_0-0"));
+    assertThat(root.resolve("damaged/log_0-0")).exists();
+  }
+
+  @Test
   void anEntryThatMatchesItsChecksumIsNeverDropped() throws IOException {
     byte[] notAnEntry = {2, -1, -1};
     var checksum = new CRC32C();

@@ -6,6 +6,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import obligo.storage.Journal;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.AwaitToRun;
 
@@ -13,8 +14,22 @@ import org.apache.ratis.util.AwaitToRun;
 public final class RatisClose {
   private RatisClose() {}
 
-  /** The thread that evicts the cache asks for the log's lock just as it is told to stop. */
   public static void whileEvicting(Journal journal)
+      throws IOException, InterruptedException, ReflectiveOperationException {
+    evicting(journal).close();
+  }
+
+  /** A leader whose write fails tells its state machine, and then closes only its log. */
+  public static void itsLogWhileEvicting(Journal journal)
+      throws IOException, InterruptedException, ReflectiveOperationException {
+    RaftServer.Division division = evicting(journal);
+    RaftLog log = division.getRaftLog();
+    division.getStateMachine().event().notifyLogFailed(new IOException("a sync failed"), null);
+    log.close();
+  }
+
+  /** The thread that evicts the cache asks for the log's lock just as it is told to stop. */
+  private static RaftServer.Division evicting(Journal journal)
       throws IOException, InterruptedException, ReflectiveOperationException {
     Member member = RatisMemory.memberOf(journal);
     var log = (RaftLogBase) member.log();
@@ -30,8 +45,7 @@ public final class RatisClose {
     do {
       eviction.signal();
     } while (!evicting.await(1, TimeUnit.MILLISECONDS));
-
-    division.close();
+    return division;
   }
 
   private static void evictOnceStopped(RaftLogBase log, CountDownLatch evicting) {
