@@ -10,7 +10,7 @@ though the copy was 20 s old and the retention ten minutes. With deadlines that 
 **Fix.** Checkpoints keep the last residual of a decided instance for as long as the retention (`DecidedInstances`). A successor adds those that were decided since its predecessor's last checkpoint.
 Most instances are brief, and would make checkpoints many times larger. So those that were open for less than a quarter of the retention are left out, and journals keep that many more epochs instead.
 
-**What is left.** These residuals may take as much of a checkpoint as those of open instances, 1/128 of the heap. Beyond that the oldest go, and a copy from before their verdicts stops the monitor as it did.
+**What is left.** These residuals may take as much of a checkpoint as those of open instances, 1/128 of the heap. Beyond that the oldest go, and a copy from before their verdicts stops the monitor as it did ([H44](h44-a-restore-can-still-open-instances-whose-events-are-gone.md)).
 Old instances that no checkpoint held are [H42](h42-a-journal-was-trimmed-as-soon-as-it-was-let-go.md).
 
 **Tests.** In `RestoreTest`: `instancesThatWereOpenForLongerThanTheRetentionAreJudgedAgain` and the one after it. `andIfItsOwnHasDroppedTheEventsOfItsOpenInstances` expected this very stop,

@@ -7,7 +7,7 @@ Found by the developer of H41's fix, in virtual time.
 **Cause.** Instances that no checkpoint holds keep the low watermark at their epochs. Once they were decided it leapt, and journals were trimmed to the retention at once. The copy still had them open.
 
 **Fix.** A node releases its journal, and the past of its states, by the low watermark that it had a whole retention ago (`PastLowWatermarks`). Checkpoints hold those, or a node that restarts often would never trim.
-A full disk takes no more epochs, so it would wait for ever. It goes by the present low watermark, and a copy from before that stops the monitor as it did.
+A full disk takes no more epochs, so it would wait for ever. It goes by the present low watermark, and a copy from before that stops the monitor as it did ([H44](h44-a-restore-can-still-open-instances-whose-events-are-gone.md)).
 
 **Tests.** In `RestoreTest`: `aCopyWithinTheRetentionCanBeRestoredThoughOldInstancesHeldTheJournalsBack`, the one after it, and `whatAnAbsentNodeHeldBackIsKeptForARestoreUnlessTheDiskIsFull`. It was not run on real processes.
 

@@ -21,14 +21,14 @@ Without a lease a process does not refuse an added event either, but answers 503
 | have every node confirm the change | no event could be added while one node is away |
 | wait only just after the log has started | a log that is put back with its memory [does not start anew](u10-a-restored-partition-judged-by-old-rules.md) |
 
-**What is left.** A lease outlasts a restore by up to 5 s, so an event of those seconds is saved as if it had come just before it. That also holds if the copy brings back other declarations, with no change being made.
+**What it left.** A lease outlasted a restore that brought back other declarations: [W33](w33-a-lease-outlasted-a-restore.md).
 The lease needs one of a node's two clocks to run, so a node whose memory and clocks are both put back has the rest of its term again.
 
 **Tests.** In `UndoneEventsTest`: `aNodeThatIsCutOffFromTheLogSavesNothingByAnUndoneDeclaration` and `aChangeThatDeclaresAnEventOutlastsWhatNodesWereToldBeforeIt`. `SchemaLeaseTest`.
 
 **Cost.**
 
-- **Availability.** A batch with an added event gets 503 once its process has not reached a leader of partition 0 for 3 to 5 s, or at once if it has taken none for 5 s. Its ledger's later batches wait behind it. Before, only a process that had just started did that.
+- **Availability** ([P30](p30-added-events-wait-for-partition-0.md)). A batch with an added event gets 503 once its process has not reached a leader of partition 0 for 3 to 5 s, or at once if it has taken none for 5 s. Its ledger's later batches wait behind it. Before, only a process that had just started did that.
 - A change that declares an event takes 5.5 s longer, and must be sent again if the leader fails meanwhile.
 - A process that takes added events makes one small HTTP request to that leader every 2 s. The first such batch after 5 s without one waits for the answer.
 - `GET /v1/schema` has the parameter `unless`, so that a renewal does not carry the schema. No format changed.

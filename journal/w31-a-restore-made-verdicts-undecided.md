@@ -12,7 +12,7 @@ the other, so its owners gave up every instance of the rule as they declared it 
 They judge those instances in full, and send no subformulas for them, which a node of another partition would refuse. The mark is logged, so it holds across failovers.
 A bound in epochs would not do, since instances are decided out of order.
 
-**What is left.** A copy that was taken during the change itself, before its owners had heard of it, has the version without the mark. Only what was decided in those moments can become `undecided`.
+**What it left.** A copy from the middle of the change: [W32](w32-a-copy-from-the-middle-of-an-abandonment.md).
 
 **Tests.** In `RestoreTest`: `verdictsAreNotUndecidedForAnAbandonmentThatCameAfterThem` and `anOperatorCanAbandonAgainWhatARestoreHasOpenedAgain`.
 

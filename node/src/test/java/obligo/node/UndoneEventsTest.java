@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import obligo.formats.Json;
+import obligo.golden.KnownBug;
 import obligo.node.deployment.Deployment;
 import obligo.node.deployment.DeploymentFile;
 import obligo.node.deployment.Placement;
@@ -107,6 +108,42 @@ class UndoneEventsTest {
   }
 
   @Test
+  void aLogThatComesBackWithOtherDeclarationsOutlastsWhatNodesWereToldBefore() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, FIRST).startAll()) {
+      cluster.whileTheLogIsStopped(data -> LocalServers.copy(data, copyOf(data)));
+      long start = apply(cluster, SECOND);
+      cluster.whileTheLogIsStopped(UndoneEventsTest::swapWithItsCopy);
+      apply(cluster, UNDONE);
+      save(cluster, "{'node':'a','epoch':0,'events':[{'type':'claim','id':0}]}");
+      cluster.whileTheLogIsStopped(UndoneEventsTest::swapWithItsCopy);
+      Await.until("the log is back", () -> cluster.get("log-0", "/v1/rules").statusCode() == 200);
+
+      String claim = "{'node':'a','epoch':1,'events':[{'type':'claim','id':1,'of':7}]}";
+      save(cluster, claim);
+      save(cluster, "{'node':'a','epoch':2,'through':%d}".formatted(start + 2));
+      save(cluster, "{'node':'b','epoch':0,'through':%d}".formatted(start + 1));
+      save(
+          cluster, "{'node':'b','epoch':%d,'events':[{'type':'ask','id':7}]}".formatted(start + 2));
+
+      Await.until("all are judged", () -> verdicts(cluster).size() == 3);
+      assertThat(verdicts(cluster)).contains("claimed met");
+    }
+  }
+
+  @Test
+  @KnownBug("P30")
+  void anAddedEventIsTakenWhileTheLogIsAway() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, FIRST).startAll()) {
+      apply(cluster, UNDONE);
+      Await.until("a has heard", () -> cluster.get("a", "/v1/schema").body().contains("refund"));
+      LOGS.parallelStream().forEach(cluster::stop);
+
+      String refund = "{'node':'a','epoch':0,'events':[{'type':'refund','id':7}]}";
+      assertThat(cluster.post("a", refund).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void aChangeThatDeclaresAnEventOutlastsWhatNodesWereToldBeforeIt() throws IOException {
     try (var cluster = new LocalServers(folder, Settings.DEFAULT, FIRST).startAll()) {
       long beforeNanos = System.nanoTime();
@@ -163,6 +200,12 @@ class UndoneEventsTest {
 
   private static Path copyOf(Path data) {
     return data.resolveSibling(data.getFileName() + ".copy");
+  }
+
+  private static void swapWithItsCopy(Path data) throws IOException {
+    Path aside = Files.move(data, data.resolveSibling(data.getFileName() + ".aside"));
+    Files.move(copyOf(data), data);
+    Files.move(aside, copyOf(data));
   }
 
   private static void save(LocalServers cluster, String batch) {

@@ -135,16 +135,17 @@ sealed interface Message {
   /**
    * A version that is in the log, with the bytes of its {@code Amendment}.
    *
+   * @param attempt the one that made it
    * @param isAdopted see {@link Rulebook.Version}
    */
-  record Version(int number, long notice, long start, byte[] text, boolean isAdopted)
+  record Version(int number, long notice, long start, byte[] text, int attempt, boolean isAdopted)
       implements Message {
-    Version(int number, long notice, long start, byte[] text) {
-      this(number, notice, start, text, false);
+    Version(int number, long notice, long start, byte[] text, int attempt) {
+      this(number, notice, start, text, attempt, false);
     }
 
-    Version adopted() {
-      return new Version(number, notice, start, text, true);
+    Version adoptedIf(boolean wasLost) {
+      return new Version(number, notice, start, text, attempt, wasLost);
     }
   }
 
@@ -161,8 +162,9 @@ sealed interface Message {
    * it.
    *
    * @param margin how many epochs beyond its furthest owner the limit lies; 0 for an idle partition
+   * @param abandons whether the change abandons rules, so that all records must be held back
    */
-  record Prepare(int attempt, int version, int margin) implements ChangeRequest {}
+  record Prepare(int attempt, int version, int margin, boolean abandons) implements ChangeRequest {}
 
   /** The attempt has made this version. */
   record Commit(int attempt, Version version) implements ChangeRequest {}
@@ -274,8 +276,10 @@ sealed interface Message {
         out.writeByte(11);
         writeVersion(out, version);
       }
-      case Prepare(int attempt, int version, int margin) ->
-          write(out, 12, attempt, version, margin);
+      case Prepare(int attempt, int version, int margin, boolean abandons) -> {
+        write(out, 12, attempt, version, margin);
+        out.writeBool(abandons);
+      }
       case Commit(int attempt, Version version) -> {
         write(out, 13, attempt);
         writeVersion(out, version);
@@ -342,6 +346,7 @@ sealed interface Message {
     out.writeVarint(version.notice);
     out.writeVarint(version.start);
     out.writeBytes(version.text);
+    out.writeVarint(version.attempt);
     out.writeBool(version.isAdopted);
   }
 
@@ -364,7 +369,8 @@ sealed interface Message {
   }
 
   private static Version readVersion(ByteReader in) {
-    return new Version(in.readInt(), readEpoch(in), readEpoch(in), in.readBytes(), in.readBool());
+    return new Version(
+        in.readInt(), readEpoch(in), readEpoch(in), in.readBytes(), in.readInt(), in.readBool());
   }
 
   private static Segment readSegment(ByteReader in, boolean followsAck) {
@@ -403,7 +409,7 @@ sealed interface Message {
       case 9 -> new VersionQuery();
       case 10 -> new VersionAck(readToken(in), in.readInt());
       case 11 -> readVersion(in);
-      case 12 -> new Prepare(in.readInt(), in.readInt(), in.readInt());
+      case 12 -> new Prepare(in.readInt(), in.readInt(), in.readInt(), in.readBool());
       case 13 -> new Commit(in.readInt(), readVersion(in));
       case 14 -> new Finish(in.readInt(), in.readInt());
       case 15 -> readStatus(in);

@@ -294,7 +294,7 @@ final class OwnerState {
           break;
         }
         byte[] record = in.readRaw(length);
-        held = codec.goesBeyond(versionLog.limit(), record);
+        held = versionLog.holdsAllRecords() || codec.goesBeyond(versionLog.limit(), record);
         if (held) {
           break;
         }
@@ -312,7 +312,7 @@ final class OwnerState {
         restartStream("the log could not read a record");
         return;
       }
-      pending.follow(report, sink);
+      pending.follow(report, versionLog.overruling(sink));
       if (report.checkpoint() != null) {
         checkpoint = report.checkpoint();
       }

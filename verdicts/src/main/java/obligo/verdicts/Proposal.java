@@ -9,9 +9,11 @@ import obligo.model.Epochs;
  * @param text the bytes of the {@code Amendment}
  * @param lookBackBefore how many epochs before its own an instance of the base version can read
  * @param lookBackAfter the same for the new rule set
+ * @param abandons whether it gives up the open instances of any rule
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Proposal(int base, byte[] text, long lookBackBefore, long lookBackAfter) {
+public record Proposal(
+    int base, byte[] text, long lookBackBefore, long lookBackAfter, boolean abandons) {
   /** What became of a proposal. */
   public sealed interface Outcome {}
 

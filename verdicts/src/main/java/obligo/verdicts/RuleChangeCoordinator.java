@@ -126,7 +126,7 @@ final class RuleChangeCoordinator {
     if (mine != null && behind().isEmpty()) {
       ending = true;
       patienceMs = USUAL_PATIENCE_MS;
-      toPartition.accept(0, new Message.Commit(mine.number, version(mine.proposal)));
+      toPartition.accept(0, new Message.Commit(mine.number, version(mine)));
     } else if (mine == null || nowMs >= mine.deadlineMs) {
       ending = true;
       if (mine != null) {
@@ -142,15 +142,17 @@ final class RuleChangeCoordinator {
 
   private Message.Prepare prepare(int number) {
     int marginEpochs = Math.ceilDiv(patienceMs + SPREAD_MS, epochMs);
-    return new Message.Prepare(number, statuses[0].version(), marginEpochs);
+    boolean abandons = attempt != null && attempt.proposal.abandons();
+    return new Message.Prepare(number, statuses[0].version(), marginEpochs, abandons);
   }
 
-  private Message.Version version(Proposal proposal) {
+  private Message.Version version(Attempt mine) {
+    Proposal proposal = mine.proposal;
     long earliest = (versions.isEmpty() ? 0 : versions.getLast().start()) + 1;
     long notice =
         Arrays.stream(statuses).mapToLong(ChangeStatus::limit).reduce(earliest, Math::max);
     return new Message.Version(
-        proposal.base() + 1, notice, proposal.startAfter(notice), proposal.text());
+        proposal.base() + 1, notice, proposal.startAfter(notice), proposal.text(), mine.number);
   }
 
   private void finishIfOver(ChangeStatus own) {

@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
+import obligo.language.Abandonments;
 import obligo.language.Rulebook;
 import obligo.model.BadInput;
+import obligo.model.Evidence;
+import obligo.model.Verdict;
+import obligo.model.VerdictSink;
 
 /**
  * A partition's versions of the rules after the first, and its state as a participant in the
@@ -16,9 +20,13 @@ import obligo.model.BadInput;
  */
 final class RuleVersionLog {
   private final List<Message.Version> versions = new ArrayList<>();
+  private final Abandonments abandonments;
   private Rulebook rulebook;
   private int attempt;
   private long limit = FOREVER;
+
+  /** Whether the last attempt would abandon rules. */
+  private boolean abandons;
 
   /** No later version will have its notice before this epoch. */
   private long promised;
@@ -29,6 +37,7 @@ final class RuleVersionLog {
   /** A log's only partition has no horizon, since a restore of it undoes its later versions. */
   RuleVersionLog(Rulebook first, int partitions) {
     rulebook = first;
+    abandonments = new Abandonments(first);
     horizon = partitions == 1 ? FOREVER : 0;
   }
 
@@ -44,6 +53,33 @@ final class RuleVersionLog {
   long limit() {
     long earliestNotice = rulebook.versions().getLast().start() + 1;
     return Math.min(limit, Math.max(horizon, earliestNotice));
+  }
+
+  /**
+   * Whether no verdict may be logged now. A copy that is taken in an attempt must not lack any that
+   * came before the abandonment, or it would give up that instance when it gets the version.
+   */
+  boolean holdsAllRecords() {
+    return abandons && limit != FOREVER;
+  }
+
+  /**
+   * An abandonment counts from its place in the log, and not from when each owner hears of it. So
+   * every copy that has it gives up the same instances, whatever an owner decided meanwhile.
+   */
+  VerdictSink overruling(VerdictSink sink) {
+    if (abandonments.newest() == 0) {
+      return sink;
+    }
+    return (rule, node, epoch, index, verdict, evidence) -> {
+      if (verdict != Verdict.UNDECIDED
+          && abandonments.isAbandoned(rulebook.inForceAt(epoch), rule)) {
+        var why = new Evidence(evidence == null ? null : evidence.trigger(), Abandonments.REASON);
+        sink.accept(rule, node, epoch, index, Verdict.UNDECIDED, why);
+      } else {
+        sink.accept(rule, node, epoch, index, verdict, evidence);
+      }
+    };
   }
 
   Message.Promise promise() {
@@ -80,8 +116,7 @@ final class RuleVersionLog {
       return false;
     }
     try {
-      // One that is in an attempt has lost nothing: a comparison has only overtaken the commit.
-      add(limit == FOREVER ? version.adopted() : version);
+      add(asReceived(version));
     } catch (BadInput _) {
       return false; // The hub stops, and tells the operator.
     }
@@ -100,9 +135,10 @@ final class RuleVersionLog {
    */
   void apply(Message.ChangeRequest change, long furthest, Consumer<String> onRejected) {
     switch (change) {
-      case Message.Prepare(int number, int version, int margin) -> {
+      case Message.Prepare(int number, int version, int margin, boolean wouldAbandon) -> {
         if (number > attempt && version == rulebook.version()) {
           attempt = number;
+          abandons = wouldAbandon;
           limit = Math.min(Math.max(furthest + margin, promised), FOREVER - 1);
         }
       }
@@ -115,7 +151,7 @@ final class RuleVersionLog {
       case Message.Commit(int number, Message.Version version) -> {
         if (number == attempt && limit != FOREVER && version.notice() >= limit) {
           try {
-            add(version);
+            add(asReceived(version));
             limit = FOREVER;
           } catch (BadInput e) {
             onRejected.accept("version " + version.number() + " of the rules: " + e.getMessage());
@@ -128,6 +164,7 @@ final class RuleVersionLog {
   void save(ByteWriter out) {
     out.writeVarint(attempt);
     out.writeVarint(limit);
+    out.writeBool(abandons);
     out.writeVarint(promised);
     out.writeVarint(horizon);
     out.writeVarint(versions.size());
@@ -138,6 +175,7 @@ final class RuleVersionLog {
   void load(ByteReader in) {
     attempt = in.readInt();
     limit = in.readAtMost(FOREVER);
+    abandons = in.readBool();
     promised = in.readAtMost(FOREVER);
     horizon = in.readAtMost(FOREVER);
     for (int left = in.readCount(); left > 0; left--) {
@@ -166,8 +204,14 @@ final class RuleVersionLog {
     return version.equals(Message.Known.in(rulebook));
   }
 
+  /** A partition that is not in the attempt that made a version has been put back to before it. */
+  private Message.Version asReceived(Message.Version version) {
+    return version.adoptedIf(limit == FOREVER || attempt != version.attempt());
+  }
+
   private void add(Message.Version version) {
     rulebook = extend(rulebook, version);
+    abandonments.follow(rulebook);
     versions.add(version);
   }
 }

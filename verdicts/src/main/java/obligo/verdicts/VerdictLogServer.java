@@ -288,7 +288,7 @@ public final class VerdictLogServer {
       remindAtMs = nowMs + REMIND_MS;
       remindOthers(own);
     }
-    if (comparison.isDone()) {
+    if (comparison.isDone() && (cold == null || cold.mayGoOn().getAsBoolean())) {
       if (cold != null) {
         cold.whenChecked().run();
         cold = null;
@@ -407,7 +407,7 @@ public final class VerdictLogServer {
     int margin = isIdle() ? 0 : prepare.margin();
     polled = null;
     polledAtMs = Long.MIN_VALUE;
-    var own = new Message.Prepare(prepare.attempt(), prepare.version(), margin);
+    var own = new Message.Prepare(prepare.attempt(), prepare.version(), margin, prepare.abandons());
     gather(new Envelope(layout.hub(partition), 0, own));
   }
 

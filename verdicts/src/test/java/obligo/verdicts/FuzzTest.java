@@ -112,8 +112,8 @@ class FuzzTest {
 
     log.apply(command(0, new Message.Segment(1, 0, true, 0, new byte[] {3, 0, 0, 0})));
     log.apply(new byte[] {0, 0, 99});
-    log.apply(new Message.Prepare(1, 1, 0));
-    log.apply(new Message.Commit(1, new Message.Version(2, 5, 5, new byte[] {1})));
+    log.apply(new Message.Prepare(1, 1, 0, false));
+    log.apply(new Message.Commit(1, new Message.Version(2, 5, 5, new byte[] {1}, 1)));
 
     assertThat(log.rejected)
         .map(what -> what.substring(0, what.indexOf(':')))

@@ -123,7 +123,7 @@ class GoldenRecordsTest {
 
   @Test
   void everyKindOfMessageIsWrittenAndReadAsItWas() {
-    var version = new Message.Version(2, 300, 400, new byte[] {5});
+    var version = new Message.Version(2, 300, 400, new byte[] {5}, 1);
     var known = new Message.Known(6, 7);
     var compare = new Message.Compare(1, 2);
     var status = new Message.ChangeStatus(1, 2, 3);
@@ -144,7 +144,7 @@ class GoldenRecordsTest {
             new Message.VersionQuery(),
             new Message.VersionAck(1, 2),
             version,
-            new Message.Prepare(1, 2, 3),
+            new Message.Prepare(1, 2, 3, false),
             new Message.Commit(1, version),
             new Message.Finish(1, 2),
             status,

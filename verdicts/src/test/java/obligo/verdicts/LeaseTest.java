@@ -138,7 +138,7 @@ class LeaseTest {
   @Test
   void recordsBeyondTheLimitWaitUntilTheChangeIsSettled() {
     VerdictProducer producer = log.lease(0, 1, 1);
-    log.apply(new Message.Prepare(1, 1, 1));
+    log.apply(new Message.Prepare(1, 1, 1, false));
     producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
     log.serve(0, producer);
     producer.pending().decide(declareOne(producer), 0, 0, Verdict.MET, null);
@@ -213,7 +213,7 @@ class LeaseTest {
   @Test
   void recordsThatAreHeldBackAreNotCopiedAgainForEachThatFollows() {
     VerdictProducer producer = log.lease(0, 1, 11);
-    log.apply(new Message.Prepare(1, 1, 0));
+    log.apply(new Message.Prepare(1, 1, 0, false));
     declareOne(producer);
     producer.pending().changes().checkpoint(noise(2 << 20));
     sendOnce(producer);

@@ -123,8 +123,8 @@ final class Log {
 
   void amend(long start, byte[] amendment) {
     int version = stateMachine.rulebook().version();
-    var enacted = new Message.Version(version + 1, start, start, amendment);
-    apply(new Message.Prepare(version, version, 0));
+    var enacted = new Message.Version(version + 1, start, start, amendment, version);
+    apply(new Message.Prepare(version, version, 0, false));
     apply(new Message.Commit(version, enacted));
     assertThat(stateMachine.rulebook().version()).isEqualTo(version + 1);
   }

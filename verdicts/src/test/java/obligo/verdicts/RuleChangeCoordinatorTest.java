@@ -20,7 +20,7 @@ class RuleChangeCoordinatorTest {
     coordinator.receive(1, new ChangeStatus(1, 1, 50), 4_000);
 
     open(2, 10_000);
-    assertThat(changeRequests.getLast()).isEqualTo(new Message.Prepare(2, 1, 80));
+    assertThat(changeRequests.getLast()).isEqualTo(new Message.Prepare(2, 1, 80, false));
     coordinator.step(14_000);
     coordinator.receive(1, new ChangeStatus(2, 1, 80), 14_000);
     coordinator.step(14_000);
@@ -35,7 +35,8 @@ class RuleChangeCoordinatorTest {
     open(2, 10_000);
     coordinator.step(13_000);
 
-    assertThat(changeRequests).contains(new Message.Prepare(2, 1, 50), new Message.Finish(2, 1));
+    assertThat(changeRequests)
+        .contains(new Message.Prepare(2, 1, 50, false), new Message.Finish(2, 1));
   }
 
   /** Partition 0 ignores a prepare for the version before, so that attempt is never open. */
@@ -43,13 +44,13 @@ class RuleChangeCoordinatorTest {
   void aProposalEndsIfALostVersionIsAdoptedBeforeItIsPrepared() {
     List<Proposal.Outcome> outcomes = new ArrayList<>();
     coordinator.receive(0, new ChangeStatus(0, 1, FOREVER), 0);
-    coordinator.propose(new Proposal(1, new byte[0], 0, 0), 0, outcomes::add);
+    coordinator.propose(new Proposal(1, new byte[0], 0, 0, false), 0, outcomes::add);
 
     coordinator.receive(0, new ChangeStatus(0, 2, FOREVER), 10);
-    coordinator.propose(new Proposal(2, new byte[0], 0, 0), 20, outcomes::add);
+    coordinator.propose(new Proposal(2, new byte[0], 0, 0, false), 20, outcomes::add);
 
     assertThat(outcomes).containsExactly(new Proposal.Stale(2));
-    assertThat(changeRequests.getLast()).isEqualTo(new Message.Prepare(1, 2, 50));
+    assertThat(changeRequests.getLast()).isEqualTo(new Message.Prepare(1, 2, 50, false));
   }
 
   private void failFirstAttempt() {
@@ -61,7 +62,7 @@ class RuleChangeCoordinatorTest {
   }
 
   private void open(int attempt, long nowMs) {
-    coordinator.propose(new Proposal(1, new byte[0], 0, 0), nowMs, _ -> {});
+    coordinator.propose(new Proposal(1, new byte[0], 0, 0, false), nowMs, _ -> {});
     coordinator.receive(0, new ChangeStatus(attempt, 1, 50), nowMs);
     coordinator.step(nowMs);
   }

@@ -17,6 +17,7 @@ public final class CannotResume extends BadInput {
     return new CannotResume(
         "the journals no longer have epochs that the verdict log lacks the verdicts of, so the log"
             + " was restored from a copy that is older than they reach. Put back a newer copy of the"
-            + " log, or restore every process from the same copy");
+            + " log, or restore every process from the same copy. If the copy is within the retention,"
+            + " you can instead abandon the rules of the old instances, which makes them undecided");
   }
 }

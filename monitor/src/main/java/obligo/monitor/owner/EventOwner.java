@@ -369,6 +369,13 @@ public final class EventOwner {
                     && plans.isAbandoned(plan, epochInstances.rule(entry, slot)));
   }
 
+  private boolean isWhollyAbandoned(EpochInstances epochInstances, int entry) {
+    Plan plan = plans.inForceAt(epochInstances.epoch());
+    return IntStream.range(0, epochInstances.slots(entry))
+        .filter(slot -> epochInstances.isOpen(entry, slot))
+        .allMatch(slot -> plans.isAbandoned(plan, epochInstances.rule(entry, slot)));
+  }
+
   private void sweepIfAbandoned(long epoch) {
     if (plans.rulebook().inForceAt(epoch).number() < plans.lastAbandoning()) {
       toSweep.add(epoch);
@@ -734,7 +741,12 @@ public final class EventOwner {
       EpochInstances epochInstances, int entry, Consumer<TriggerInstances> then) {
     long epoch = epochInstances.epoch();
     if (epoch < journal.first()) {
-      throw CannotResume.withoutThePast();
+      if (!isWhollyAbandoned(epochInstances, entry)) {
+        throw CannotResume.withoutThePast();
+      }
+      var _ = kept.take(epoch, entry, plans.inForceAt(epoch));
+      giveUp(epochInstances, entry, Reasons.ABANDONED);
+      return 1;
     }
     long work = 1;
     if ((inHand == null || inHand.epoch() != epoch) && epoch < journal.next()) {
@@ -749,18 +761,17 @@ public final class EventOwner {
       group.resumeFrom(residuals);
       then.accept(group);
     } else {
-      giveUp(epochInstances, entry);
+      // A local journal was lost, and the ledger declared a gap instead of sending this again.
+      giveUp(epochInstances, entry, Reasons.LOST);
     }
     return work;
   }
 
-  /**
-   * A local journal was lost, and the ledger declared a gap instead of sending this event again.
-   */
-  private void giveUp(EpochInstances epochInstances, int entry) {
+  /** Ends the open instances of an entry whose event is gone. */
+  private void giveUp(EpochInstances epochInstances, int entry, String reason) {
     for (int slot = 0; slot < epochInstances.slots(entry); slot++) {
       if (epochInstances.isOpen(entry, slot)) {
-        decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(null, Reasons.LOST));
+        decide(epochInstances, entry, slot, Verdict.UNDECIDED, new Evidence(null, reason));
       }
     }
   }

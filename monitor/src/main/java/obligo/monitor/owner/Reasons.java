@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import obligo.language.Abandonments;
 import obligo.model.Verdict;
 import obligo.monitor.logic.CoreFormula;
 import obligo.monitor.logic.EpochSet;
@@ -26,7 +27,7 @@ import obligo.monitor.plan.Subformula;
  */
 final class Reasons {
   static final String RETIRED = "the rule was changed or removed";
-  static final String ABANDONED = "an operator abandoned the rule's open instances";
+  static final String ABANDONED = Abandonments.REASON;
   static final String SLICED = "the matches of its window were too many to keep as evidence";
   static final String LOST = "the triggering event was lost with a disk";
 

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import obligo.language.Abandonments;
 import obligo.language.Amendment;
-import obligo.language.Rule;
 import obligo.language.Rulebook;
 import obligo.language.Trigger;
 import obligo.model.Deferred;
@@ -26,17 +26,9 @@ public final class Plans {
   private final Consumer<Runnable> spare;
   private final PlanCache planCache;
   private final Int2ObjectMap<Plan> byVersion = new Int2ObjectOpenHashMap<>();
-  private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
   private final List<Plan> compiled = new ArrayList<>();
   private final Set<String> globalRules = new HashSet<>();
-
-  /** By a rule's name, the newest version that abandons it. */
-  private final Map<String, Rulebook.Version> abandonedBy = new HashMap<>();
-
-  /** The rules that are abandoned in other partitions, but not in this monitor's. */
-  private final Set<String> abandonedElsewhere = new HashSet<>();
-
-  private int lastAbandoning;
+  private final Abandonments abandonments;
   private int versionsScanned;
   private Rulebook rulebook;
   private Deferred<Plan> newest;
@@ -53,7 +45,7 @@ public final class Plans {
     this.spare = spare;
     newest = planning(rulebook.version());
     version(rulebook.version());
-    rulebook.versions().forEach(this::noteAbandoned);
+    abandonments = new Abandonments(rulebook);
   }
 
   /** What to ask of the log for a change. This takes a while, so keep it off a monitor's thread. */
@@ -62,7 +54,8 @@ public final class Plans {
         base.number(),
         change.bytes(),
         new Plans(Rulebook.of(base.ruleSet())).version(1).lookBack(),
-        new Plans(Rulebook.of(change.next())).version(1).lookBack());
+        new Plans(Rulebook.of(change.next())).version(1).lookBack(),
+        !change.difference().abandoned().isEmpty());
   }
 
   public Rulebook rulebook() {
@@ -73,7 +66,7 @@ public final class Plans {
   public void follow(Rulebook longer) {
     if (longer.version() > rulebook.version()) {
       rulebook = longer;
-      longer.versions().forEach(this::noteAbandoned);
+      abandonments.follow(longer);
       newest = planning(longer.version());
       spare.accept(newest::get);
     }
@@ -139,64 +132,30 @@ public final class Plans {
    * An instance that the epochs up to this one do not decide is undecided.
    */
   public long lastChance(Plan plan, int number) {
-    return plan.rules().get(number).reach().bounded() ? FOREVER : lastEpochOf(plan, number);
+    return plan.rules().get(number).reach().bounded()
+        ? FOREVER
+        : abandonments.lastEpochOf(plan.version(), number);
   }
 
   /** The newest version with which an operator abandoned any rule, or 0. */
   public int lastAbandoning() {
-    return lastAbandoning;
+    return abandonments.newest();
   }
 
   /** Whether an operator has given up this rule's instances: see {@link Rulebook.Version}. */
   public boolean isAbandoned(Plan plan, int number) {
-    if (plan.version().number() >= lastAbandoning) {
-      return false;
-    }
-    Rulebook.Version asking = abandonedBy.get(plan.written(number).name());
-    return asking != null && lastEpochOf(plan, number) < asking.start();
+    return abandonments.isAbandoned(plan.version(), number);
   }
 
   /** Whether another node may refuse to judge a subformula of this rule, though this one must. */
   public boolean isAbandonedElsewhere(Plan plan, int number) {
-    return !abandonedElsewhere.isEmpty()
-        && abandonedElsewhere.contains(plan.written(number).name())
-        && lastEpochOf(plan, number) < FOREVER;
-  }
-
-  /**
-   * A partition that has lost a version has also lost which instances were open at the time. Those
-   * that it has open now may have been met or broken, so it must give up none of them.
-   */
-  private void noteAbandoned(Rulebook.Version version) {
-    if (version.isAdopted()) {
-      abandonedElsewhere.addAll(version.abandoned());
-      return;
-    }
-    for (String rule : version.abandoned()) {
-      abandonedBy.put(rule, version);
-      lastAbandoning = version.number();
-    }
-  }
-
-  private long lastEpochOf(Plan plan, int number) {
-    Rule rule = plan.written(number);
-    for (Rulebook.Version later :
-        rulebook.versions().subList(plan.version().number(), latestVersion())) {
-      Rule successor =
-          rulesByName
-              .computeIfAbsent(later.number(), _ -> later.ruleSet().rulesByName())
-              .get(rule.name());
-      if (successor == null || !successor.meansTheSameAs(rule)) {
-        return later.start() - 1;
-      }
-    }
-    return FOREVER;
+    return abandonments.isAbandonedElsewhere(plan.version(), number);
   }
 
   /** Whether a later version could leave some open instance of this plan undecided. */
   public boolean mayRetire(Plan plan) {
     int version = plan.version().number();
-    return version < (plan.bounded() ? lastAbandoning : latestVersion());
+    return version < (plan.bounded() ? lastAbandoning() : latestVersion());
   }
 
   /** The names of the rules that no event triggers, in any version. */

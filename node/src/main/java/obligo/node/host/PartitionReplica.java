@@ -39,6 +39,7 @@ public final class PartitionReplica extends Replica {
   private final AtomicInteger versionPrepared = new AtomicInteger();
   private final VerdictCounter tally;
   private final RestoreCheck checked = new RestoreCheck();
+  private final long startedNanos = System.nanoTime();
 
   PartitionReplica(
       Cluster cluster,
@@ -75,10 +76,23 @@ public final class PartitionReplica extends Replica {
           MonitorContext context = context(term, log.rulebook(), budget);
           var hub = new HubMonitor(context, onOwnThread, wire);
           if (!checked.isDone()) {
-            hub.start(new ColdStart(context.nonce(), checked::finish));
+            hub.start(
+                new ColdStart(context.nonce(), this::hasOutlastedSchemaLeases, checked::finish));
           }
           return hub;
         });
+  }
+
+  /**
+   * A copy can bring back other declarations than those that were leased before this process began.
+   * If it has none but the first, no rule reads what is saved under such a lease.
+   */
+  private boolean hasOutlastedSchemaLeases() {
+    Rulebook rules = log.rulebook();
+    return number() != 0
+        || System.nanoTime() - startedNanos > SchemaLease.THE_LOG_WAITS.toNanos()
+        || rules.versions().getLast().ruleSet().schema().types().size()
+            == rules.firstSchema().types().size();
   }
 
   public int number() {

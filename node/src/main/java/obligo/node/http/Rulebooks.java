@@ -14,6 +14,7 @@ import obligo.language.Rulebook;
 import obligo.monitor.plan.Plans;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
+import obligo.node.host.SchemaLease;
 import obligo.node.report.ReportJson;
 import obligo.node.report.RuleChange;
 import obligo.node.report.RuleVersions;
@@ -172,7 +173,7 @@ final class Rulebooks {
   /** The log cannot tell whether it was just restored, so it waits every time. */
   private static void outlastSchemaLeases() {
     try {
-      Thread.sleep(SchemaLease.A_CHANGE_WAITS);
+      Thread.sleep(SchemaLease.THE_LOG_WAITS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw Problem.unavailable("nothing was changed: this process is stopping");

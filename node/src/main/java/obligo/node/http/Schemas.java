@@ -15,7 +15,8 @@ import obligo.model.BadInput;
 import obligo.model.Schema;
 import obligo.node.host.Host;
 import obligo.node.host.PartitionReplica;
-import obligo.node.http.SchemaLease.Moment;
+import obligo.node.host.SchemaLease;
+import obligo.node.host.SchemaLease.Moment;
 import org.jspecify.annotations.Nullable;
 
 /**

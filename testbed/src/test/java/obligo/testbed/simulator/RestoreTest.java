@@ -9,16 +9,21 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import obligo.backtest.Conditions;
 import obligo.backtest.MemoryPartition;
+import obligo.backtest.VirtualMonitor;
+import obligo.golden.KnownBug;
 import obligo.model.Verdict;
 import obligo.model.VerdictSink;
+import obligo.monitor.Address;
 import obligo.monitor.Budget;
 import obligo.monitor.Tuning;
 import obligo.monitor.owner.CannotResume;
 import obligo.testbed.simulator.RestorableCluster.Copy;
 import obligo.testbed.simulator.RestorableCluster.Logged;
+import obligo.verdicts.Proposal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -525,6 +530,49 @@ class RestoreTest {
     assertThat(cluster.verdicts("paid", till, 0, 108)).hasSize(108).containsOnly(MET);
   }
 
+  /** The copy is taken before, in and after the commit. The till hears of that last. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norIfTheCopyWasTakenDuringTheChange(int till) {
+    var slowLinks =
+        new Conditions() {
+          @Override
+          public void carry(Address from, Address to, byte[] packet, LongConsumer arriveAfterMs) {
+            arriveAfterMs.accept(80);
+          }
+        };
+    for (int copiedAfter = 0; copiedAfter < 8; copiedAfter++) {
+      var cluster = new RestorableCluster(paidWithin(2), Tuning.DEFAULT, slowLinks);
+      cluster.trade(30);
+      var outcomes = cluster.propose(NOT_REFUNDED, "paid");
+      cluster.trade(copiedAfter);
+      Copy copy = cluster.copy(till);
+      cluster.trade(20);
+      cluster.rest();
+      assertThat(outcomes).singleElement().isInstanceOf(Proposal.Enacted.class);
+
+      assertThatARestoreKeepsWhatWasMet(cluster, copy);
+    }
+  }
+
+  @Test
+  void norIfItWasTakenInAnEarlierAttemptThatFailed() {
+    var cluster = started(paidWithin(2));
+    cluster.stopHub(1);
+    var outcomes = cluster.propose(NOT_REFUNDED, "paid");
+    cluster.trade(5);
+    Copy copy = cluster.copy(0);
+    cluster.rest();
+    assertThat(outcomes).singleElement().isInstanceOf(Proposal.Failed.class);
+    cluster.restartHub(1);
+    cluster.trade(20);
+    cluster.rest();
+    cluster.change(NOT_REFUNDED, "paid");
+    cluster.rest();
+
+    assertThatARestoreKeepsWhatWasMet(cluster, copy);
+  }
+
   @Test
   void anOperatorCanAbandonAgainWhatARestoreHasOpenedAgain() {
     var cluster = started(paidWithin(2) + NOT_REFUNDED);
@@ -626,6 +674,59 @@ class RestoreTest {
     }
   }
 
+  @Test
+  @KnownBug("H44")
+  void aCopyWithinTheRetentionCanBeRestoredThoughADiskHasBeenFull() {
+    var cluster = withOldInstancesThatNoCheckpointHolds();
+    cluster.virtual.journal(1).runShortOfRoom();
+    Copy copy = cluster.copy(1);
+    cluster.trade(1_200);
+    cluster.restore(copy);
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownBug("H44")
+  void orThoughMoreLongOpenInstancesWereDecidedThanACheckpointKeeps() {
+    var cluster =
+        new RestorableCluster(
+            "rule kept on s: sale at tills expect always[0,1500] not refund(id == s.id) at bank",
+            Tuning.DEFAULT,
+            heapsOf(3 << 20));
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(2_000));
+    cluster.trade(1_800);
+    Copy copy = cluster.copy(1);
+    cluster.trade(1_990);
+    cluster.restore(copy);
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aNodeGoesOnOnceTheInstancesWhoseEventsAreGoneAreAbandoned() {
+    var cluster = withOldInstancesThatNoCheckpointHolds();
+    cluster.virtual.journal(1).runShortOfRoom();
+    assertStopsAfterARestore(cluster);
+    cluster.virtual.leader(1).ifPresent(VirtualMonitor::stop);
+
+    long start = cluster.change(paidWithin(3), "paid");
+    cluster.restart(1);
+    cluster.trade(200);
+
+    assertThat(cluster.verdicts("paid", 1, 0, start)).hasSize((int) start);
+    assertAll(cluster, MET, start);
+  }
+
+  private static void assertThatARestoreKeepsWhatWasMet(RestorableCluster cluster, Copy copy) {
+    List<Logged> met = cluster.logged().stream().filter(each -> each.verdict() == MET).toList();
+    cluster.restore(copy);
+    cluster.rest();
+    cluster.rest();
+
+    assertThat(cluster.logged()).containsAll(met);
+  }
+
   /** Puts back the partition of the second till, and of the rule "t". The bank's stays. */
   private static void assertStopsAfterARestore(RestorableCluster cluster) {
     Copy copy = cluster.copy(1);
@@ -648,21 +749,23 @@ class RestoreTest {
   }
 
   private static RestorableCluster withAPastOfStatesThatDoesNotFit() {
-    var smallHeaps =
-        new Conditions() {
-          @Override
-          public Budget budget() {
-            return Budget.forHeap(16 << 20);
-          }
-        };
     var cluster =
         new RestorableCluster(
             "state held(id) from paid to refund\n"
                 + "rule paid on s: sale at tills expect eventually[2,2] held(id == s.id) at bank",
             Tuning.DEFAULT,
-            smallHeaps);
+            heapsOf(16 << 20));
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_600));
     return cluster;
+  }
+
+  private static Conditions heapsOf(long bytes) {
+    return new Conditions() {
+      @Override
+      public Budget budget() {
+        return Budget.forHeap(bytes);
+      }
+    };
   }
 
   private static String paidWithin(int epochs) {

@@ -1,10 +1,10 @@
-package obligo.node.http;
+package obligo.node.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import obligo.model.Schema;
-import obligo.node.http.SchemaLease.Moment;
+import obligo.node.host.SchemaLease.Moment;
 import org.junit.jupiter.api.Test;
 
 class SchemaLeaseTest {

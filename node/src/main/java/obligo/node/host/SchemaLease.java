@@ -1,4 +1,4 @@
-package obligo.node.http;
+package obligo.node.host;
 
 import java.time.Duration;
 import obligo.model.Schema;
@@ -8,32 +8,33 @@ import obligo.model.Schema;
  * the log can undo those, and a process that is cut off does not hear of it.
  *
  * <p>A lease runs for a {@link #TERM} from when the leader of partition 0 was asked for the
- * declarations that it then gave. That leader waits a term before it declares an event. So by the
- * time that an undone name is declared anew, no process goes by what it meant before.
+ * declarations that it then gave. That leader waits a term before it declares an event, and after
+ * its process has started. So by the time that a name means something else, no process goes by what
+ * it meant before.
  *
  * @param askedAt is taken before the question, since the answer may have been slow
  */
-record SchemaLease(Schema schema, Moment askedAt) {
+public record SchemaLease(Schema schema, Moment askedAt) {
   /** Longer than a usual failover of the log, even if that begins when a renewal is due. */
   static final Duration TERM = Duration.ofSeconds(5);
 
   /** A tenth longer, since a holder's clock may be slow. */
-  static final Duration A_CHANGE_WAITS = TERM.plus(TERM.dividedBy(10));
+  public static final Duration THE_LOG_WAITS = TERM.plus(TERM.dividedBy(10));
 
   static final Duration RENEW_AFTER = Duration.ofSeconds(2);
 
   /** A time by two clocks, since the monotonic one stands still while its machine is suspended. */
-  record Moment(long monotonicMs, long timeOfDayMs) {
-    static Moment now() {
+  public record Moment(long monotonicMs, long timeOfDayMs) {
+    public static Moment now() {
       return new Moment(System.nanoTime() / 1_000_000, System.currentTimeMillis());
     }
   }
 
-  boolean isHeld(Moment now) {
+  public boolean isHeld(Moment now) {
     return ageMs(now) < TERM.toMillis();
   }
 
-  boolean isDue(Moment now) {
+  public boolean isDue(Moment now) {
     return ageMs(now) >= RENEW_AFTER.toMillis();
   }
 

@@ -1,0 +1,90 @@
+package obligo.language;
+
+import static obligo.model.Epochs.FOREVER;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Which rules of a partition's versions an operator has given up: see {@link Rulebook.Version}. A
+ * rule is named by its version and its place in that. Asking may compile the later versions.
+ */
+public final class Abandonments {
+  /** The evidence of an instance that was given up. */
+  public static final String REASON = "an operator abandoned the rule's open instances";
+
+  private final Map<Integer, Map<String, Rule>> rulesByName = new HashMap<>();
+
+  /** By a rule's name, the newest version that abandons it. */
+  private final Map<String, Rulebook.Version> abandonedBy = new HashMap<>();
+
+  /** The rules that are abandoned in other partitions, but not in this one. */
+  private final Set<String> abandonedElsewhere = new HashSet<>();
+
+  private Rulebook rulebook;
+  private int newest;
+
+  public Abandonments(Rulebook rulebook) {
+    this.rulebook = rulebook;
+    rulebook.versions().forEach(this::note);
+  }
+
+  /** Learns of the versions that have been added. */
+  public void follow(Rulebook longer) {
+    longer.versions().stream().skip(rulebook.version()).forEach(this::note);
+    rulebook = longer;
+  }
+
+  /** The newest version that abandons any rule, or 0. */
+  public int newest() {
+    return newest;
+  }
+
+  public boolean isAbandoned(Rulebook.Version version, int rule) {
+    if (version.number() >= newest) {
+      return false;
+    }
+    Rulebook.Version asking = abandonedBy.get(version.ruleSet().rules().get(rule).name());
+    return asking != null && lastEpochOf(version, rule) < asking.start();
+  }
+
+  /** Whether another partition may have given up this rule, though this one has not. */
+  public boolean isAbandonedElsewhere(Rulebook.Version version, int rule) {
+    return !abandonedElsewhere.isEmpty()
+        && abandonedElsewhere.contains(version.ruleSet().rules().get(rule).name())
+        && lastEpochOf(version, rule) < FOREVER;
+  }
+
+  /** The last epoch before a rule is changed or removed, or else {@code FOREVER}. */
+  public long lastEpochOf(Rulebook.Version version, int number) {
+    Rule rule = version.ruleSet().rules().get(number);
+    for (Rulebook.Version later :
+        rulebook.versions().subList(version.number(), rulebook.version())) {
+      Rule successor =
+          rulesByName
+              .computeIfAbsent(later.number(), _ -> later.ruleSet().rulesByName())
+              .get(rule.name());
+      if (successor == null || !successor.meansTheSameAs(rule)) {
+        return later.start() - 1;
+      }
+    }
+    return FOREVER;
+  }
+
+  /**
+   * A partition that has lost a version has also lost which instances were open at the time. Those
+   * that it has open now may have been met or broken, so it must give up none of them.
+   */
+  private void note(Rulebook.Version version) {
+    if (version.isAdopted()) {
+      abandonedElsewhere.addAll(version.abandoned());
+      return;
+    }
+    for (String rule : version.abandoned()) {
+      abandonedBy.put(rule, version);
+      newest = version.number();
+    }
+  }
+}
