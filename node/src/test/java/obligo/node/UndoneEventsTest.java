@@ -130,6 +130,35 @@ class UndoneEventsTest {
     }
   }
 
+  /** Partition 0 may have been put back with its memory, and then only the others can tell. */
+  @Test
+  void anEventIsRefusedOnlyIfNoPartitionCanHaveItsDeclaration() throws IOException {
+    try (var cluster = new LocalServers(folder, Settings.DEFAULT, FIRST)) {
+      Deployment usual = cluster.deployment();
+      var partitions = new ArrayList<>(usual.partitions());
+      partitions.set(1, new Deployment.Partition(List.of("log-1", "b", "c")));
+      DeploymentFile.write(
+          new Deployment(
+              usual.rules(),
+              usual.secrets(),
+              usual.digestSecret(),
+              usual.settings(),
+              usual.processes(),
+              usual.nodes(),
+              partitions),
+          cluster.file);
+      cluster.startAll();
+      String refund = "{'node':'a','epoch':0,'events':[{'type':'refund','id':7}]}";
+      Await.until("all deny it", () -> cluster.post("a", refund).statusCode() == 400);
+
+      List.of("log-1", "c").forEach(cluster::stop);
+      Await.until(
+          "0 answers", () -> cluster.get("a", "/v1/schema?confirm=true").statusCode() == 200);
+
+      assertThat(cluster.post("a", refund).statusCode()).isEqualTo(503);
+    }
+  }
+
   @Test
   @KnownBug("P30")
   void anAddedEventIsTakenWhileTheLogIsAway() throws IOException {

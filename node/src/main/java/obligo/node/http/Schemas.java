@@ -2,10 +2,13 @@ package obligo.node.http;
 
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import obligo.formats.BatchJson;
 import obligo.formats.BatchRequest;
 import obligo.formats.NotDeclared;
@@ -26,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * of.
  */
 final class Schemas {
-  private static final String CONFIRMED_UNLESS = "/v1/schema?confirm=true&unless=";
-
   /** The means to read batches, under one schema. */
   record Readers(Vocabulary vocabulary, BatchJson json, BatchRequest binary) {
     Readers(Vocabulary vocabulary) {
@@ -62,7 +63,9 @@ final class Schemas {
   /** Answers {@code GET /v1/schema}. */
   void show(Request request) throws IOException {
     boolean confirm = "true".equals(request.parameters().get("confirm"));
-    Readers readers = confirm ? confirmed(request) : likeliest();
+    String partition = request.parameters().get("partition");
+    Readers readers =
+        partition != null ? ofLedPartition(partition) : confirm ? confirmed(request) : likeliest();
     if (readers.fingerprint().equals(request.parameters().get("unless"))) {
       request.send(204, "application/json", "");
     } else {
@@ -96,7 +99,29 @@ final class Schemas {
         throw bad;
       }
     }
-    return reading.apply(confirmed(request));
+    Readers confirmed = confirmed(request);
+    try {
+      return reading.apply(confirmed);
+    } catch (NotDeclared refusal) {
+      requireNoPartitionDeclaresMore(confirmed, request.token());
+      throw refusal;
+    }
+  }
+
+  /** A refusal is final, and partition 0 cannot tell if it was put back with its memory. */
+  private void requireNoPartitionDeclaresMore(Readers confirmed, String token) {
+    List<Integer> others =
+        IntStream.range(1, host.cluster().layout().partitions()).boxed().toList();
+    Map<Integer, Schema> answers = leaders.askEach(others, it -> ask(it, confirmed, token));
+    for (int partition : others) {
+      Schema theirs = answers.get(partition);
+      if (theirs == null || theirs.types().size() > confirmed.schema().types().size()) {
+        throw Problem.unavailable(
+            "partition 0 of the verdict log does not declare an event of this request, but partition "
+                + partition
+                + " does not confirm that yet");
+      }
+    }
   }
 
   private boolean addsEvents(Readers readers) {
@@ -159,19 +184,40 @@ final class Schemas {
   private Optional<Readers> askTheLog(boolean mayPassOn, String token) {
     Moment askedAt = Moment.now();
     Optional<Readers> answer =
-        host.partition(0)
-            .filter(PartitionReplica::confirmLead)
-            .map(leader -> leader.log().rulebook().versions().getLast().ruleSet().schema())
-            .or(() -> mayPassOn ? askTheLeader(token) : Optional.empty())
+        declaredIn(0)
+            .or(() -> mayPassOn ? askTheLeader(0, known, token) : Optional.empty())
             .map(this::adopt);
     answer.ifPresent(readers -> lease = new SchemaLease(readers.schema(), askedAt));
     return answer;
   }
 
-  private Optional<Schema> askTheLeader(String token) {
+  /** Empty unless this process leads that partition. */
+  private Optional<Schema> declaredIn(int partition) {
+    return host.partition(partition)
+        .filter(PartitionReplica::confirmLead)
+        .map(leader -> leader.log().rulebook().versions().getLast().ruleSet().schema());
+  }
+
+  private Readers ofLedPartition(String number) {
     Readers mine = known;
+    int partition =
+        IntStream.range(0, host.cluster().layout().partitions())
+            .filter(each -> number.equals(Integer.toString(each)))
+            .findAny()
+            .orElseThrow(() -> Problem.badRequest("the verdict log has no such partition"));
+    return declaredIn(partition)
+        .map(schema -> schema.equals(mine.schema()) ? mine : readersOf(schema))
+        .orElseThrow(() -> Problem.unavailable("this process does not lead that partition"));
+  }
+
+  private Optional<Schema> ask(int partition, Readers mine, String token) {
+    return declaredIn(partition).or(() -> askTheLeader(partition, mine, token));
+  }
+
+  private Optional<Schema> askTheLeader(int partition, Readers mine, String token) {
+    String path = "/v1/schema?partition=" + partition + "&unless=" + mine.fingerprint();
     return leaders
-        .getUnlessSame(host.cluster().layout().hub(0), CONFIRMED_UNLESS + mine.fingerprint(), token)
+        .getUnlessSame(host.cluster().layout().hub(partition), path, token)
         .map(text -> text.isEmpty() ? mine.schema() : SchemaJson.fromText(text).schema());
   }
 
