@@ -697,7 +697,7 @@ public final class NodeMonitor implements Monitor {
   }
 
   private void release() {
-    settler.releaseBefore(Math.min(ownLowWatermark, sharedLowWatermark));
+    settler.releaseBefore(Math.min(ownLowWatermark, sharedLowWatermark), policy.nowMs());
   }
 
   /** Where the sessions reach this monitor. */

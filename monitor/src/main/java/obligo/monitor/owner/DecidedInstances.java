@@ -111,14 +111,18 @@ final class DecidedInstances {
         && recent.size() < mostBytes;
   }
 
+  /** A journal that has caught up keeps more than its retention. */
+  private boolean isBeyondAnyCopy(Part part) {
+    return journal.next() - part.end > journal.retention() && part.end < journal.released();
+  }
+
   private void append(Part part) {
     parts.add(part);
     bytesOfParts += part.instances.length;
   }
 
   private void dropWhatIsNotWanted() {
-    while (!parts.isEmpty()
-        && (bytes() > mostBytes || journal.next() - parts.element().end > journal.retention())) {
+    while (!parts.isEmpty() && (bytes() > mostBytes || isBeyondAnyCopy(parts.element()))) {
       bytesOfParts -= parts.remove().instances.length;
     }
   }

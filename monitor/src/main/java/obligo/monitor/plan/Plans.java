@@ -127,6 +127,15 @@ public final class Plans {
     return Math.max(0, first);
   }
 
+  /** The longest look-back of the versions from this epoch on, but it compiles none for that. */
+  public long compiledLookBackFrom(long epoch) {
+    int first = rulebook.inForceAt(Math.max(0, epoch)).number();
+    return compiled.stream()
+        .filter(plan -> plan.version().number() >= first)
+        .mapToLong(Plan::lookBack)
+        .reduce(0, Math::max);
+  }
+
   /**
    * The last epoch before a rule with no deadline is changed or removed, or else {@code FOREVER}.
    * An instance that the epochs up to this one do not decide is undecided.

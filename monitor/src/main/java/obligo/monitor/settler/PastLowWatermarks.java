@@ -5,10 +5,14 @@ import java.util.List;
 import obligo.formats.ByteReader;
 import obligo.formats.ByteWriter;
 import obligo.model.SavedEpochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The low watermarks of the epochs that a journal retains. A copy of the log has instances that
  * read from the low watermark of its time, which can be far behind the present one.
+ *
+ * <p>A retention must pass both in epochs and in time, since a ledger that catches up runs through
+ * many in moments.
  *
  * <pre>
  * past = count (heardAt lowWatermark)...
@@ -18,13 +22,20 @@ final class PastLowWatermarks {
   /** About so many are kept. A newer one takes the place of one that is too near its neighbour. */
   private static final int IN_RETENTION = 16;
 
-  private record Heard(long at, long lowWatermark) {}
+  private record Heard(long at, long atMs, long lowWatermark) {}
 
   private final SavedEpochs journal;
+  private final int epochMs;
   private final List<Heard> recent = new ArrayList<>();
   private long oldest;
 
-  PastLowWatermarks(SavedEpochs journal) {
+  /** The time since the first {@link #delay}, as of the last. */
+  private long elapsedMs;
+
+  private @Nullable Long beganMs;
+
+  PastLowWatermarks(SavedEpochs journal, int epochMs) {
+    this.epochMs = epochMs;
     this.journal = journal;
   }
 
@@ -32,18 +43,19 @@ final class PastLowWatermarks {
    * Takes the present one, and returns that from before the retention. A full disk cannot wait so
    * long, since it takes no more epochs.
    */
-  long delay(long lowWatermark) {
+  long delay(long lowWatermark, long nowMs) {
+    beganMs = beganMs == null ? nowMs : beganMs;
+    elapsedMs = nowMs - beganMs;
     int size = recent.size();
     if (lowWatermark > (size == 0 ? oldest : recent.getLast().lowWatermark)) {
       long spacing = journal.retention() / IN_RETENTION;
-      if (size > 1 && recent.getLast().at - recent.get(size - 2).at <= spacing) {
+      if (size > 1 && ageOf(recent.get(size - 2)) - ageOf(recent.getLast()) <= spacing) {
         recent.removeLast();
       }
-      recent.add(new Heard(journal.next(), lowWatermark));
+      recent.add(new Heard(journal.next(), elapsedMs, lowWatermark));
     }
     while (!recent.isEmpty()
-        && (journal.next() - recent.getFirst().at >= journal.retention()
-            || journal.isShortOfRoom())) {
+        && (ageOf(recent.getFirst()) >= journal.retention() || journal.isShortOfRoom())) {
       oldest = recent.removeFirst().lowWatermark;
     }
     return oldest;
@@ -52,16 +64,21 @@ final class PastLowWatermarks {
   void save(ByteWriter out) {
     out.writeVarint(recent.size());
     for (Heard each : recent) {
-      out.writeVarint(each.at);
+      out.writeVarint(journal.next() - ageOf(each));
       out.writeVarint(each.lowWatermark);
     }
   }
 
   void load(ByteReader in) {
     for (int left = in.readCount(); left > 0; left--) {
-      recent.add(new Heard(in.readVarint(), in.readVarint()));
+      long at = in.readVarint();
+      recent.add(new Heard(at, (at - journal.next()) * epochMs, in.readVarint()));
     }
     // A local journal may have gone back, and those were the low watermarks of other epochs.
     recent.removeIf(each -> each.at > journal.next());
+  }
+
+  private long ageOf(Heard heard) {
+    return Math.min(journal.next() - heard.at, (elapsedMs - heard.atMs) / epochMs);
   }
 }

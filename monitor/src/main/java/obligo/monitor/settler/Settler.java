@@ -69,6 +69,7 @@ public final class Settler implements ObligationHandler {
   private final JournalFeeds journalFeeds;
   private final long spareEpochs;
   private final OldStates oldStates;
+  private final Plans plans;
   private final PastLowWatermarks lowWatermarks;
   private final WatchTable watches = new WatchTable();
   private final UpcomingWindows upcoming = new UpcomingWindows();
@@ -108,6 +109,7 @@ public final class Settler implements ObligationHandler {
       Consumer<IncomingObligation> subformulas) {
     this.node = node;
     this.journal = journal;
+    this.plans = plans;
     this.subformulas = subformulas;
     retention = new Retention(tuning);
     heldMatches = new MatchRoom(budget.bytesFor(HeapShare.PAST_MATCHES) / 2);
@@ -129,7 +131,7 @@ public final class Settler implements ObligationHandler {
             journal,
             Math.max(leastForASearch(budget), budget.keyBytes() / REPLAY_PART),
             deferred::awaitTurn);
-    lowWatermarks = new PastLowWatermarks(journal);
+    lowWatermarks = new PastLowWatermarks(journal, tuning.epochMs());
     journalFeeds = new JournalFeeds(journal, plans.digests(), this::statesFrom);
     spareEpochs = tuning.historyEpochs();
     states = new States(plans.rulebook().versions().getFirst().ruleSet().states(), plans.digests());
@@ -393,10 +395,13 @@ public final class Settler implements ObligationHandler {
   }
 
   /** Lets the journal drop what it no longer needs, now that nobody asks about earlier epochs. */
-  public void releaseBefore(long epoch) {
+  public void releaseBefore(long epoch, long nowMs) {
     long lowWatermark = Math.min(epoch, next);
-    long delayed = Math.min(lowWatermarks.delay(lowWatermark), lowWatermark);
-    long kept = oldStates.release(Math.min(delayed, SavedEpochs.firstRetainedBy(journal)));
+    long delayed = Math.min(lowWatermarks.delay(lowWatermark, nowMs), lowWatermark);
+    long retained = SavedEpochs.firstRetainedBy(journal);
+    // An instance of those epochs that a restore opens again reads all its look-back once more.
+    long lookBack = journal.isShortOfRoom() ? 0 : plans.compiledLookBackFrom(retained);
+    long kept = oldStates.release(Math.min(delayed, retained - lookBack));
     if (kept > 0) {
       journal.releaseBefore(kept);
     }

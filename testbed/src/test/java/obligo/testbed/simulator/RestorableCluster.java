@@ -57,6 +57,7 @@ final class RestorableCluster {
   private final Layout layout;
   private final List<Logged> logged = new ArrayList<>();
   private long epoch;
+  private long bankEpoch;
   private int term;
 
   RestorableCluster(String rules) {
@@ -117,6 +118,18 @@ final class RestorableCluster {
       virtual.save(BANK, Batch.sealed(epoch, events));
       virtual.runFor(Ledger.EPOCH_MS);
     }
+  }
+
+  /** The tills sell in one epoch, while the bank sends so many of the epochs that it owes. */
+  void tradeWhileTheBankSends(int epochs) {
+    save(0, SALE, epoch);
+    save(1, SALE, epoch);
+    epoch++;
+    for (int left = epochs; left > 0 && bankEpoch < epoch; left--) {
+      long owed = bankEpoch++;
+      virtual.save(BANK, Batch.sealed(owed, List.of(event(PAID, owed - 2))));
+    }
+    virtual.runFor(Ledger.EPOCH_MS);
   }
 
   void closeLedgers() {
@@ -217,6 +230,7 @@ final class RestorableCluster {
 
   private void save(int node, int type, long id) {
     virtual.save(node, Batch.sealed(epoch, List.of(event(type, id))));
+    bankEpoch = node == BANK ? epoch + 1 : bankEpoch;
   }
 
   private static Event event(int type, long id) {

@@ -469,6 +469,23 @@ class RestoreTest {
   }
 
   @Test
+  void alsoIfALedgerHasSinceCaughtUpOnSeveralRetentions() {
+    var cluster = started(paidWithin(2));
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    IntStream.range(0, 6_000).forEach(_ -> cluster.tradeWhileTheBankSends(0));
+    Copy[] log = cluster.copyTheLog();
+    IntStream.range(0, 800).forEach(_ -> cluster.tradeWhileTheBankSends(10));
+
+    cluster.restore(log);
+
+    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+    cluster.trade(2_500);
+    assertThat(cluster.virtual.journal(BANK).first())
+        .as("it is still trimmed")
+        .isGreaterThan(6_000);
+  }
+
+  @Test
   void whatIsKeptForThatGoesInTheEndThoughMonitorsKeepRestarting() {
     var cluster = withOldInstancesThatNoCheckpointHolds();
 
@@ -651,6 +668,36 @@ class RestoreTest {
     cluster.rest();
 
     assertThat(cluster.verdicts("paid", 1, 0, 1_600)).hasSize(1_600).containsOnly(MET);
+  }
+
+  @Test
+  void evenIfTheyLookBack() {
+    var oftenCheckpoints =
+        new Tuning(
+            100,
+            100,
+            false,
+            Tuning.ADAPTIVE,
+            Tuning.Choice.NEVER,
+            Tuning.Choice.NEVER,
+            4_000_000,
+            64,
+            20,
+            0);
+    var cluster =
+        new RestorableCluster(
+            "rule paid on s: sale at tills expect not once[0,600] refund(id == s.id) at bank"
+                + " and always[0,200] not refund(id == s.id) at bank",
+            oftenCheckpoints);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    cluster.trade(1_500);
+    Copy[] log = cluster.copyTheLog();
+    cluster.trade(990);
+
+    cluster.restore(log);
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+    assertThat(cluster.verdicts("paid", 1, 0, 2_200)).hasSize(2_200).containsOnly(MET);
   }
 
   @ParameterizedTest
