@@ -50,7 +50,7 @@ paths:
       x-role: token
       parameters:
         - {name: confirm, in: query, description: "Ask the log, since this process may not have heard of the newest events.", schema: {type: boolean}}
-        - {name: partition, in: query, description: "Answer only as the leader of this partition of the log. Processes use it among themselves.", schema: {type: integer}, example: 0}
+        - {name: partition, in: query, description: "Ask the leader of this partition of the log. Processes use it among themselves.", schema: {type: integer}, example: 0}
         - {name: unless, in: query, description: "The fingerprint of a schema that the asker has, in 16 hexadecimal digits. Processes use it among themselves.", schema: {type: string}, example: "0000000000000000"}
       responses:
         "200": {description: The schema., content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}}

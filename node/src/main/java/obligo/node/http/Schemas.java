@@ -65,7 +65,9 @@ final class Schemas {
     boolean confirm = "true".equals(request.parameters().get("confirm"));
     String partition = request.parameters().get("partition");
     Readers readers =
-        partition != null ? ofLedPartition(partition) : confirm ? confirmed(request) : likeliest();
+        partition != null
+            ? ofPartition(partition, request)
+            : confirm ? confirmed(request) : likeliest();
     if (readers.fingerprint().equals(request.parameters().get("unless"))) {
       request.send(204, "application/json", "");
     } else {
@@ -198,16 +200,16 @@ final class Schemas {
         .map(leader -> leader.log().rulebook().versions().getLast().ruleSet().schema());
   }
 
-  private Readers ofLedPartition(String number) {
+  private Readers ofPartition(String number, Request request) {
     Readers mine = known;
     int partition =
         IntStream.range(0, host.cluster().layout().partitions())
             .filter(each -> number.equals(Integer.toString(each)))
             .findAny()
             .orElseThrow(() -> Problem.badRequest("the verdict log has no such partition"));
-    return declaredIn(partition)
+    return (request.relayed() ? declaredIn(partition) : ask(partition, mine, request.token()))
         .map(schema -> schema.equals(mine.schema()) ? mine : readersOf(schema))
-        .orElseThrow(() -> Problem.unavailable("this process does not lead that partition"));
+        .orElseThrow(() -> Problem.unavailable("no leader of that partition answers"));
   }
 
   private Optional<Schema> ask(int partition, Readers mine, String token) {
