@@ -29,13 +29,13 @@ public enum Format {
    * What owners send to the verdict log, and the state machine's state in a snapshot. Records refer
    * to the coder's learnt probabilities and to compiled triggers, so those are part of this format.
    */
-  VERDICT_RECORDS(Scope.STORED, 'R', 6),
+  VERDICT_RECORDS(Scope.STORED, 'R', 7),
 
   /** A partition's commands, its archive of verdict blocks, and its own part of a snapshot. */
   VERDICT_LOG(Scope.STORED, 'V', 3),
 
   /** What a monitor saves for its successor. */
-  CHECKPOINT(Scope.STORED, 'C', 10),
+  CHECKPOINT(Scope.STORED, 'C', 11),
 
   /** The frames and datagrams of a connection between two processes. */
   LINK(Scope.BETWEEN_PROCESSES, 'L', 4),
@@ -44,7 +44,7 @@ public enum Format {
   REPLICATION(Scope.BETWEEN_PROCESSES, 'P', 3),
 
   /** What monitors say to each other. */
-  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 13),
+  MONITOR_PACKETS(Scope.BETWEEN_PROCESSES, 'M', 14),
 
   /** The binary body of {@code POST /v1/batches}. */
   BATCH_REQUEST(Scope.EXTERNAL, 'B', 1),
