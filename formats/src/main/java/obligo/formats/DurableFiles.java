@@ -25,6 +25,7 @@ public final class DurableFiles {
       var _ = Files.readAttributes(file, BasicFileAttributes.class);
       return true;
     } catch (NoSuchFileException _) {
+      // Only this failure says that the file is absent.
       return false;
     }
   }

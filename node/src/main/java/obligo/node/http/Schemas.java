@@ -88,6 +88,7 @@ final class Schemas {
       try {
         read = reading.apply(readers);
       } catch (NotDeclared _) {
+        // It may have been declared since. If not, the second reading throws the same.
         readers = heardOf();
         read = reading.apply(readers);
       }
