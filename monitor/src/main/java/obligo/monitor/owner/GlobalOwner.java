@@ -268,8 +268,8 @@ public final class GlobalOwner {
         epochInstances,
         group -> {
           group.declared(epochInstances);
-          evaluator.wake(group);
-          evaluator.wake(evaluator.frontOf(group)); // A scout may have read its epochs already.
+          // A scout may have read its epochs already.
+          evaluator.withItsScouts(group).forEach(evaluator::wake);
         });
   }
 

@@ -24,7 +24,10 @@ final class Scouts {
     /** It is kept once it has ended, since another would find no more. */
     @Nullable Scout scout;
 
-    /** Where the group was when that began, and when. */
+    /** The scout before that, which watches the present until its successor has got there. */
+    @Nullable Scout elder;
+
+    /** Where the group was when its scout began, and when. */
     long scoutedFrom;
 
     long scoutedAtMs;
@@ -93,7 +96,13 @@ final class Scouts {
   }
 
   Stream<InstanceGroup> withItsScouts(InstanceGroup group) {
-    return Stream.iterate(group, each -> each != null, this::liveScoutOf);
+    Standing standing = byGroup.get(group);
+    Stream<Scout> scouts =
+        standing == null
+            ? Stream.of()
+            : Stream.concat(Stream.ofNullable(standing.scout), Stream.ofNullable(standing.elder));
+    return Stream.concat(
+        Stream.of(group), scouts.filter(each -> each.isLive).flatMap(this::withItsScouts));
   }
 
   void review(InstanceEvaluator evaluator) {
@@ -119,7 +128,13 @@ final class Scouts {
     if (scout != null
         && (standing.scoutedFrom != next || !scout.absent.equals(absent))
         && !mayGoOn(scout, standsStill || isOld(standing))) {
-      recall(standing, evaluator);
+      if (scout.isLive && scout.absent.stream().allMatch(laggingNodes::contains)) {
+        recallElder(standing, evaluator);
+        standing.elder = scout;
+        standing.scout = null;
+      } else {
+        recall(standing, evaluator);
+      }
     }
     BitSet passedOver = standsStill ? absent : nodesThatSetThePace(group, next);
     if (standing.scout == null && !passedOver.isEmpty()) {
@@ -127,6 +142,9 @@ final class Scouts {
       standing.scoutedFrom = next;
       standing.scoutedAtMs = policy.nowMs();
       evaluator.openScout(standing.scout);
+    }
+    if (standing.scout == null || !isReadingThePast(standing.scout)) {
+      recallElder(standing, evaluator);
     }
   }
 
@@ -185,7 +203,15 @@ final class Scouts {
     return scout != null && scout.isLive ? scout : null;
   }
 
+  private static void recallElder(Standing standing, InstanceEvaluator evaluator) {
+    if (standing.elder != null) {
+      evaluator.close(standing.elder);
+      standing.elder = null;
+    }
+  }
+
   private static void recall(Standing standing, InstanceEvaluator evaluator) {
+    recallElder(standing, evaluator);
     if (standing.scout != null) {
       evaluator.close(standing.scout);
       standing.scout = null;

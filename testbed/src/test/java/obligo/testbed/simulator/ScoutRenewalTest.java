@@ -51,6 +51,35 @@ class ScoutRenewalTest {
     assertThat(cluster.verdictsOf("both")).containsOnly(Verdict.MET);
   }
 
+  /** A new scout reads the slow node's whole lag again, which takes seconds. */
+  @Test
+  void whatAHealthyNodeProvesIsOnTimeWhileAScoutIsReplaced() {
+    int keys = 28;
+    var slow =
+        new SmallCluster(
+            List.of("a", "b", "c"),
+            """
+            rule few on r: req at a expect count[0,60000](ack(k == r.k) at others) <= 60000
+              and always[0,60000] not req(k == r.k) at c
+            """,
+            Budget.forHeap(8 << 20),
+            20);
+    slow.seal(A, events(REQ, keys, i -> i));
+    for (int epoch = 0; epoch < 7_000; epoch++) {
+      slow.seal(C, events(ACK, keys, i -> i));
+      slow.seal(A, List.of());
+      slow.idle(epoch % 20 == 0 ? 1 : 0);
+    }
+    slow.idle(600, A, B, C);
+
+    for (int key = 0; key < keys; key++) {
+      long broken = key;
+      slow.seal(C, events(REQ, 1, _ -> broken));
+      slow.idle(20, A, B, C);
+      assertThat(slow.verdictsOf("few")).hasSize(key + 1).containsOnly(Verdict.BROKEN);
+    }
+  }
+
   private void goOnWithoutA(int epochs) {
     for (int epoch = 0; epoch < epochs; epoch++) {
       while (cluster.nextEpoch(B) + TRAIL_EPOCHS < cluster.nextEpoch(C)) {
