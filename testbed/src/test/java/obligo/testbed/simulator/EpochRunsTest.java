@@ -170,6 +170,24 @@ class EpochRunsTest {
   }
 
   @Test
+  @KnownBug("P40")
+  void andHoldUpNoRuleThatDoesNotReadIt() {
+    var cluster =
+        new SmallCluster(
+            List.of("a", "b"),
+            LogHeapTest.copies(80, "waits", "on epoch expect not req(k == #) at b")
+                + "\nrule bystander on epoch expect not ack at a",
+            BUDGET);
+    for (int tick = 0; tick < EPOCHS / EPOCHS_A_TICK; tick++) {
+      IntStream.range(0, EPOCHS_A_TICK).forEach(_ -> cluster.seal(A, List.of()));
+      cluster.tick();
+    }
+    cluster.idle(300, A);
+
+    assertThat(cluster.verdictsOf("bystander", 0, EPOCHS).size()).isEqualTo(EPOCHS);
+  }
+
+  @Test
   void statusNamesARuleWhoseScatteredInstancesFillTheLog() {
     SmallCluster cluster = afterScatteredRequests();
 

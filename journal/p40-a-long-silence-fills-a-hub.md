@@ -1,0 +1,13 @@
+# P40: a long silence fills a hub, and its other rules wait
+
+Found by a tester of the fix for H55, on real processes.
+
+**Open.** Nothing is lost, and the verdicts come once the silence has ended.
+
+**How it shows.** 500 rules of `on epoch` waited for a silent ledger, with heaps of 400 MiB. At epoch 119,566 a rule that did not read that ledger stopped getting verdicts. Before H55's fix it stopped at 26,482.
+
+**Cause.** Each block of each waiting rule keeps a little memory while it is put aside. Once those fill their share, the hub declares no more epochs, and it declares an epoch for all its rules or for none.
+
+**What is left to try.** Blocks that wait for the same node could be merged, or a hub could postpone single rules as a node does, which would mend H56 too. Neither has been built.
+
+**Test.** `EpochRunsTest.andHoldUpNoRuleThatDoesNotReadIt` is expected to fail.
