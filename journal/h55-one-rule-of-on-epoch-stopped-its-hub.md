@@ -12,7 +12,7 @@ To postpone such rules, as nodes do, was the other choice. That would not have h
 
 The log's room had also bounded three other things, and each now has a bound of its own.
 
-- One event can decide a whole run. `OldVerdictWindow` lets only so many old epochs be decided as fit in the heap, until the log has them.
+- One event can decide a whole run. `OldVerdictWindow` lets only so many old epochs be decided as fit in the heap, until the log has them. At first it did not count their verdicts, which was [H57](h57-one-event-that-broke-many-rules-killed-the-log.md).
 - Verdicts in the middle of a run split it. They wait while the log is full.
 - A hub has a group for each rule and block of epochs, and those pile up while a ledger is silent. It declares no more epochs once they fill its share.
 

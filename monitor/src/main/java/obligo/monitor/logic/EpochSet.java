@@ -36,6 +36,15 @@ public final class EpochSet {
     return bounds[2 * run + 1];
   }
 
+  /** How many epochs it has. It must have an end. */
+  public long size() {
+    long size = 0;
+    for (int run = 0; run < runs(); run++) {
+      size += end(run) - start(run);
+    }
+    return size;
+  }
+
   public boolean isEmpty() {
     return bounds.length == 0;
   }

@@ -298,7 +298,9 @@ abstract sealed class GlobalInstances extends InstanceGroup {
         GroupProgression progression) {
       EpochSet ended = EpochSet.of(0, whyRetired == null ? answered : FOREVER);
       EpochSet due = undecided.intersection(met.union(broken).union(ended));
-      EpochSet given = admitted(due);
+      EpochSet old = due.intersection(EpochSet.of(0, pending.firstYoung()));
+      OldVerdictWindow.Turn turn = window.turn(old.size());
+      EpochSet given = admitted(due, met, turn);
       for (int run = 0; run < given.runs(); run++) {
         for (long epoch = given.start(run); epoch < given.end(run); epoch++) {
           EpochInstances its = requireNonNull(pending.epochInstances(epoch));
@@ -320,16 +322,14 @@ abstract sealed class GlobalInstances extends InstanceGroup {
       }
       owesVerdicts = !given.equals(due);
       if (owesVerdicts) {
-        window.await(this);
+        turn.await(this);
       }
     }
 
     /** Those of these epochs that the window has room for. They are charged to it. */
-    private EpochSet admitted(EpochSet due) {
+    private EpochSet admitted(EpochSet due, EpochSet met, OldVerdictWindow.Turn turn) {
       var admitted = new EpochSet.Builder();
-      long allowance = window.allowance();
-      long taken = 0;
-      for (int run = 0; run < due.runs() && taken < allowance; run++) {
+      for (int run = 0; run < due.runs(); run++) {
         long first = due.start(run);
         boolean splitsARun =
             undecided.contains(first - 1)
@@ -337,13 +337,19 @@ abstract sealed class GlobalInstances extends InstanceGroup {
                 && pending.isInARun(first);
         if (!splitsARun || window.maySplitRuns()) {
           long end = first;
-          while (end < due.end(run) && taken < allowance) {
-            taken += pending.isInARun(end++) ? 1 : 0;
+          while (end < due.end(run)
+              && (end >= pending.firstYoung()
+                  || turn.admit(pending.isInARun(end), !met.contains(end)))) {
+            end++;
           }
-          admitted.add(first, end);
+          if (end > first) {
+            admitted.add(first, end);
+          }
+          if (end < due.end(run)) {
+            break;
+          }
         }
       }
-      window.spend(taken);
       return admitted.build();
     }
   }

@@ -82,6 +82,37 @@ class EpochRunsTest {
     assertThat(cluster.verdictsOf("endless").size()).isBetween(1, EPOCHS - 1);
   }
 
+  /** A failure takes some 100 bytes until it is logged, so the log must get them in parts. */
+  @Test
+  void soDoThoseOfManyRulesThatOneEventBreaks() {
+    String slow = "rule slow on epoch expect always[0,300] not req at a\n";
+    String many = LogHeapTest.copies(60, "many", "on epoch expect always not ack(k != #) at all");
+    var cluster = new SmallCluster(List.of("a", "b"), slow + many, BUDGET);
+    for (int epoch = 0; epoch < 3_000; epoch += EPOCHS_A_TICK) {
+      sealEmpty(cluster, EPOCHS_A_TICK);
+      cluster.tick();
+    }
+    cluster.idle(50, A, B);
+
+    long last = cluster.nextEpoch(B);
+    cluster.seal(A, List.of());
+    cluster.seal(B, events(ACK, 1, _ -> -1));
+    for (int epoch = 0; epoch < 20; epoch++) {
+      for (int ms = 0; ms < Ledger.EPOCH_MS; ms++) {
+        int before = cluster.verdicts();
+        cluster.virtual.runFor(1);
+        assertThat(100L * (cluster.verdicts() - before)).isLessThan(HEAP / 4);
+      }
+      assertThat(cluster.verdictsOf("slow").size()).isGreaterThan((int) cluster.nextEpoch(A) - 305);
+      sealEmpty(cluster, 1);
+    }
+    cluster.idle(600, A, B);
+
+    for (int rule = 0; rule < 60; rule++) {
+      assertThatEachIs(Verdict.BROKEN, cluster, "many" + rule, last + 1);
+    }
+  }
+
   @Test
   void aCloseEndsThemAll() {
     SmallCluster cluster = afterQuietEpochs(PROMPT + ENDLESS);
@@ -222,6 +253,13 @@ class EpochRunsTest {
       }
     }
     cluster.idle(50, A, B);
+  }
+
+  private static void sealEmpty(SmallCluster cluster, int epochs) {
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      cluster.seal(A, List.of());
+      cluster.seal(B, List.of());
+    }
   }
 
   private static void assertThatPromptIsOnTime(SmallCluster cluster) {

@@ -170,6 +170,11 @@ final class SmallCluster {
     return (NodeMonitor) virtual.leader(node).orElseThrow().monitor();
   }
 
+  /** How many verdicts the log has, of all rules. */
+  int verdicts() {
+    return logged.size();
+  }
+
   List<Verdict> verdictsOf(String rule) {
     return verdictsOf(rule, 0, Long.MAX_VALUE);
   }

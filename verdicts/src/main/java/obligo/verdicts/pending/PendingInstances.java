@@ -272,6 +272,11 @@ public final class PendingInstances {
     return found;
   }
 
+  /** A hub's epochs before this one are old, and are kept in runs unless they are being decided. */
+  public long firstYoung() {
+    return Math.max(0, next - EPOCHS_BEFORE_RUNS);
+  }
+
   /** Whether this is an old pending epoch of a hub, which takes no room of its own. */
   public boolean isInARun(long epoch) {
     return runs.contains(epoch);
@@ -482,13 +487,13 @@ public final class PendingInstances {
 
   /** Whether the instances under this key are kept in a run, unless they are being decided. */
   boolean belongsInARun(long key) {
-    return isHub() && key >= 0 && key < next - EPOCHS_BEFORE_RUNS;
+    return isHub() && key >= 0 && key < firstYoung();
   }
 
   /** Puts a hub's old epochs into runs, but for those that the next record needs. */
   void gatherRuns() {
     if (belongsInARun(0)) {
-      for (EpochInstances old : pendingEpochs.subMap(0L, next - EPOCHS_BEFORE_RUNS).values()) {
+      for (EpochInstances old : pendingEpochs.subMap(0L, firstYoung()).values()) {
         if (old.unreported == null) {
           withdraw(old.key());
           addRun(new EpochRuns.Run(old.key(), old.key() + 1, old.asCompacted()));
@@ -513,18 +518,20 @@ public final class PendingInstances {
 
   @SuppressWarnings("ReferenceEquality") // To compare long texts would cost as much as to cut them.
   private @Nullable Evidence bounded(@Nullable Evidence evidence) {
-    Event trigger = evidence == null ? null : evidence.trigger();
-    if (evidence == null || trigger == null) {
-      return evidence;
+    if (evidence == null) {
+      return null;
     }
-    if (trigger != lastTrigger) {
+    Event trigger = evidence.trigger();
+    if (trigger != null && trigger != lastTrigger) {
       lastTrigger = trigger;
       lastTriggerCut = EvidenceTexts.cut(trigger);
     }
     if (reasons.size() > MAX_SHARED_REASONS) {
       reasons.clear();
     }
-    return new Evidence(lastTriggerCut, reasons.computeIfAbsent(evidence.reason(), same -> same));
+    return new Evidence(
+        trigger == null ? null : lastTriggerCut,
+        reasons.computeIfAbsent(evidence.reason(), same -> same));
   }
 
   private void compactOldEpochs() {
