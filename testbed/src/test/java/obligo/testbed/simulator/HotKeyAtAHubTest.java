@@ -6,8 +6,10 @@ import static obligo.testbed.simulator.SmallCluster.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
@@ -59,11 +61,43 @@ class HotKeyAtAHubTest {
     assertAllAreMet(cluster);
   }
 
+  @Test
+  @KnownBug("H53")
+  void theCountsOfNodesWithLargerHeapsDoNotFillTheHubs() {
+    int epochs = 1_000;
+    SmallCluster cluster =
+        start("count[0,1000](ack(k == r.k) at others) == " + epochs * MEMBERS, 32 * HEAP);
+    cluster.failOver(cluster.virtual.plan().layout().hub(0), Budget.forHeap(HEAP));
+    cluster.virtual.runFor(1_000);
+    List<Event> requests = events(REQ, KEYS, i -> i);
+    cluster.seal(0, requests);
+    sealOthers(cluster, 0, requests);
+    cluster.virtual.runFor(1_000);
+
+    long emptyBytes = hubBytes(cluster);
+    var growth = new LongSummaryStatistics();
+    cluster.beforeHubAnswers(() -> growth.accept(hubBytes(cluster) - emptyBytes));
+    // A member's successor finds all these epochs in its journal, and answers for them at once.
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      cluster.seal(0, List.of());
+      sealOthers(cluster, 1, List.of());
+    }
+    IntStream.rangeClosed(1, MEMBERS)
+        .forEach(member -> cluster.failOver(member, Budget.forHeap(32 * HEAP)));
+
+    assertAllAreMet(cluster);
+    assertThat(growth.getMax()).isBetween(0L, HEAP / 5);
+  }
+
   private static SmallCluster start(String formula) {
+    return start(formula, HEAP);
+  }
+
+  private static SmallCluster start(String formula, long heap) {
     return new SmallCluster(
         IntStream.range(0, NODES).mapToObj(node -> "n" + node).toList(),
         "rule hot on r: req at all expect " + formula,
-        Budget.forHeap(HEAP),
+        Budget.forHeap(heap),
         5);
   }
 

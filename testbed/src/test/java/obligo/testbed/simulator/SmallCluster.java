@@ -27,6 +27,7 @@ import obligo.monitor.Budget;
 import obligo.monitor.IngestGate;
 import obligo.monitor.NodeMonitor;
 import obligo.monitor.Tuning;
+import obligo.monitor.metrics.TrafficListener;
 import obligo.monitor.plan.Plans;
 import obligo.verdicts.Proposal;
 
@@ -42,12 +43,24 @@ final class SmallCluster {
 
   private record Logged(String rule, long epoch, Verdict verdict) {}
 
+  private final class HubListener implements TrafficListener {
+    @Override
+    public void bitsSent(Content content, Object subject, long bits) {
+      if (content == Content.ANSWER && hubAnsweredMs != time.nowMs()) {
+        hubAnsweredMs = time.nowMs();
+        beforeHubAnswers.run();
+      }
+    }
+  }
+
   final VirtualCluster virtual;
   private final Topology topology;
   private final List<Logged> logged = new ArrayList<>();
   private final VirtualTime time = new VirtualTime();
   private final Map<Integer, IngestGate> gates = new HashMap<>();
   private final Map<Integer, Budget> budgets = new HashMap<>();
+  private Runnable beforeHubAnswers = () -> {};
+  private long hubAnsweredMs = -1;
   private int term;
 
   SmallCluster(List<String> nodes, String rules, Budget budget) {
@@ -73,6 +86,11 @@ final class SmallCluster {
           @Override
           public Budget budgetOf(Address seat) {
             return budgets.getOrDefault(seat.participant(), budget.alone());
+          }
+
+          @Override
+          public TrafficListener listenerOf(Address seat) {
+            return layout.isHub(seat.participant()) ? new HubListener() : TrafficListener.NONE;
           }
         };
     virtual =
@@ -164,6 +182,11 @@ final class SmallCluster {
   void failOver(int participant, Budget budget) {
     budgets.put(participant, budget);
     virtual.lead(new Address(participant, 0), ++term);
+  }
+
+  /** Runs this as the hub begins to write answers, at most once a millisecond. */
+  void beforeHubAnswers(Runnable task) {
+    beforeHubAnswers = task;
   }
 
   NodeMonitor monitor(int node) {
