@@ -159,6 +159,19 @@ public final class IncomingObligation extends Obligation {
     return crowdsItsRoom() && outbox.isBackedUp();
   }
 
+  /**
+   * Whether it has many matches, and those of others are already far more than their room. Its own
+   * are left out, or one with very many could never be answered.
+   */
+  public boolean overflowsItsRoom() {
+    return crowdsItsRoom() && room != null && room.overflowsWithout(MatchRoom.weigh(unsent));
+  }
+
+  /** Whether so many bytes of matches would by themselves be far more than its room. */
+  public boolean isRoomOverflowedBy(long bytes) {
+    return room != null && room.isOverflowedBy(bytes);
+  }
+
   /** Drops its unsent matches, even if they were its last, so that its asker must ask again. */
   void giveBack() {
     takeMatches();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class MatchRoom {
   public static final int FEW = 16;
 
+  /** A room may hold so many times its size for a moment, while its matches are on their way. */
+  private static final int OVERFLOW_FACTOR = 8;
+
   private final long mostBytes;
   private long bytes;
 
@@ -61,6 +64,16 @@ public final class MatchRoom {
   /** Whether so much would fill it alone. */
   public boolean isFilledBy(long some) {
     return some > mostBytes;
+  }
+
+  /** Whether so much is more than it may hold even for a moment. */
+  boolean isOverflowedBy(long some) {
+    return some / OVERFLOW_FACTOR > mostBytes;
+  }
+
+  /** Whether it would hold more than that even if so much of it were given up. */
+  boolean overflowsWithout(long some) {
+    return isOverflowedBy(bytes - some);
   }
 
   /** Whether it would be full even if so much of it were given up. */

@@ -141,6 +141,16 @@ public abstract non-sealed class OutgoingObligation extends Obligation {
     from = Math.min(last(), through()) + 1;
   }
 
+  /** Whether it can take many matches from a message that has already brought so many bytes. */
+  public boolean hasRoomBehind(long bytesOfOthers) {
+    return true;
+  }
+
+  /** It had no {@linkplain #hasRoomBehind room} for some matches, and so must not go on. */
+  public void onMatchesDropped() {
+    throw new IllegalStateException("An obligation that takes all its matches has lost some");
+  }
+
   /** Its source has ended it with {@link Status#REPEAT}. */
   public final void repeatWhole() {
     if (!isOver() && !finishIfAnswered()) {

@@ -15,6 +15,7 @@ import obligo.model.Prefetch;
 import obligo.monitor.Tuning;
 import obligo.monitor.obligation.GapTable;
 import obligo.monitor.obligation.KeyDensity;
+import obligo.monitor.obligation.MatchRoom;
 import obligo.monitor.obligation.Matches;
 import obligo.monitor.obligation.Obligation;
 import obligo.monitor.obligation.ObligationSource;
@@ -64,7 +65,11 @@ public final class Asker extends ObligationSource {
   }
 
   private record Answer(
-      OutgoingObligation asked, @Nullable Matches matches, Status status, boolean isChecked) {}
+      OutgoingObligation asked,
+      @Nullable Matches matches,
+      Status status,
+      boolean isChecked,
+      boolean isDropped) {}
 
   /** Something that was sent in a message, and takes effect once the peer has read that. */
   private record Sent<T>(long message, T what) {}
@@ -460,15 +465,21 @@ public final class Asker extends ObligationSource {
     return answered;
   }
 
+  /** The peer's heap bounds a message, and may be far larger. So matches may be dropped here. */
   private List<Answer> readAnswers(MessageCodec in, long now) {
     List<OutgoingObligation> answered = readAnswered(in);
     List<Answer> answers = new ArrayList<>(answered.size());
+    long keptBytes = 0;
     for (OutgoingObligation asked : answered) {
       Matches matches = in.answers.readMatches(asked, now);
       Status status = in.answers.readStatus(asked, matches != null);
       in.model.require(
           status != Status.REPEAT || !session.peerIsNode(), "an answer is of the wrong kind");
-      answers.add(new Answer(asked, matches, status, matches != null && asked.takeUnchecked()));
+      boolean isChecked = matches != null && asked.takeUnchecked();
+      long bytes = MatchRoom.weigh(matches);
+      boolean isDropped = bytes > 0 && (asked.isOver() || !asked.hasRoomBehind(keptBytes));
+      keptBytes += isDropped ? 0 : bytes;
+      answers.add(new Answer(asked, isDropped ? null : matches, status, isChecked, isDropped));
     }
     return answers;
   }
@@ -500,6 +511,9 @@ public final class Asker extends ObligationSource {
       open.put(asked.id(), null);
     }
     if (answer.status != Status.REPEAT && (keysAgree || !answer.isChecked)) {
+      if (answer.isDropped && !asked.isOver()) {
+        asked.onMatchesDropped();
+      }
       answer(asked, answer.matches, answer.status);
       return;
     }

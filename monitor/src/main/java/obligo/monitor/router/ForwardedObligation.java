@@ -94,6 +94,16 @@ final class ForwardedObligation extends OutgoingObligation {
   }
 
   @Override
+  public boolean hasRoomBehind(long bytesOfOthers) {
+    return !original.asked.isRoomOverflowedBy(bytesOfOthers);
+  }
+
+  @Override
+  public void onMatchesDropped() {
+    original.askAgain();
+  }
+
+  @Override
   protected void onStatus(Status status) {
     hasSlices &= isDeferred();
     if (status == Status.READY && link.isCatchingUp()) {

@@ -84,10 +84,10 @@ final class RoutedObligation implements Runnable {
 
   /**
    * It has had matches. If the room for them is full, they leave without waiting for their round,
-   * or are dropped if the asker has stopped reading.
+   * or are dropped if the asker has stopped reading or the room overflows.
    */
   void relieveRoom() {
-    if (asked.isPilingUp()) {
+    if (asked.isPilingUp() || asked.overflowsItsRoom()) {
       askAgain();
     } else if (asked.crowdsItsRoom()) {
       asked.outbox().sendAtOnce();

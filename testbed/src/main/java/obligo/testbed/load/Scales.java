@@ -61,6 +61,11 @@ public final class Scales {
     return reach(root, _ -> false).stream().mapToLong(Scales::bytesOf).sum();
   }
 
+  /** The objects of one class that a monitor holds. */
+  public static <T> List<T> reachedFrom(Object root, Class<T> type) {
+    return reach(root, _ -> false).stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
   long sharedBytes() {
     return shared.stream().mapToLong(Scales::bytesOf).sum();
   }

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import obligo.golden.KnownBug;
 import obligo.model.Event;
 import obligo.model.Verdict;
 import obligo.monitor.Budget;
+import obligo.monitor.obligation.Matches;
 import obligo.testbed.load.Scales;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,15 @@ class HotKeyAtAHubTest {
   @Test
   @KnownBug("H53")
   void theCountsOfNodesWithLargerHeapsDoNotFillTheHubs() {
+    assertThat(growthAmongLargerNodes(HotKeyAtAHubTest::hubBytes)).isBetween(0L, HEAP / 5);
+  }
+
+  @Test
+  void countsThatOverflowTheirRoomAreGivenBack() {
+    assertThat(growthAmongLargerNodes(HotKeyAtAHubTest::matchBytes)).isBetween(0L, HEAP / 10);
+  }
+
+  private static long growthAmongLargerNodes(ToLongFunction<SmallCluster> weight) {
     int epochs = 1_000;
     SmallCluster cluster =
         start("count[0,1000](ack(k == r.k) at others) == " + epochs * MEMBERS, 32 * HEAP);
@@ -74,9 +85,9 @@ class HotKeyAtAHubTest {
     sealOthers(cluster, 0, requests);
     cluster.virtual.runFor(1_000);
 
-    long emptyBytes = hubBytes(cluster);
+    long emptyBytes = weight.applyAsLong(cluster);
     var growth = new LongSummaryStatistics();
-    cluster.beforeHubAnswers(() -> growth.accept(hubBytes(cluster) - emptyBytes));
+    cluster.beforeHubAnswers(() -> growth.accept(weight.applyAsLong(cluster) - emptyBytes));
     // A member's successor finds all these epochs in its journal, and answers for them at once.
     for (int epoch = 0; epoch < epochs; epoch++) {
       cluster.seal(0, List.of());
@@ -86,7 +97,7 @@ class HotKeyAtAHubTest {
         .forEach(member -> cluster.failOver(member, Budget.forHeap(32 * HEAP)));
 
     assertAllAreMet(cluster);
-    assertThat(growth.getMax()).isBetween(0L, HEAP / 5);
+    return growth.getMax();
   }
 
   private static SmallCluster start(String formula) {
@@ -140,7 +151,17 @@ class HotKeyAtAHubTest {
   }
 
   private static long hubBytes(SmallCluster cluster) {
+    return Scales.bytesReachedFrom(hubOf(cluster));
+  }
+
+  private static long matchBytes(SmallCluster cluster) {
+    return Scales.reachedFrom(hubOf(cluster), Matches.class).stream()
+        .mapToLong(Matches::bytes)
+        .sum();
+  }
+
+  private static Object hubOf(SmallCluster cluster) {
     int hub = cluster.virtual.plan().layout().hub(0);
-    return Scales.bytesReachedFrom(cluster.virtual.leader(hub).orElseThrow().monitor());
+    return cluster.virtual.leader(hub).orElseThrow().monitor();
   }
 }
