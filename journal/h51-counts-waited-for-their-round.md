@@ -11,4 +11,4 @@ Its own counts are given back like any others if their owner has stopped reading
 
 **Test.** `HotKeyAtAHubTest.countsThatFillTheirRoomDoNotWaitForTheirRound`. With the fix of H50 alone its hub grows by 15 MB, and with this one by 3.6.
 
-**Cost.** More and smaller packets while the room is full. The share can still be exceeded by one message, and by what comes in the 0.6 s before an owner counts as not reading.
+**Cost.** More and smaller packets while the room is full. The share can still be exceeded by one message, and by what comes in the 0.6 s before an owner counts as not reading. That killed small hubs: see [H53](h53-counts-from-larger-heaps.md).

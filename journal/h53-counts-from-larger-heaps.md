@@ -7,4 +7,12 @@ One whose share was 1.1 MiB held 43 MB of unsent counts, and 23 MB of a message 
 
 **Cause.** A message is bounded by its sender's heap, and the hub decoded all of it before it acted on any. It dropped no counts until their owner had not read for 0.6 s, and meanwhile read another message in each step.
 
-**Test.** `HotKeyAtAHubTest.theCountsOfNodesWithLargerHeapsDoNotFillTheHubs`. Its hub of 64 MiB grows by 37 MB.
+**Fix.** Once a message has brought eight times the room, the hub drops the further matches of obligations that have many as it decodes them, and gives those obligations back. It does the same with one that gets more while the unsent counts of others are that large.
+The first answers of a message are kept, and an obligation's own counts are not held against it, so that some get through each time. No encoding changed.
+
+**Test.** `HotKeyAtAHubTest.countsThatOverflowTheirRoomAreGivenBack`. With the fix, its hub of 64 MiB holds 5.4 MB of counts at most. In the tester's case, hubs of 96 MiB now live, and all 30,000 verdicts come.
+
+**Cost.** What is given back is asked and sent again, perhaps several times, so those verdicts are later and take more traffic. The tester's came within 80 s of the burst. We have not proved that every obligation gets through while the overload lasts.
+
+**Still open.** The encoded messages have no share, and a stream keeps the buffer in which it joined its longest. `HotKeyAtAHubTest.theCountsOfNodesWithLargerHeapsDoNotFillTheHubs` weighs the whole hub, which grew by 37 MB and now grows by 20.
+About half of that is encoded messages, and a quarter is the tables of its rendezvous. A bound needs the sender to know how long a message its hub can take, which is a change of the protocol.
