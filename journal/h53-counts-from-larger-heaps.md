@@ -10,7 +10,7 @@ One whose share was 1.1 MiB held 43 MB of unsent counts, and 23 MB of a message 
 **Fix.** Once a message has brought eight times the room, the hub drops the further matches of obligations that have many as it decodes them, and gives those obligations back. It does the same with one that gets more while the unsent counts of others are that large.
 The first answers of a message are kept, and an obligation's own counts are not held against it, so that some get through each time. No encoding changed.
 
-**Test.** `HotKeyAtAHubTest.countsThatOverflowTheirRoomAreGivenBack`. With the fix, its hub of 64 MiB holds 5.4 MB of counts at most. In the tester's case, hubs of 96 MiB now live, and all 30,000 verdicts come.
+**Test.** `HotKeyAtAHubTest.countsThatOverflowTheirRoomAreGivenBack`. Its hub of 64 MiB held 19 MB of counts, and now holds 5.4. In the tester's case, hubs of 96 MiB now live, and all 30,000 verdicts come.
 
 **Cost.** What is given back is asked and sent again, perhaps several times, so those verdicts are later and take more traffic. The tester's came within 80 s of the burst. We have not proved that every obligation gets through while the overload lasts.
 
