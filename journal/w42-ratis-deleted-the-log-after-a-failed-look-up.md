@@ -9,7 +9,7 @@ Found by a tester of the fix for [W40](w40-a-failed-look-up-was-taken-for-no-sna
 **Fix.** Recovery closes the last file of the log, so Ratis meets no open one. While Ratis starts, each file has a second link in `held/`. If one is gone afterwards, or the term has gone back,
 the replica takes no requests and starts again, and the files are put back first.
 
-A tester of this fix laid a copy over the data folders without emptying them. Its open file met the same one closed, and the replica never started. The copy's file now counts, and its twin and all later ones are set aside (`SalvageTest.aCopyThatIsLaidOverALaterFolderCounts`).
+This brought out [W43](w43-a-folder-that-mixed-two-copies.md).
 
 **Tests.** `KeeperTest`. Its case of the term passes without the fix too: there the file is really gone, and the next start mends it. `SalvageTest` and `GoldenDiskTest` find the same bytes under the closed file's name.
 `PartitionTest.theLogIsPurgedAndAnEmptyOrOldReplicaGetsTheWholeArchive` failed with this fix, and was wrong: it looked for a closed file, and so took a log that was still open for purged. It now looks for both, and has the log really purged.

@@ -92,26 +92,25 @@ final class Salvage {
         files.add(segment);
       }
     }
-    files.sort(
-        Comparator.comparingLong(Salvage::firstIn)
-            .thenComparing(Comparator.comparingLong(Salvage::lastIn).reversed()));
-    return withoutTwins(files);
+    files.sort(Comparator.comparingLong(Salvage::firstIn));
+    refuseIfMixed(files);
+    return files;
   }
 
   /**
-   * A copy that is laid over a folder brings an open file that has been closed there since. The
-   * copy's counts, and it is sorted first.
+   * A file is renamed when it is closed, and the next begins only then. So no crash leaves two that
+   * begin alike, or an open one before another.
    */
-  private List<Path> withoutTwins(List<Path> files) throws IOException {
-    List<Path> kept = new ArrayList<>();
-    for (Path file : files) {
-      if (!kept.isEmpty() && firstIn(kept.getLast()) == firstIn(file)) {
-        damaged.setAside(file);
-      } else {
-        kept.add(file);
+  private static void refuseIfMixed(List<Path> files) {
+    for (int i = 1; i < files.size(); i++) {
+      Path before = files.get(i - 1);
+      if (firstIn(before) == firstIn(files.get(i)) || lastIn(before) == Long.MAX_VALUE) {
+        throw new UnreadableData(
+            ("%s and %s are of different times, so one copy of this folder was laid over another."
+                    + " Empty the process's data folder, and put back one whole copy")
+                .formatted(before.getFileName(), files.get(i).getFileName()));
       }
     }
-    return kept;
   }
 
   /** A power cut while several files are being sealed may leave any of them unsealed. */

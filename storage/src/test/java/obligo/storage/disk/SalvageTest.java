@@ -17,6 +17,8 @@ import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvageTest {
   private static final int SEGMENT_BYTES = 1 << 20;
@@ -72,17 +74,19 @@ class SalvageTest {
     assertThat(afterTheSnapshot).exists();
   }
 
-  @Test
-  void aCopyThatIsLaidOverALaterFolderCounts() throws IOException {
+  /** Nothing says which of the two is wanted. */
+  @ParameterizedTest
+  @ValueSource(strings = {"log_0-0", "log_inprogress_1", "log_5-9"})
+  void aFolderThatMixesTwoCopiesIsRefusedAndLeftAsItIs(String ofTheOther) throws IOException {
     byte[] written = writeLargestEntry();
-    Files.write(segment().resolveSibling("log_0-0"), written);
-    Files.write(segment().resolveSibling("log_inprogress_1"), written);
+    Path other = Files.write(segment().resolveSibling(ofTheOther), written);
 
-    new Disk(root, GROUP).recover();
+    assertThatThrownBy(new Disk(root, GROUP)::recover)
+        .isInstanceOf(UnreadableData.class)
+        .hasMessageContaining("Empty the");
 
-    assertThat(Salvage.segments(segment().resolveSibling("")))
-        .containsExactly(segment().resolveSibling("log_0-0"));
-    assertThat(root.resolve("damaged/log_0-0")).exists();
+    assertThat(segment()).hasBinaryContent(written);
+    assertThat(other).hasBinaryContent(written);
   }
 
   @Test

@@ -1,0 +1,14 @@
+# W43: a folder that mixed two copies lost data in silence
+
+Found by a tester of the fix for W42, and then by a tester of its first fix, on real processes.
+
+**How it showed.** A copy was laid over data folders that had not been emptied, and some replicas never started. The first fix took the open file of two twins for the copy's, and set the other aside.
+A newer copy, or a backup that was refreshed in place, then came back as the older state. An older one overwrote a chunk that the later snapshot named, and 16,000 verdicts could not be read again.
+
+**Cause.** Files are renamed as they are closed, so such a folder holds parts of both copies. Nothing in it says which is wanted.
+
+**Fix.** A log with two files that begin alike, or with an open file before another, is refused. The process changes nothing, says to empty the folder and put back one whole copy, and exits.
+
+**Test.** `SalvageTest.aFolderThatMixesTwoCopiesIsRefusedAndLeftAsItIs`.
+
+**Cost.** Such a folder used to start, as one state or the other, and now needs the operator. A mixture whose files happen to follow on from each other is not noticed.
