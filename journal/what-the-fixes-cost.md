@@ -50,3 +50,22 @@ The same runs, of `79f4c43` and `891fd07`:
 
 All the fixes together now cost about 60% more processor time on Meridian and 21% on `orders`, and about 30% more packets. The figure for Meridian is uncertain: its range is wide, and the virtual machine waited longer for its host in the runs of `891fd07`.
 The busiest process of the log takes some 60 to 75% more. A hub now proposes records sooner and renews the horizon, but which fix costs what was not measured. No verdict was wrong.
+
+## With the fixes of what testers found
+
+The same runs, of `79f4c43` and `e707de5`:
+
+| | | `79f4c43` | `e707de5` |
+| --- | --- | --- | --- |
+| Meridian | cores | 2.73 (2.66 to 3.20) | 4.82 (4.06 to 7.72) |
+| | share of bytes | 4.41% | 4.59% |
+| | share of messages | 1.34% | 1.73% |
+| | delay p99.9, ms | 326 (323 to 330) | 323 (323 to 326) |
+| `orders` | cores | 4.34 (4.16 to 4.43) | 5.15 (5.05 to 5.38) |
+| | share of bytes | 10.5% | 11.2% |
+| | share of messages | 4.3% | 5.7% |
+| | delay p99.9, ms | 363 (361 to 364) | 389 (386 to 416) |
+| | longest delay, ms | 439 (414 to 484) | 530 (498 to 548) |
+
+That is about 75% more processor time on Meridian and 19% on `orders`. Meridian's range is again wide, and its run with 7.72 cores is unexplained. Two of the three runs of `orders` had a verdict over 500 ms before the steady part, and none in it.
+No verdict was wrong or missing.
