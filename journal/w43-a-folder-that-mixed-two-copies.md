@@ -8,7 +8,8 @@ A newer copy, or a backup that was refreshed in place, then came back as the old
 **Cause.** Files are renamed as they are closed, so such a folder holds parts of both copies. Nothing in it says which is wanted.
 
 **Fix.** A log with two files that begin alike, or with an open file before another, is refused. The process changes nothing, says to empty the folder and put back one whole copy, and exits.
+A third tester got a sound folder refused: after a failed cut, Ratis begins another file beside the open one. It never gets an entry, so open files without entries are deleted first.
 
-**Test.** `SalvageTest.aFolderThatMixesTwoCopiesIsRefusedAndLeftAsItIs`.
+**Test.** `SalvageTest.aFolderThatMixesTwoCopiesIsRefusedAndLeftAsItIs` and the one after it.
 
 **Cost.** Such a folder used to start, as one state or the other, and now needs the operator. A mixture whose files happen to follow on from each other is not noticed.

@@ -85,7 +85,7 @@ final class Salvage {
   private List<Path> wholeLog() throws IOException {
     List<Path> files = new ArrayList<>(segments(sealed));
     for (Path segment : segments(directory)) {
-      if (DurableFiles.exists(sealed.resolve(segment.getFileName()))) {
+      if (DurableFiles.exists(sealed.resolve(segment.getFileName())) || isOpenAndEmpty(segment)) {
         Files.delete(segment);
         DurableFiles.sync(directory);
       } else {
@@ -95,6 +95,12 @@ final class Salvage {
     files.sort(Comparator.comparingLong(Salvage::firstIn));
     refuseIfMixed(files);
     return files;
+  }
+
+  /** Ratis begins such a file even after it has failed to cut the one before. */
+  private static boolean isOpenAndEmpty(Path segment) throws IOException {
+    return lastIn(segment) == Long.MAX_VALUE
+        && isPaddingFrom(Files.readAllBytes(segment), SegmentedRaftLogFormat.getHeaderLength());
   }
 
   /**

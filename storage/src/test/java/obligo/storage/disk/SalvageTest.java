@@ -13,6 +13,7 @@ import obligo.formats.UnreadableData;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,18 @@ class SalvageTest {
 
     assertThat(segment()).hasBinaryContent(written);
     assertThat(other).hasBinaryContent(written);
+  }
+
+  /** Ratis begins the next file even if it has failed to cut the last, but puts no entry in it. */
+  @Test
+  void anOpenFileWithNoEntriesIsNoSignOfThat() throws IOException {
+    byte[] written = writeLargestEntry();
+    byte[] header = Arrays.copyOf(written, SegmentedRaftLogFormat.getHeaderLength());
+    Files.write(segment().resolveSibling("log_inprogress_1"), Arrays.copyOf(header, SEGMENT_BYTES));
+
+    new Disk(root, GROUP).recover();
+
+    assertThat(segment().resolveSibling("log_0-0")).hasBinaryContent(written);
   }
 
   @Test
