@@ -15,6 +15,7 @@ A copy in the last quarter of the retention is also at risk if a look-back was r
 
 **What was changed.** Abandoning their rule did not help, since the monitor looked for each event before it gave the instance up. Now it ends those instances as `undecided`, and goes on with its other rules.
 The error names that way out. It is the operator's choice, since those instances may have had other verdicts.
+It does not help a node that was behind at the copy ([W39](w39-abandoning-was-advised-where-it-cannot-help.md)).
 
 **Why it stays.**
 

@@ -315,7 +315,7 @@ public final class NodeMonitor implements Monitor {
 
   private EventOwner recover() {
     if (producer.pending().firstUndeclared() < journal.first()) {
-      throw CannotResume.withoutThePast();
+      throw CannotResume.withoutUndeclaredEpochs();
     }
     plans.follow(producer.rulebook());
     transport.open(producer.fencingToken(), policy.nowMs());

@@ -14,10 +14,21 @@ public final class CannotResume extends BadInput {
 
   /** Journals drop only what no open instance reads, so the log must have opened one again. */
   public static CannotResume withoutThePast() {
+    return lackingEpochs(
+        "If the copy is within the retention, you can instead abandon the rules of the old"
+            + " instances, which makes them undecided");
+  }
+
+  /** The log does not say which instances those epochs had, so none can be given up. */
+  public static CannotResume withoutUndeclaredEpochs() {
+    return lackingEpochs("Abandoning rules does not help this node");
+  }
+
+  private static CannotResume lackingEpochs(String ofAbandoning) {
     return new CannotResume(
         "the journals no longer have epochs that the verdict log lacks the verdicts of, so the log"
             + " was restored from a copy that is older than they reach. Put back a newer copy of the"
-            + " log, or restore every process from the same copy. If the copy is within the retention,"
-            + " you can instead abandon the rules of the old instances, which makes them undecided");
+            + " log, or restore every process from the same copy. "
+            + ofAbandoning);
   }
 }

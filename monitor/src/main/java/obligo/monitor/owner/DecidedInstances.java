@@ -1,5 +1,7 @@
 package obligo.monitor.owner;
 
+import static obligo.model.Epochs.FOREVER;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -104,11 +106,29 @@ final class DecidedInstances {
     }
   }
 
+  /**
+   * The first epoch that an open instance reads which is too brief to be kept here. A restore would
+   * begin it again from its rule. A full disk cannot keep epochs for that.
+   */
+  long firstReadByBrief(PendingInstances pending) {
+    if (journal.retention() == 0 || journal.isShortOfRoom()) {
+      return FOREVER;
+    }
+    for (EpochInstances open : pending.pendingEpochs()) {
+      if (isBrief(open.epoch())) {
+        return plans.firstReadFrom(open.epoch());
+      }
+    }
+    return FOREVER;
+  }
+
+  private boolean isBrief(long epoch) {
+    return journal.next() - epoch <= SavedEpochs.retentionMarginOf(journal);
+  }
+
   /** Journals keep the events of the younger ones. */
   private boolean wants(long epoch) {
-    return journal.retention() > 0
-        && journal.next() - epoch > SavedEpochs.retentionMarginOf(journal)
-        && recent.size() < mostBytes;
+    return journal.retention() > 0 && !isBrief(epoch) && recent.size() < mostBytes;
   }
 
   /** A journal that has caught up keeps more than its retention. */

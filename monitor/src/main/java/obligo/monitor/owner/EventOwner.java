@@ -254,7 +254,7 @@ public final class EventOwner {
   public long resume(int mostInstances) {
     long epoch = pending.postponed().first();
     if (epoch < journal.first()) {
-      throw CannotResume.withoutThePast();
+      throw CannotResume.withoutUndeclaredEpochs();
     }
     // A local journal that was lost may have been closed before it had these epochs again.
     Batch batch = epoch < journal.next() ? journal.read(epoch) : Batch.sealed(epoch, List.of());
@@ -507,7 +507,7 @@ public final class EventOwner {
               ? lowWatermark
               : Math.min(lowWatermark, plans.firstReadFrom(epochs.firstKey()));
     }
-    return lowWatermark;
+    return Math.min(lowWatermark, decided.firstReadByBrief(pending));
   }
 
   /** Writes the instances that a restore of the log could open again. */

@@ -69,10 +69,15 @@ final class PastLowWatermarks {
     }
   }
 
-  void load(ByteReader in) {
+  /**
+   * No time counts as having passed since the checkpoint, whatever the journal has taken since.
+   *
+   * @param reached an epoch that the journal had got to when it was saved
+   */
+  void load(ByteReader in, long reached) {
     for (int left = in.readCount(); left > 0; left--) {
       long at = in.readVarint();
-      recent.add(new Heard(at, (at - journal.next()) * epochMs, in.readVarint()));
+      recent.add(new Heard(at, Math.min(0, at - reached) * epochMs, in.readVarint()));
     }
     // A local journal may have gone back, and those were the low watermarks of other epochs.
     recent.removeIf(each -> each.at > journal.next());

@@ -380,8 +380,9 @@ public final class Settler implements ObligationHandler {
     lowWatermarks.save(out);
   }
 
+  /** This comes after {@link #load}. */
   public void loadLowWatermarks(ByteReader in) {
-    lowWatermarks.load(in);
+    lowWatermarks.load(in, next);
   }
 
   /** Whether its journal could drop more if another checkpoint were saved. */

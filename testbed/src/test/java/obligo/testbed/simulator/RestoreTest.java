@@ -44,6 +44,18 @@ class RestoreTest {
           64,
           300,
           0);
+  private static final Tuning OFTEN_CHECKPOINTS =
+      new Tuning(
+          100,
+          100,
+          false,
+          Tuning.ADAPTIVE,
+          Tuning.Choice.NEVER,
+          Tuning.Choice.NEVER,
+          4_000_000,
+          64,
+          20,
+          0);
   private static final String NOT_REFUNDED =
       "rule kept on s: sale(id < 3) at tills expect always[0,1000] not refund(id == s.id) at bank\n";
 
@@ -486,6 +498,41 @@ class RestoreTest {
   }
 
   @Test
+  void andItsMonitorWasReplacedMeanwhile() {
+    var cluster = withABankThatIsFarBehind();
+    Copy[] log = cluster.copyTheLog();
+    IntStream.range(0, 400).forEach(_ -> cluster.tradeWhileTheBankSends(5));
+    cluster.virtual.leader(BANK).orElseThrow().stop();
+    cluster.tradeWhileTheBankSends(4_000);
+    cluster.restart(BANK);
+    cluster.trade(400);
+
+    cluster.restore(log);
+
+    assertThatCode(() -> assertAll(cluster, MET, 0)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bank", "t0"})
+  void andItHadABriefInstanceOpenThatLooksBack(String at) {
+    String rule =
+        "rule brief on p: paid(id == 950) at bank expect not once[0,500] refund(id == p.id) at %s"
+            + " and always[0,100] not refund(id == p.id) at bank";
+    var cluster = new RestorableCluster(rule.formatted(at), OFTEN_CHECKPOINTS);
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    cluster.trade(1_040);
+    IntStream.range(0, 3_000).forEach(_ -> cluster.tradeWhileTheBankSends(0));
+    Copy[] log = cluster.copyTheLog();
+    IntStream.range(0, 50).forEach(_ -> cluster.tradeWhileTheBankSends(1));
+    IntStream.range(0, 400).forEach(_ -> cluster.tradeWhileTheBankSends(10));
+
+    cluster.restore(log);
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+    assertThat(cluster.verdicts("brief", BANK, 0, 1_000)).containsExactly(MET);
+  }
+
+  @Test
   void whatIsKeptForThatGoesInTheEndThoughMonitorsKeepRestarting() {
     var cluster = withOldInstancesThatNoCheckpointHolds();
 
@@ -672,23 +719,11 @@ class RestoreTest {
 
   @Test
   void evenIfTheyLookBack() {
-    var oftenCheckpoints =
-        new Tuning(
-            100,
-            100,
-            false,
-            Tuning.ADAPTIVE,
-            Tuning.Choice.NEVER,
-            Tuning.Choice.NEVER,
-            4_000_000,
-            64,
-            20,
-            0);
     var cluster =
         new RestorableCluster(
             "rule paid on s: sale at tills expect not once[0,600] refund(id == s.id) at bank"
                 + " and always[0,200] not refund(id == s.id) at bank",
-            oftenCheckpoints);
+            OFTEN_CHECKPOINTS);
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
     cluster.trade(1_500);
     Copy[] log = cluster.copyTheLog();
@@ -763,6 +798,43 @@ class RestoreTest {
 
     assertThat(cluster.verdicts("paid", 1, 0, start)).hasSize((int) start);
     assertAll(cluster, MET, start);
+  }
+
+  @Test
+  void thatIsNotAdvisedToANodeThatWasBehindAtTheCopy() {
+    var cluster = restoredAfterABacklogFilledTheBanksDisk();
+
+    assertThatThrownBy(cluster::rest)
+        .hasCauseInstanceOf(CannotResume.class)
+        .hasMessageContaining("restore every process from the same copy")
+        .hasMessageContaining("Abandoning rules does not help")
+        .hasMessageNotContaining("instead abandon");
+  }
+
+  @Test
+  @KnownBug("W39")
+  void suchANodeGoesOnIfItTriggersNoRule() {
+    var cluster = restoredAfterABacklogFilledTheBanksDisk();
+
+    assertThatCode(cluster::rest).doesNotThrowAnyException();
+  }
+
+  /** Only the bank's partition is put back, and the first till's monitor is not there to stop. */
+  private static RestorableCluster restoredAfterABacklogFilledTheBanksDisk() {
+    var cluster = withABankThatIsFarBehind();
+    Copy copy = cluster.copy(0);
+    cluster.virtual.journal(BANK).runShortOfRoom();
+    IntStream.range(0, 600).forEach(_ -> cluster.tradeWhileTheBankSends(10));
+    cluster.virtual.leader(0).orElseThrow().stop();
+    cluster.restore(copy);
+    return cluster;
+  }
+
+  private static RestorableCluster withABankThatIsFarBehind() {
+    var cluster = started(paidWithin(2));
+    IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
+    IntStream.range(0, 4_000).forEach(_ -> cluster.tradeWhileTheBankSends(0));
+    return cluster;
   }
 
   private static void assertThatARestoreKeepsWhatWasMet(RestorableCluster cluster, Copy copy) {
