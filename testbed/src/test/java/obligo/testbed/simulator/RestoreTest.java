@@ -516,9 +516,10 @@ class RestoreTest {
   @ValueSource(strings = {"bank", "t0"})
   void andItHadABriefInstanceOpenThatLooksBack(String at) {
     String rule =
-        "rule brief on p: paid(id == 950) at bank expect not once[0,500] refund(id == p.id) at %s"
+        "rule brief on p: paid(id == 950) at bank expect not once[0,500] refund(id == p.id) at "
+            + at
             + " and always[0,100] not refund(id == p.id) at bank";
-    var cluster = new RestorableCluster(rule.formatted(at), OFTEN_CHECKPOINTS);
+    var cluster = new RestorableCluster(rule, OFTEN_CHECKPOINTS);
     IntStream.rangeClosed(0, BANK).forEach(node -> cluster.virtual.journal(node).retain(1_000));
     cluster.trade(1_040);
     IntStream.range(0, 3_000).forEach(_ -> cluster.tradeWhileTheBankSends(0));
