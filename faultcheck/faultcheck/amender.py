@@ -40,8 +40,9 @@ class Amender(threading.Thread):
     def change_to(self, version):
         self.asking.set()
         while True:
+            sent = self._recorder.now()
             process, reply = self._post(version, base=version - 1)
-            self._recorder.write("changes", version=version, process=process, status=reply.status, reply=reply.text)
+            self._recorder.write("changes", version=version, sent=sent, process=process, status=reply.status, reply=reply.text)
             if reply.status == 200:
                 self._workload.declare(version)
             if reply.status not in TRY_AGAIN:
@@ -82,12 +83,13 @@ class RacingAmender(Amender):
         caller, replies = Caller(self._deployment), []
         time.sleep(self._random.choice((0, 0, self._random.uniform(0, 0.3))))
         while len(replies) < 2:
+            sent = self._recorder.now()
             process, reply = self._post(version, rule, caller, base=version - 1)
             if reply.status in TRY_AGAIN:
                 time.sleep(0.2)
                 continue
             if reply.status == 200 and not replies:
-                self._recorder.write("changes", version=version, process=process, status=200, reply=reply.text)
+                self._recorder.write("changes", version=version, sent=sent, process=process, status=200, reply=reply.text)
                 self._workload.declare(version)
             replies.append(reply)
         return replies

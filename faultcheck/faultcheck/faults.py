@@ -20,6 +20,7 @@ from .workload import EPOCH_S
 OUTAGE_S = 7  # longer than the 5 s within which another machine should have taken over
 LONG_OUTAGE_S = 55
 CUT_S = 15  # long enough for a follower or a route that is stuck to show
+DECLARING_S = 5.5  # a change that declares an event waits so long before it is agreed
 CALM_S = 4
 SPELL_S = 12  # after each fault, so that a verdict which it left stuck is not freed by the next
 KINDS = ("region", "settlement", "log")
@@ -407,15 +408,16 @@ class Nemesis:
             time.sleep(OUTAGE_S)
             self._cluster.heal()
 
-    def strike_change(self, how):
-        """Strikes within the moments that a change of rules takes to be agreed: first a log leader, then a node, which misses it."""
+    def strike_change(self, how, after_s=0):
+        """Strikes just as a change of rules is asked for, or `after_s` later: first a log leader, then a node, which misses it."""
         asking = self._driver.amenders[0].asking
         for kind, outage_s in (("log", 2), ("log", 2), (self._random.choice(KINDS[:2]), OUTAGE_S)):
             victim = self._group(kind)[:1]
             with self._fault(f"a {kind} leader is {how} as the rules change", victim):
                 asking.clear()
                 self._driver.wait_for("the next change of rules", lambda: asking.wait(5))
-                time.sleep(self._random.uniform(0, 0.25))
+                time.sleep(after_s + self._random.uniform(0, 0.25))
+                self._driver.recorder.write("strikes", victims=victim, how=how, after_s=after_s)
                 self._strike(victim, how, outage_s)
                 self._driver.await_health()
 
@@ -681,7 +683,7 @@ SCENARIOS = {
                   partial(N.lose_datagrams, name="TCP is blocked", only="meta l4proto tcp"),
                   partial(N.lose_datagrams, name="UDP is blocked")],
     "hubs": [*(partial(N.strike_hubs, how=how) for how in BLOWS), N.part_hubs],
-    "amend": [partial(N.strike_change, how=how) for how in BLOWS],
+    "amend": [partial(N.strike_change, how=how, after_s=after_s) for after_s in (0, DECLARING_S) for how in BLOWS],
     "closing": [N.closing_storm],
     "absence": [N.long_absence],
     "disk": [fault for how in ("empty", "old", "torn", "corrupted") for fault in each(N.bad_disk, KINDS[1:], how=how)],
