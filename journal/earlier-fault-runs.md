@@ -1,6 +1,6 @@
 # Earlier runs of the fault check
 
-But for [the last two sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
+But for [the last three sections](#from-d91ac8d-to-c64710b-5-january-2027), these runs are from before 79f4c43, when the check [could not yet fail on a stuck verdict](a-fault-check-that-can-fail.md). So "every promise held" means
 less here than it does now. [docs/faults.md](../docs/faults.md) has the latest runs.
 
 Only those sections and those at 80054f8 and 8ffec84 are of [the present engine](obligations-and-routers.md). Every other run and figure is of the earlier one, whose last commit
@@ -375,3 +375,32 @@ These are from the runs above, at 200 to 1,000 payment events a second.
 | the log was away for 55 s, from when all was healthy again | at most 3.1 s | 5 s |
 | one of a group's disks was full, in an earlier run | at most 0.37 s | 500 ms |
 | a subscription outlived its token, in an earlier run (16) | at most 0.25 s | 1 s |
+
+## At 34d3a75, 6 January 2027
+
+These 31 were made at 34d3a75 on 6 January 2027, each once, with a fresh seed and four cores of its own on one busy machine. Most are those that had gone longest without a run.
+They had 5,040,830 events and 5,404,209 instances. 30 held, and the one in bold failed by lateness.
+**No event was lost, no process died, and no verdict was wrong, early, reversed, repeated or stuck.** None was missing, but for those of events lost to a declared gap.
+
+| suite | runs, with the seeds that were given to `--scenario suite --only` |
+| --- | --- |
+| `faults` | `replace` 764944, `full` 405781, `revoke` 46259, `absence` 600359, `takeover` 57516, `loss-blackout` 923724 |
+| `hostile` | `restore` 265897, `huge-texts` 4573, `strangers` 863945, `leap` 69014, `first-epoch` 834410, `odd-keys` 260530, `deep-nesting` 669648 |
+| `regressions` | `return` 669223, `cut-source` 954882, `log-outage-local` 129231 |
+| `tunings` | `lulls-random` 294836, `links` 752854, `closing-counts` 92782, `storm-halts` 78119, `storm-random` 905688, `crash-routers` 592626, `jabs-far-sites` 260513, `loss-random` 640576, `pause-counts` 140185, `loss-gap-counts` 573307 |
+| `hurried` | `amend-hurried` 16866, `relapse-hurried` 571413, `disk-hurried` 115238 |
+| none | **`calm --timed --nodes 5 --rate 200 --lean --bursts 8000` 721237**, `calm --timed --nodes 4 --rate 200 --lean --crowded --change-rules --seconds 40` 226015 |
+
+A second judge, written from the contract alone and not kept in the project, then read the 29 records in which no history was lost. It agreed with the log on all
+1,770,035 instances of 18 rules, and compared their 315,545 reasons with the events, which the fault check does not do.
+
+| run | what failed | now |
+| --- | --- | --- |
+| `calm --timed --bursts 8000` | 178,743 of 189,458 verdicts missed five epochs, and came up to 5.3 s after their proof was sent. The cores were 98 to 100% busy | open (P8) |
+| `lulls-random`, `storm-halts`, `jabs-far-sites`, by the second judge | 14 reasons, such as `primary at r1 +0, r2 +0, r0 +0`, named a node at which the state was not on. The verdicts were right | fixed ([W27](w27-a-reason-named-a-state-that-was-off.md)) |
+
+[The chores](../faultcheck/README.md#chores) held too, and so did 500 simulated runs from seed 168713.
+The cases that first showed W1 to W3, W5 to W10, W12 to W17, W19, H9 to H11, H13, H17, H18, X1 to X6, P1 and P5 were repeated by hand, and passed. That of P6 still fails.
+
+The rest of the suite was not run again, and nothing was run on separate machines. No scenario puts a partition back with its memory.
+[docs/faults.md](../docs/faults.md#what-faults-cost) has what the faults cost in these runs.
