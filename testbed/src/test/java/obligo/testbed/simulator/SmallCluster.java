@@ -43,12 +43,14 @@ final class SmallCluster {
 
   private record Logged(String rule, long epoch, Verdict verdict) {}
 
-  private final class HubListener implements TrafficListener {
+  /** It is static, or whoever weighs a hub would weigh the whole cluster with it. */
+  private static final class HubListener implements TrafficListener {
+    Runnable beforeAnswer = () -> {};
+
     @Override
     public void bitsSent(Content content, Object subject, long bits) {
-      if (content == Content.ANSWER && hubAnsweredMs != time.nowMs()) {
-        hubAnsweredMs = time.nowMs();
-        beforeHubAnswers.run();
+      if (content == Content.ANSWER) {
+        beforeAnswer.run();
       }
     }
   }
@@ -59,7 +61,7 @@ final class SmallCluster {
   private final VirtualTime time = new VirtualTime();
   private final Map<Integer, IngestGate> gates = new HashMap<>();
   private final Map<Integer, Budget> budgets = new HashMap<>();
-  private Runnable beforeHubAnswers = () -> {};
+  private final HubListener hubListener = new HubListener();
   private long hubAnsweredMs = -1;
   private int term;
 
@@ -90,7 +92,7 @@ final class SmallCluster {
 
           @Override
           public TrafficListener listenerOf(Address seat) {
-            return layout.isHub(seat.participant()) ? new HubListener() : TrafficListener.NONE;
+            return layout.isHub(seat.participant()) ? hubListener : TrafficListener.NONE;
           }
         };
     virtual =
@@ -186,7 +188,13 @@ final class SmallCluster {
 
   /** Runs this as the hub begins to write answers, at most once a millisecond. */
   void beforeHubAnswers(Runnable task) {
-    beforeHubAnswers = task;
+    hubListener.beforeAnswer =
+        () -> {
+          if (hubAnsweredMs != time.nowMs()) {
+            hubAnsweredMs = time.nowMs();
+            task.run();
+          }
+        };
   }
 
   NodeMonitor monitor(int node) {
